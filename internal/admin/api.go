@@ -1,0 +1,165 @@
+// Package admin defines the operator API of the metadata leader: JSON over HTTP.
+//
+// A member that is not the leader answers 503, a refusal is 409, a malformed request is 400, and each
+// has an Error body. Every request may be repeated after a failure.
+package admin
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// Endpoints. Each takes a POST whose body is a Request.
+const (
+	PathStatus           = "/v1/status"            // Returns Status.
+	PathPartitions       = "/v1/partitions"        // Returns PartitionList.
+	PathDiagnose         = "/v1/diagnose"          // Takes an optional Partition. Returns Diagnosis.
+	PathRecover          = "/v1/recover"           // Takes an optional Partition. Returns Recovery.
+	PathApprove          = "/v1/approve"           // Takes Partition, Token and Operator. Returns Recovery.
+	PathHistory          = "/v1/history"           // Takes Partition. Returns History.
+	PathCheckpoint       = "/v1/checkpoint"        // Takes TaskID. Returns TaskState.
+	PathScrub            = "/v1/scrub"             // Takes TaskID. Returns TaskState.
+	PathQuarantineList   = "/v1/quarantine/list"   // Returns QuarantineList.
+	PathQuarantineExport = "/v1/quarantine/export" // Takes Node, Name and Cursor. Returns QuarantinePage.
+	PathDecommission     = "/v1/decommission"      // Takes Nodes. Returns an empty object.
+)
+
+// Request holds the parameters of all endpoints.
+type Request struct {
+	Partition *proto.PartitionID `json:"partition,omitempty"`
+	Token     string             `json:"token,omitempty"`
+	Operator  string             `json:"operator,omitempty"`
+	// TaskID is random and nonzero. Requests with one TaskID poll one task.
+	TaskID uint64   `json:"task_id,omitempty"`
+	Node   string   `json:"node,omitempty"`
+	Nodes  []string `json:"nodes,omitempty"`
+	Name   string   `json:"name,omitempty"`
+	Cursor []byte   `json:"cursor,omitempty"`
+}
+
+// Error is the body of a failed request.
+type Error struct {
+	Message string `json:"error"`
+	// Leader names the leader, when a member that is not the leader knows it.
+	Leader string `json:"leader,omitempty"`
+}
+
+// Status summarizes the cluster.
+type Status struct {
+	Leader     string          `json:"leader"`
+	Nodes      []NodeStatus    `json:"nodes"`
+	Partitions PartitionCounts `json:"partitions"`
+	Rebuild    RebuildStatus   `json:"rebuild"`
+	Alarms     []string        `json:"alarms"`
+}
+
+// NodeStatus describes one storage node.
+type NodeStatus struct {
+	Name           string           `json:"name"`
+	Rack           string           `json:"rack"`
+	Alive          bool             `json:"alive"`
+	ClientAddress  string           `json:"client_address"`
+	Generation     proto.Generation `json:"generation"`
+	Decommissioned bool             `json:"decommissioned"`
+	TableBytes     int64            `json:"table_bytes"`
+}
+
+// PartitionCounts counts the partitions in each state.
+type PartitionCounts struct {
+	Healthy  int `json:"healthy"`
+	Degraded int `json:"degraded"`
+	ReadOnly int `json:"read_only"`
+	Dead     int `json:"dead"`
+}
+
+// RebuildStatus counts the bytes of assembly, catch-up and repair. BytesCopied covers every run that the
+// current leader has heard from.
+type RebuildStatus struct {
+	BytesRemaining int64 `json:"bytes_remaining"`
+	BytesCopied    int64 `json:"bytes_copied"`
+}
+
+// PartitionList lists all partitions by ID.
+type PartitionList struct {
+	Partitions []Partition `json:"partitions"`
+}
+
+// Partition describes one partition.
+type Partition struct {
+	ID    proto.PartitionID `json:"id"`
+	State string            `json:"state"`
+	// Primary is the primary or the lone reader, and null for a dead partition.
+	Primary *string `json:"primary"`
+	// Replicas is the lone reader of a read-only partition, and otherwise the last write set.
+	Replicas []string `json:"replicas"`
+	// Copies is every node that holds data, stale copies included.
+	Copies []string `json:"copies"`
+}
+
+// Recovery is the state of recovery. PathRecover permits proven recoveries, and answers within about a
+// second: callers repeat it for as long as they wait, and merge the Recovered lists.
+type Recovery struct {
+	// Recovered lists the partitions that were dead at this or the previous request and now serve.
+	Recovered []Recovered `json:"recovered"`
+	// Unrecovered lists the partitions that are still dead.
+	Unrecovered []proto.PartitionID `json:"unrecovered"`
+	// InProgress counts the partitions that can still advance with the nodes that are alive now.
+	InProgress int `json:"in_progress"`
+}
+
+// Recovered is one partition that returned to service.
+type Recovered struct {
+	ID            proto.PartitionID `json:"id"`
+	RecoveryPoint Point             `json:"recovery_point"`
+}
+
+// TaskState is the state of a task on all live nodes.
+type TaskState struct {
+	Done               bool  `json:"done"`
+	BlocksTotal        int64 `json:"blocks_total"`
+	BlocksChecked      int64 `json:"blocks_checked"`
+	BlocksRepaired     int64 `json:"blocks_repaired"`
+	BlocksUnrepairable int64 `json:"blocks_unrepairable"`
+	// Errors describes each node's failure.
+	Errors []string `json:"errors"`
+	// Unreachable names the nodes that are down or did not answer.
+	Unreachable []string `json:"unreachable"`
+}
+
+// QuarantineList lists what recoveries discarded.
+type QuarantineList struct {
+	Items       []QuarantineItem `json:"items"`
+	Unreachable []string         `json:"unreachable"`
+}
+
+// QuarantineItem is the data that one seal removed from one replica.
+type QuarantineItem struct {
+	Node        string            `json:"node"`
+	Name        string            `json:"name"`
+	Partition   proto.PartitionID `json:"partition"`
+	Time        time.Time         `json:"time"`
+	FirstDecree proto.Decree      `json:"first_decree"`
+	LastDecree  proto.Decree      `json:"last_decree"`
+	Committed   proto.Decree      `json:"committed"`
+	EntryCount  int               `json:"entry_count"`
+	TableBytes  int64             `json:"table_bytes"`
+}
+
+// QuarantinePage is one page of an item's content.
+type QuarantinePage struct {
+	Writes []QuarantinedWrite `json:"writes"`
+	// Cursor starts the next page, and is empty after the last.
+	Cursor []byte `json:"cursor"`
+}
+
+// QuarantinedWrite is one discarded write. A key from a discarded checkpoint has decree 0.
+type QuarantinedWrite struct {
+	Ballot proto.Ballot `json:"ballot"`
+	Decree proto.Decree `json:"decree"`
+	Time   time.Time    `json:"time"`
+	// Operation is "set" or "delete".
+	Operation string `json:"operation"`
+	Key       Text   `json:"key"`
+	Value     Text   `json:"value"`
+}

@@ -1,0 +1,128 @@
+package proto
+
+//msgp:vartuple Request RequestBatch Response ResponseBatch RoutingRequest Route RoutingReply
+
+// Operation is the kind of a client request.
+type Operation uint8
+
+// Operations.
+const (
+	OperationGet Operation = iota + 1
+	// OperationExists is OperationGet without the value.
+	OperationExists
+	OperationSet
+	OperationDelete
+	// OperationScan lists up to Limit keys of Partition, in order, from Key (included) on.
+	OperationScan
+)
+
+// MaxScanLimit is the highest Limit of a scan request.
+const MaxScanLimit = 1000
+
+// Status is the outcome of a client request.
+type Status uint8
+
+// Statuses. A write was applied with StatusOK, possibly applied with StatusUnknown, and not applied
+// with every other status.
+const (
+	StatusOK Status = iota
+	// StatusWrongNode means that the node does not serve the partition: the client's route is stale.
+	StatusWrongNode
+	StatusUnavailable
+	StatusReadOnly
+	StatusTryAgain
+	StatusDamaged
+	StatusUnknown
+	// StatusInvalid is a malformed or oversized request.
+	StatusInvalid
+)
+
+// Request is one client operation.
+type Request struct {
+	// ID is echoed in the Response.
+	ID        uint64
+	Operation Operation
+	Partition PartitionID
+	Key       []byte `msg:",zerocopy"`
+	Value     []byte `msg:",zerocopy"`
+	Limit     int
+}
+
+// RequestBatch carries requests from a client to a node. The node may answer them in any order.
+type RequestBatch struct {
+	Requests []Request
+}
+
+// Response answers one Request.
+type Response struct {
+	ID     uint64
+	Status Status
+	// Detail explains a status other than StatusOK.
+	Detail string
+	// Found tells whether the key existed (get, exists, delete), or whether the partition may hold keys
+	// from Value on (scan).
+	Found bool
+	// Value is the key's value (get), or the Key of the next scan request.
+	Value []byte `msg:",zerocopy"`
+	// Ballot and Decree are a write's receipt.
+	Ballot Ballot
+	Decree Decree
+	Keys   [][]byte
+}
+
+// ResponseBatch carries responses from a node to a client.
+type ResponseBatch struct {
+	Responses []Response
+}
+
+// PartitionState is a partition's availability.
+type PartitionState uint8
+
+// Partition states.
+const (
+	StateDead PartitionState = iota
+	StateReadOnly
+	StateDegraded
+	StateHealthy
+)
+
+// String returns the state's name in operator output.
+func (s PartitionState) String() string {
+	return [...]string{"dead", "read_only", "degraded", "healthy"}[s]
+}
+
+// RoutingRequest subscribes its connection to routing updates. Any metadata member accepts it. The member
+// sends every route at once, then each change, and an empty RoutingReply at least once a second.
+type RoutingRequest struct {
+	// LeaderOnly makes a member that is not the leader answer with Redirect, also when it loses leadership.
+	LeaderOnly bool
+}
+
+// RouteState tells a client what to do with a partition's requests.
+type RouteState uint8
+
+// Route states.
+const (
+	// RouteUnavailable has no proven replica.
+	RouteUnavailable RouteState = iota
+	// RouteReconfiguring has no server now, and is expected to have one soon.
+	RouteReconfiguring
+	// RouteReadOnly is served by the lone reader Node.
+	RouteReadOnly
+	// RouteWritable is served by the primary Node.
+	RouteWritable
+)
+
+// Route is a hint: the node checks its own role for every request.
+type Route struct {
+	Partition PartitionID
+	State     RouteState
+	Node      NodeID
+}
+
+// RoutingReply carries the routes and node addresses that changed since the connection's previous reply.
+type RoutingReply struct {
+	PartitionCount int
+	Nodes          []NodeAddress
+	Routes         []Route
+}

@@ -1,0 +1,189 @@
+package proto
+
+//msgp:vartuple Register Registered Redirect Progress NodeStats Heartbeat ChangeRequest Assignment
+//msgp:vartuple FenceItem Fence FenceReply Task TaskReply QuarantineItem ScrubCounts
+
+// Register is a node's idempotent compare-and-swap of its run (I5).
+type Register struct {
+	Address NodeAddress
+	LastRun RunID
+	Run     RunID
+	// Stored marks the completion of a registration that an earlier run stored. It never starts a
+	// generation.
+	Stored     bool
+	TrustFsync bool
+	// Newest is the newest revision on the node's disk.
+	Newest Revision
+}
+
+// Registered answers Register, and a Heartbeat of a run that is not the registered one.
+type Registered struct {
+	Run        RunID
+	Generation Generation
+	// Refusal is empty when the registration was stored.
+	Refusal string
+}
+
+// Redirect is the answer of a metadata member that is not the leader.
+type Redirect struct {
+	// Leader is the leader's name, or empty when it is unknown.
+	Leader string
+}
+
+// Progress is a primary's committed point, which the metadata service saves lazily.
+type Progress struct {
+	Partition PartitionID
+	Ballot    Ballot
+	Committed Decree
+}
+
+// NodeStats are counters of a node's current run.
+type NodeStats struct {
+	// BytesCopied counts the entry and table bytes received to assemble, catch up or repair a replica.
+	BytesCopied int64
+	// BytesRemaining counts the table bytes that such transfers still have to fetch.
+	BytesRemaining int64
+	TableBytes     int64
+	// Alarms describes the late survivors that contradicted a decision.
+	Alarms []string
+}
+
+// ChangeKind is the kind of a ChangeRequest.
+type ChangeKind uint8
+
+// Change kinds.
+const (
+	// ChangeAssembled reports that the sender durably holds the sealed position of the grant Since.
+	ChangeAssembled ChangeKind = iota + 1
+	// ChangePromote asks to add the learner Node, granted at Since, to the write set.
+	ChangePromote
+	// ChangeDrop asks to exclude the unresponsive backup or learner Node, granted at Since.
+	ChangeDrop
+	// ChangeLimit asks to raise the decree limit to Decree.
+	ChangeLimit
+	// ChangeNoRole reports that the sender cannot hold the role that the record grants it.
+	ChangeNoRole
+	// ChangeDeleted reports that the sender has deleted its retired copy.
+	ChangeDeleted
+	// ChangeLostBlocks reports that the sender needs a table block that no reachable copy supplies.
+	ChangeLostBlocks
+)
+
+// ChangeRequest is a replica's request about its record. It is repeated until the record reflects it.
+type ChangeRequest struct {
+	Partition PartitionID
+	Kind      ChangeKind
+	// Ballot is the ballot of the record that the request refers to.
+	Ballot Ballot
+	Node   NodeID
+	Since  Epoch
+	Decree Decree
+}
+
+// Heartbeat is a node's report to the metadata leader.
+type Heartbeat struct {
+	Run RunID
+	// Sequence identifies the lease renewal that the node asks for. Zero asks for none.
+	Sequence uint64
+	// Applied is the revision of the newest Assignment that the node has applied.
+	Applied Revision
+	// Leaving gives up the lease: the run will never serve again.
+	Leaving  bool
+	Changes  []ChangeRequest
+	Progress []Progress
+	Stats    NodeStats
+}
+
+// Assignment brings a node from revision index After to Revision.
+type Assignment struct {
+	Run      RunID
+	After    uint64
+	Revision Revision
+	// Renewal is the Sequence of the Heartbeat that this message renews, or 0.
+	Renewal uint64
+	// Probe asks for an immediate Heartbeat.
+	Probe   bool
+	Nodes   []NodeAddress
+	Records []*Record
+}
+
+// FenceItem fences one partition at Ballot. Ballot 0 only asks for evidence.
+type FenceItem struct {
+	Partition PartitionID
+	Epoch     Epoch
+	Ballot    Ballot
+}
+
+// Fence asks one run of a node for evidence.
+type Fence struct {
+	Run RunID
+	// Survey is nonzero for a diagnosis, whose items all have ballot 0.
+	Survey uint64
+	Items  []FenceItem
+}
+
+// FenceReply answers a Fence once its promises are durable.
+type FenceReply struct {
+	Run      RunID
+	Survey   uint64
+	Evidence []Evidence
+}
+
+// TaskKind is an operator's request to a node.
+type TaskKind uint8
+
+// Task kinds.
+const (
+	// TaskCheckpoint flushes every partition of which the node is the primary.
+	TaskCheckpoint TaskKind = iota + 1
+	// TaskScrub verifies and repairs every block of the node.
+	TaskScrub
+	// TaskListQuarantine lists the node's quarantine.
+	TaskListQuarantine
+	// TaskExportQuarantine reads one page of the quarantine item Name, from Cursor on.
+	TaskExportQuarantine
+)
+
+// Task starts a task or, when its ID is known to the node, asks for its state.
+type Task struct {
+	ID     uint64
+	Kind   TaskKind
+	Name   string
+	Cursor []byte
+}
+
+// ScrubCounts is the progress of a scrub.
+type ScrubCounts struct {
+	Total        int64
+	Checked      int64
+	Repaired     int64
+	Unrepairable int64
+}
+
+// QuarantineItem describes data that one seal removed from one replica.
+type QuarantineItem struct {
+	Name      string
+	Partition PartitionID
+	// Time is when the data was discarded, in Unix nanoseconds.
+	Time        int64
+	FirstDecree Decree
+	LastDecree  Decree
+	// Committed is the replica's committed point before the removal.
+	Committed  Decree
+	EntryCount int
+	// TableBytes is nonzero when the replica's checkpoint was discarded too.
+	TableBytes int64
+}
+
+// TaskReply is the state of a Task.
+type TaskReply struct {
+	ID    uint64
+	Done  bool
+	Error string
+	Scrub ScrubCounts
+	Items []QuarantineItem
+	// Entries is one page of an export. A key from a discarded checkpoint has decree 0.
+	Entries []Entry
+	// Cursor starts the next page, and is empty after the last.
+	Cursor []byte
+}

@@ -1,0 +1,125 @@
+package proto
+
+//msgp:vartuple Copy LeaseHolder Seal Record NodeAddress
+
+// Role is what the metadata service allows one run of one node to do with its copy (I3).
+type Role uint8
+
+// Roles.
+const (
+	// RoleNone marks a former copy. It only donates data.
+	RoleNone Role = iota
+	RolePrimary
+	RoleBackup
+	RoleLearner
+	// RoleAssembler brings its copy to the sealed position.
+	RoleAssembler
+	// RoleReader is the lone reader of a sealed partition.
+	RoleReader
+	// RoleRetired deletes its copy.
+	RoleRetired
+)
+
+// Copy is a node that holds, or is to hold, data of a partition.
+type Copy struct {
+	Node NodeID
+	Role Role
+	// Run is the only run of Node that holds Role.
+	Run RunID
+	// Since is the epoch of the grant. A learner keeps it when it joins the write set.
+	Since Epoch
+}
+
+// LeaseHolder is a former primary or lone reader that may still serve reads under its lease.
+type LeaseHolder struct {
+	Node NodeID
+	Run  RunID
+}
+
+// Seal is a recovery decision: the history ends exactly at Position. Entries beyond Position whose
+// ballot is below Fence are void.
+type Seal struct {
+	Position Position
+	Fence    Ballot
+	// Time is the metadata leader's wall clock at the decision, in Unix nanoseconds.
+	Time int64
+	// Approved is set when an operator accepted a loss.
+	Approved bool
+}
+
+// Record is the durable configuration of a partition. A stored Record is immutable.
+type Record struct {
+	Partition PartitionID
+	Epoch     Epoch
+	// Revision is the Raft entry that stored this epoch.
+	Revision Revision
+	// Ballot is the primary's ballot while the record is open, and the last fence while it is sealed.
+	Ballot Ballot
+	// Sealed is set while the last element of Seals ends the history.
+	Sealed bool
+	// Seals lists the seals that still clip a log, oldest first. It is never empty.
+	Seals []Seal
+	// WriteSet is the last write set. It is a subset of the replicas that prepared each write (I2).
+	WriteSet []Member
+	// Copies lists the nodes with data, in order of preference for the primary role.
+	Copies []Copy
+	// DecreeLimit is the highest decree that the primary may assign (I4).
+	DecreeLimit Decree
+	// LostThrough is the last decree of the newest approved loss. New decrees start above it.
+	LostThrough  Decree
+	LeaseHolders []LeaseHolder
+	// AcceptedBlocks lists the lost blocks whose loss an operator approved.
+	AcceptedBlocks []LostBlock
+}
+
+// LastSeal returns the newest seal.
+func (r *Record) LastSeal() Seal { return r.Seals[len(r.Seals)-1] }
+
+// FindCopy returns node's element of Copies, or nil.
+func (r *Record) FindCopy(node NodeID) *Copy {
+	for index := range r.Copies {
+		if r.Copies[index].Node == node {
+			return &r.Copies[index]
+		}
+	}
+	return nil
+}
+
+// FindServer returns the copy of the primary or the lone reader, or nil.
+func (r *Record) FindServer() *Copy {
+	for index := range r.Copies {
+		if role := r.Copies[index].Role; role == RolePrimary || role == RoleReader {
+			return &r.Copies[index]
+		}
+	}
+	return nil
+}
+
+// GetDecreeBound returns the highest decree at which an entry of ballot is not void, and the seal that
+// sets that bound. The seal is nil when no seal follows ballot.
+func (r *Record) GetDecreeBound(ballot Ballot) (Decree, *Seal) {
+	bound, source := ^Decree(0), (*Seal)(nil)
+	for index := len(r.Seals) - 1; index >= 0 && r.Seals[index].Fence > ballot; index-- {
+		if seal := &r.Seals[index]; seal.Position.Decree <= bound {
+			bound, source = seal.Position.Decree, seal
+		}
+	}
+	return bound, source
+}
+
+// IsVoid reports whether a seal excludes the entry at position from the partition's history.
+func (r *Record) IsVoid(position Position) bool {
+	bound, _ := r.GetDecreeBound(position.Ballot)
+	return position.Decree > bound
+}
+
+// NodeAddress tells how to reach a storage node.
+type NodeAddress struct {
+	Node NodeID
+	Name string
+	Rack string
+	// Address serves other nodes and the Go client.
+	Address string
+	// ClientAddress serves RESP.
+	ClientAddress string
+}

@@ -1,0 +1,61 @@
+package proto
+
+//msgp:vartuple Prepare Ack EntryRequest EntryReply Replication
+
+// Prepare is a primary's message to one backup or learner.
+type Prepare struct {
+	Partition PartitionID
+	Ballot    Ballot
+	Entries   []Entry
+	Committed Decree
+	// Check is echoed in an Ack, to confirm that the receiver had not been fenced when Check was sent.
+	Check uint64
+	// Probe asks for an immediate Ack.
+	Probe bool
+	// Offer is a checkpoint whose tables the receiver must fetch before the primary installs it.
+	Offer *Manifest
+	// Checkpoint replaces entries that the receiver lacks and that the primary no longer has.
+	Checkpoint *Manifest
+}
+
+// Ack is the state of a backup or learner.
+type Ack struct {
+	Partition PartitionID
+	Ballot    Ballot
+	// Prepared is the end of the intact, durable prefix of the log.
+	Prepared Decree
+	// Received is the end of the intact prefix, durable or not.
+	Received Decree
+	// Resend asks for the entries after Received, through DamagedThrough if that is nonzero.
+	Resend         bool
+	DamagedThrough Decree
+	Check          uint64
+	// Fetched identifies the newest Offer whose tables the sender holds.
+	Fetched Digest
+}
+
+// EntryRequest asks any holder for the entries after After, up to Through.
+type EntryRequest struct {
+	Partition PartitionID
+	Epoch     Epoch
+	After     Decree
+	Through   Decree
+}
+
+// EntryReply donates intact entries, or the checkpoint that replaced them. The receiver verifies both.
+type EntryReply struct {
+	Partition  PartitionID
+	Epoch      Epoch
+	Entries    []Entry
+	Checkpoint *Manifest
+}
+
+// Replication batches the messages of all partitions from one node to another.
+type Replication struct {
+	// Run is the sender's run.
+	Run           RunID
+	Prepares      []Prepare
+	Acks          []Ack
+	EntryRequests []EntryRequest
+	EntryReplies  []EntryReply
+}

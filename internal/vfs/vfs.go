@@ -1,0 +1,37 @@
+// Package vfs is the file system interface under every data file.
+package vfs
+
+import "io"
+
+// SectorSize is the unit in which a disk tears or damages data.
+const SectorSize = 4096
+
+// FS is one process's data directory. Names are slash-separated and relative to it, and "." is the
+// directory itself. Errors match fs.ErrNotExist, syscall.EIO and syscall.ENOSPC with errors.Is. An FS
+// and its files are safe for concurrent use.
+type FS interface {
+	// Create creates or truncates a file. The name is durable after SyncDirectory.
+	Create(name string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(name string) (File, error)
+	Remove(name string) error
+	// Rename replaces newName atomically. Both names are in one directory.
+	Rename(oldName, newName string) error
+	// MakeDirectory durably creates a directory and its parents, if they are missing.
+	MakeDirectory(name string) error
+	// List returns the sorted names in a directory.
+	List(directory string) ([]string, error)
+	// SyncDirectory makes the directory's earlier creates, renames and removes durable.
+	SyncDirectory(directory string) error
+}
+
+// File is an open file.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes the file's earlier writes and its size durable.
+	Sync() error
+}
