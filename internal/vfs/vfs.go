@@ -1,4 +1,14 @@
 // Package vfs is the file system interface under every data file.
+//
+// A mirrored file (WriteMirrored) is two identical halves. Each half is padded with zeros to whole
+// sectors, so no sector holds bytes of both. Integers are little-endian.
+//
+//	+--------------+-------------+------------+--------------+-------+---------+
+//	| checksum (8) | version (4) | length (4) | sequence (8) | value | padding |
+//	+--------------+-------------+------------+--------------+-------+---------+
+//
+// The checksum is XXH3 of the rest of the half, seeded with a hash of the file's name. The sequence
+// number increases with each write, and the valid half with the higher one holds the value.
 package vfs
 
 import "io"

@@ -1,0 +1,96 @@
+package vfs
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// ErrCorrupt means that neither copy in a mirrored file is valid.
+var ErrCorrupt = errors.New("both copies are corrupt")
+
+const (
+	mirrorVersion    = 1
+	mirrorHeaderSize = 24
+)
+
+type mirrorCopy struct {
+	sequence uint64
+	data     []byte
+}
+
+// WriteMirrored durably stores a small value twice in one file, so that it survives any one bad
+// sector. It has the cost and the crash behaviour of WriteAtomic.
+func WriteMirrored(fileSystem FS, name string, data []byte) error {
+	previous, _, err := readNewestCopy(fileSystem, name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	encoded := encodeMirrorCopy(name, mirrorCopy{sequence: previous.sequence + 1, data: data})
+	return WriteAtomic(fileSystem, name, slices.Repeat(encoded, 2))
+}
+
+// ReadMirrored returns the value that WriteMirrored stored, and writes nothing. If degraded is set, only
+// one copy holds the value and the caller should write it again. The error matches fs.ErrNotExist if no
+// value was stored, and ErrCorrupt if both copies are invalid or unreadable.
+func ReadMirrored(fileSystem FS, name string) (data []byte, degraded bool, err error) {
+	newest, degraded, err := readNewestCopy(fileSystem, name)
+	return newest.data, degraded, err
+}
+
+func readNewestCopy(fileSystem FS, name string) (newest mirrorCopy, degraded bool, err error) {
+	file, err := fileSystem.Open(name)
+	if err != nil {
+		return mirrorCopy{}, false, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	size, err := file.Size()
+	if err != nil {
+		return mirrorCopy{}, false, err
+	}
+	first, firstErr := readMirrorCopy(file, name, 0, size/2)
+	second, secondErr := readMirrorCopy(file, name, size/2, size/2)
+	switch {
+	case firstErr != nil && secondErr != nil:
+		return mirrorCopy{}, false, fmt.Errorf("read %s: %w: %w; %w", name, ErrCorrupt, firstErr, secondErr)
+	case firstErr != nil || second.sequence > first.sequence:
+		return second, true, nil
+	}
+	return first, secondErr != nil || second.sequence < first.sequence, nil
+}
+
+func encodeMirrorCopy(name string, value mirrorCopy) []byte {
+	sectorCount := (mirrorHeaderSize + len(value.data) + SectorSize - 1) / SectorSize
+	encoded := make([]byte, sectorCount*SectorSize)
+	binary.LittleEndian.PutUint32(encoded[8:], mirrorVersion)
+	binary.LittleEndian.PutUint32(encoded[12:], uint32(len(value.data)))
+	binary.LittleEndian.PutUint64(encoded[16:], value.sequence)
+	copy(encoded[mirrorHeaderSize:], value.data)
+	binary.LittleEndian.PutUint64(encoded, computeMirrorChecksum(name, encoded))
+	return encoded
+}
+
+func readMirrorCopy(file File, name string, offset, length int64) (mirrorCopy, error) {
+	encoded, err := readRange(file, offset, length)
+	if err != nil {
+		return mirrorCopy{}, err
+	}
+	if length < mirrorHeaderSize || binary.LittleEndian.Uint64(encoded) != computeMirrorChecksum(name, encoded) {
+		return mirrorCopy{}, fmt.Errorf("checksum mismatch in the copy at offset %d", offset)
+	}
+	version, dataLength := binary.LittleEndian.Uint32(encoded[8:]), int64(binary.LittleEndian.Uint32(encoded[12:]))
+	if version != mirrorVersion || dataLength > length-mirrorHeaderSize {
+		return mirrorCopy{}, fmt.Errorf("unsupported version %d or length %d at offset %d", version, dataLength, offset)
+	}
+	return mirrorCopy{binary.LittleEndian.Uint64(encoded[16:]), encoded[mirrorHeaderSize:][:dataLength]}, nil
+}
+
+// computeMirrorChecksum is seeded with the name, so a valid sector of another file does not match.
+func computeMirrorChecksum(name string, encoded []byte) uint64 {
+	return xxh3.HashSeed(encoded[8:], xxh3.HashString(path.Clean(name)))
+}

@@ -1,0 +1,131 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+type osFS struct {
+	root       string
+	accessMode int // os.O_RDWR or os.O_RDONLY
+}
+
+// NewOS returns the FS of an operating system directory, which it durably creates if it is missing.
+func NewOS(directory string) (FS, error) {
+	if err := makeOSDirectory(filepath.Clean(directory)); err != nil {
+		return nil, err
+	}
+	return &osFS{root: directory, accessMode: os.O_RDWR}, nil
+}
+
+// OpenOSReadOnly returns a read-only FS of an existing operating system directory.
+func OpenOSReadOnly(directory string) (FS, error) {
+	if _, err := os.ReadDir(directory); err != nil {
+		return nil, err
+	}
+	return NewReadOnly(&osFS{root: directory, accessMode: os.O_RDONLY}), nil
+}
+
+// LockDirectory takes an exclusive lock on an existing directory. The lock is held until Close or
+// process exit; the caller must keep the result reachable.
+func LockDirectory(directory string) (io.Closer, error) {
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = errors.New("it is in use by another process")
+		}
+		return nil, errors.Join(fmt.Errorf("lock directory %s: %w", directory, err), file.Close())
+	}
+	return file, nil
+}
+
+func (o *osFS) getPath(name string) string { return filepath.Join(o.root, name) }
+
+func (o *osFS) Create(name string) (File, error) { return o.openFile(name, os.O_CREATE|os.O_TRUNC) }
+
+func (o *osFS) Open(name string) (File, error) { return o.openFile(name, 0) }
+
+func (o *osFS) openFile(name string, flags int) (File, error) {
+	file, err := os.OpenFile(o.getPath(name), o.accessMode|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+func (o *osFS) Remove(name string) error { return os.Remove(o.getPath(name)) }
+
+func (o *osFS) Rename(oldName, newName string) error {
+	return os.Rename(o.getPath(oldName), o.getPath(newName))
+}
+
+func (o *osFS) MakeDirectory(name string) error { return makeOSDirectory(o.getPath(name)) }
+
+func (o *osFS) List(directory string) ([]string, error) {
+	entries, err := os.ReadDir(o.getPath(directory))
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names, nil
+}
+
+func (o *osFS) SyncDirectory(directory string) error { return syncOSDirectory(o.getPath(directory)) }
+
+// makeOSDirectory creates path and its missing parents, and syncs the parent of each.
+func makeOSDirectory(path string) error {
+	if _, err := os.Stat(path + "/."); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(path)
+	if err := makeOSDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncOSDirectory(parent)
+}
+
+func syncOSDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f osFile) Sync() error {
+	connection, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var syncErr error
+	err = connection.Control(func(descriptor uintptr) { syncErr = unix.Fdatasync(int(descriptor)) })
+	if err = errors.Join(err, syncErr); err != nil {
+		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+	}
+	return nil
+}
