@@ -1,0 +1,19 @@
+// Package transport opens the TCP connections between Salvor's processes, and carries proto messages
+// over them.
+//
+// A connection starts with one hello from the dialer and one from the listener. Each side validates the
+// hello of the other, so both report a mismatch. Integers are little-endian, and checksums are CRC-32C.
+//
+//	+--------+---------+---------+-----------+------------+--------+----------+----------+
+//	| "SLVR" | version | channel | 3 lengths | cluster ID | sender | receiver | checksum |
+//	| 4      | 1       | 1       | 1 each    |            |        |          | 4        |
+//	+--------+---------+---------+-----------+------------+--------+----------+----------+
+//
+// Frames follow, except on ChannelRaft, whose bytes belong to the Raft library. The checksum covers the
+// message, which is the output of proto.AppendMessage.
+//
+//	+--------+----------+---------+
+//	| length | checksum | message |
+//	| 4      | 4        | length  |
+//	+--------+----------+---------+
+package transport

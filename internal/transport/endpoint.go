@@ -1,0 +1,147 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// handshakeTimeout bounds a dial with its handshake, and the listener's side of a handshake.
+	handshakeTimeout = 4 * time.Second
+	// userTimeout is how long sent bytes may stay unacknowledged before the kernel ends the connection.
+	userTimeout = 4 * time.Second
+	// acceptBackoff is the delay after a failed accept, such as for lack of file descriptors.
+	acceptBackoff = 20 * time.Millisecond
+)
+
+// Endpoint is the identity of one process on the network.
+type Endpoint struct {
+	ClusterID string
+	// Name is a node's or metadata member's name, or empty for an external client.
+	Name string
+	// WrapConn, if not nil, puts the fault layer under a connection. The result may stall writes, and its
+	// Close must end a stalled write. peer is empty for an external client.
+	WrapConn func(conn net.Conn, peer string) net.Conn
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Dial connects to the process peerName at address, and completes the handshake.
+func (e *Endpoint) Dial(ctx context.Context, peerName, address string, channel Channel) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error { return configureSocket(socket) }}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", peerName, err)
+	}
+	conn = e.wrapConn(conn, peerName)
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	err = startHandshake(conn, e.newHello(peerName, channel))
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = conn.Close()
+		if errors.Is(err, ErrMismatch) {
+			e.logWarning("peer refused a connection", "address", address, "error", err)
+		}
+		return nil, fmt.Errorf("handshake with %s at %s: %w", peerName, address, err)
+	}
+	return conn, nil
+}
+
+func startHandshake(conn net.Conn, local hello) error {
+	if err := writeHello(conn, local); err != nil {
+		return err
+	}
+	remote, err := readHello(conn)
+	if err != nil {
+		return err
+	}
+	return compareHellos(local, remote)
+}
+
+// Serve calls handle, in a goroutine of its own, for each connection that completes the handshake. handle
+// owns conn, which stays open when handle returns. Serve returns nil when listener is closed.
+func (e *Endpoint) Serve(listener net.Listener, handle func(conn net.Conn, peer string, channel Channel)) error {
+	return e.AcceptConns(listener, func(accepted net.Conn) {
+		conn, remote, err := e.answerHandshake(accepted)
+		if err != nil {
+			_ = conn.Close()
+			if errors.Is(err, ErrMismatch) {
+				e.logWarning("refused a connection", "address", accepted.RemoteAddr(), "error", err)
+			}
+			return
+		}
+		handle(conn, remote.sender, remote.channel)
+	})
+}
+
+// AcceptConns is Serve without the handshake, for a listener of another protocol.
+func (e *Endpoint) AcceptConns(listener net.Listener, handle func(conn net.Conn)) error {
+	for {
+		conn, err := listener.Accept()
+		var errno syscall.Errno
+		switch {
+		case err == nil:
+			go handle(conn)
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		case errors.As(err, &errno):
+			e.logWarning("accept failed", "address", listener.Addr(), "error", err)
+			time.Sleep(acceptBackoff)
+		default:
+			return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
+		}
+	}
+}
+
+// answerHandshake returns the connection to use or, with an error, to close.
+func (e *Endpoint) answerHandshake(accepted net.Conn) (net.Conn, hello, error) {
+	timer := time.AfterFunc(handshakeTimeout, func() { _ = accepted.Close() })
+	remote, err := readHello(accepted)
+	timer.Stop()
+	if tcpConn, isTCP := accepted.(*net.TCPConn); isTCP && err == nil {
+		var socket syscall.RawConn
+		if socket, err = tcpConn.SyscallConn(); err == nil {
+			err = configureSocket(socket)
+		}
+	}
+	if err != nil {
+		return accepted, hello{}, err
+	}
+	conn := e.wrapConn(accepted, remote.sender)
+	defer time.AfterFunc(handshakeTimeout, func() { _ = conn.Close() }).Stop()
+	local := e.newHello(remote.sender, remote.channel)
+	err = writeHello(conn, local)
+	return conn, remote, cmp.Or(compareHellos(remote, local), err)
+}
+
+func (e *Endpoint) newHello(peerName string, channel Channel) hello {
+	return hello{version: protocolVersion, channel: channel, clusterID: e.ClusterID, sender: e.Name, receiver: peerName}
+}
+
+func (e *Endpoint) wrapConn(conn net.Conn, peerName string) net.Conn {
+	if e.WrapConn == nil {
+		return conn
+	}
+	return e.WrapConn(conn, peerName)
+}
+
+// warningLimiter keeps a peer that redials every few milliseconds from flooding the log.
+var warningLimiter = rate.NewLimiter(1, 20)
+
+func (e *Endpoint) logWarning(message string, attributes ...any) {
+	if warningLimiter.Allow() {
+		cmp.Or(e.Logger, slog.Default()).Warn(message, attributes...)
+	}
+}
