@@ -1,7 +1,19 @@
 // Package config defines the cluster file, which every process and operator command reads.
 package config
 
-import "time"
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// FormatVersion is the version of the cluster file format.
+const FormatVersion = 1
 
 // Recovery modes.
 const (
@@ -23,6 +35,37 @@ type Cluster struct {
 	Metas      []Meta   `yaml:"metas"`
 	// Nodes is append-only: a node's index is its proto.NodeID.
 	Nodes []Node `yaml:"nodes"`
+}
+
+// NewCluster returns a cluster with a random ID, default settings and no processes.
+func NewCluster(partitionCount int) *Cluster {
+	var id [8]byte
+	rand.Read(id[:])
+	return &Cluster{
+		Version:    FormatVersion,
+		ID:         hex.EncodeToString(id[:]),
+		Partitions: partitionCount,
+		Recovery:   RecoveryAuto,
+		Settings:   DefaultSettings(),
+	}
+}
+
+// FindNode returns the ID of the storage node with the given name.
+func (c *Cluster) FindNode(name string) (proto.NodeID, bool) {
+	index := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name })
+	return proto.NodeID(max(index, 0)), index >= 0
+}
+
+// FindMeta returns the index in Metas of the metadata member with the given name.
+func (c *Cluster) FindMeta(name string) (int, bool) {
+	index := slices.IndexFunc(c.Metas, func(meta Meta) bool { return meta.Name == name })
+	return max(index, 0), index >= 0
+}
+
+// GetSharedMemoryDirectory returns the tmpfs directory in which each node of a cluster has, by default, a
+// subdirectory of its own name.
+func GetSharedMemoryDirectory(clusterID string) string {
+	return filepath.Join("/dev/shm", "salvor-"+clusterID)
 }
 
 // Meta is a member of the metadata service.
@@ -79,4 +122,14 @@ func DefaultSettings() Settings {
 		MemoryTableSize:  96 << 20,
 		CacheSize:        64 << 20,
 	}
+}
+
+// ApplyOverrides returns s with each field replaced by that of overrides, unless the latter is zero.
+func (s Settings) ApplyOverrides(overrides Settings) Settings {
+	for field, value := range reflect.ValueOf(overrides).Fields() {
+		if !value.IsZero() {
+			reflect.ValueOf(&s).Elem().FieldByIndex(field.Index).Set(value)
+		}
+	}
+	return s
 }

@@ -1,0 +1,10 @@
+// Command salvor runs and operates a Salvor cluster.
+package main
+
+import (
+	"os"
+
+	"github.com/pinecrest-freight/salvor/internal/cli"
+)
+
+func main() { os.Exit(cli.Main()) }

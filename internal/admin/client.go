@@ -1,0 +1,164 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/config"
+)
+
+// ErrNoLeader means that no metadata member answered as the leader in time. The request may have been applied.
+var ErrNoLeader = errors.New("no metadata leader answered")
+
+// RefusalError is the leader's final, negative answer to a request.
+type RefusalError struct {
+	// StatusCode is 409 for a refusal and 400 for a malformed request.
+	StatusCode int
+	Message    string
+}
+
+func (e *RefusalError) Error() string { return e.Message }
+
+const (
+	retryInterval    = 50 * time.Millisecond
+	maxErrorBodySize = 64 << 10
+	maxResponseSize  = 4 << 30
+)
+
+// Client calls the metadata leader. It is safe for concurrent use.
+type Client struct {
+	// ElectionTimeout is how long a call retries members that are unreachable or are not the leader.
+	ElectionTimeout time.Duration
+	// RequestTimeout bounds a whole call, including the wait for a member that does not answer.
+	RequestTimeout time.Duration
+	// StallTimeout is how long a recovery is followed past its wait while no partition advances. The default
+	// exceeds the isolation timeout, which an approved recovery may have to wait out.
+	StallTimeout time.Duration
+
+	cluster   *config.Cluster
+	transport *http.Transport
+}
+
+// NewClient returns a client of the cluster's metadata service. It opens no connection.
+func NewClient(cluster *config.Cluster) *Client {
+	return &Client{
+		ElectionTimeout: 10 * time.Second,
+		RequestTimeout:  20 * time.Second,
+		StallTimeout:    cluster.Settings.IsolationTimeout + 30*time.Second,
+		cluster:         cluster,
+		transport:       &http.Transport{IdleConnTimeout: 5 * time.Second},
+	}
+}
+
+// callLeader sends the request to all members at once, and decodes the leader's answer. Requests are
+// repeatable and the other members do nothing but decline, so no member's failure can delay the call.
+func callLeader[Response any](ctx context.Context, c *Client, path string, request Request) (*Response, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	callContext, cancel := context.WithTimeout(ctx, c.RequestTimeout)
+	defer cancel()
+	type result struct {
+		member config.Meta
+		body   []byte
+		err    error
+	}
+	results := make(chan result, len(c.cluster.Metas))
+	for _, member := range c.cluster.Metas {
+		go func() {
+			response, err := c.postWithRetries(callContext, member, path, body)
+			results <- result{member, response, err}
+		}()
+	}
+	var failures []string
+	for range c.cluster.Metas {
+		result := <-results
+		if result.err == nil {
+			response := new(Response)
+			if err := json.Unmarshal(result.body, response); err != nil {
+				return nil, fmt.Errorf("decode the answer of %s to %s: %w", result.member.Name, path, err)
+			}
+			return response, nil
+		}
+		if isRefusal(result.err) {
+			return nil, result.err
+		}
+		failures = append(failures, fmt.Sprintf("%s at %s: %v", result.member.Name, result.member.AdminAddress, result.err))
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	slices.Sort(failures)
+	return nil, fmt.Errorf("%w; %d of the %d members must be running and connected:\n  %s",
+		ErrNoLeader, len(failures)/2+1, len(failures), strings.Join(failures, "\n  "))
+}
+
+func isRefusal(err error) bool {
+	var refusal *RefusalError
+	return errors.As(err, &refusal)
+}
+
+// postWithRetries repeats a request until the member answers as the leader, or ElectionTimeout has passed.
+func (c *Client) postWithRetries(ctx context.Context, member config.Meta, path string, body []byte) ([]byte, error) {
+	deadline := time.Now().Add(c.ElectionTimeout)
+	for {
+		response, err := c.postRequest(ctx, member, path, body)
+		if err == nil || isRefusal(err) {
+			return response, err
+		}
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("no answer within %s", c.RequestTimeout)
+		}
+		if time.Now().After(deadline) || waitForDuration(ctx, retryInterval) != nil {
+			return nil, err
+		}
+	}
+}
+
+func (c *Client) postRequest(ctx context.Context, member config.Meta, path string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+member.AdminAddress+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := c.transport.RoundTrip(request)
+	if networkError, ok := errors.AsType[*net.OpError](err); ok {
+		return nil, networkError.Err // The caller names the address.
+	} else if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
+	}
+	var failure Error
+	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&failure) != nil || failure.Message == "" {
+		return nil, fmt.Errorf("unexpected HTTP status %d for %s", response.StatusCode, path)
+	}
+	if response.StatusCode != http.StatusServiceUnavailable {
+		return nil, &RefusalError{StatusCode: response.StatusCode, Message: failure.Message}
+	}
+	if failure.Leader != "" {
+		return nil, fmt.Errorf("%s (it follows %s)", failure.Message, failure.Leader)
+	}
+	return nil, errors.New(failure.Message)
+}
+
+func waitForDuration(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,64 @@
+package admin
+
+import (
+	"context"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// GetStatus returns the cluster's summary.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return callLeader[Status](ctx, c, PathStatus, Request{})
+}
+
+// GetPartitions lists all partitions.
+func (c *Client) GetPartitions(ctx context.Context) (*PartitionList, error) {
+	return callLeader[PartitionList](ctx, c, PathPartitions, Request{})
+}
+
+// Diagnose evaluates one partition, or with a nil partition all that are dead or damaged. It changes nothing.
+func (c *Client) Diagnose(ctx context.Context, partition *proto.PartitionID) (*Diagnosis, error) {
+	return callLeader[Diagnosis](ctx, c, PathDiagnose, Request{Partition: partition})
+}
+
+// Recover permits the proven recovery of one partition, or with a nil partition of all. It makes one
+// request; RecoverAll and RecoverPartition follow a recovery to its end.
+func (c *Client) Recover(ctx context.Context, partition *proto.PartitionID) (*Recovery, error) {
+	return callLeader[Recovery](ctx, c, PathRecover, Request{Partition: partition})
+}
+
+// Approve accepts the loss report that token identifies, in the name of operator.
+func (c *Client) Approve(ctx context.Context, partition proto.PartitionID, token, operator string) (*Recovery, error) {
+	return callLeader[Recovery](ctx, c, PathApprove, Request{Partition: &partition, Token: token, Operator: operator})
+}
+
+// GetHistory returns a partition's durable history.
+func (c *Client) GetHistory(ctx context.Context, partition proto.PartitionID) (*History, error) {
+	return callLeader[History](ctx, c, PathHistory, Request{Partition: &partition})
+}
+
+// PollCheckpoint starts the checkpoint taskID if it is new, and returns its state.
+func (c *Client) PollCheckpoint(ctx context.Context, taskID uint64) (*TaskState, error) {
+	return callLeader[TaskState](ctx, c, PathCheckpoint, Request{TaskID: taskID})
+}
+
+// PollScrub starts the scrub taskID if it is new, and returns its state.
+func (c *Client) PollScrub(ctx context.Context, taskID uint64) (*TaskState, error) {
+	return callLeader[TaskState](ctx, c, PathScrub, Request{TaskID: taskID})
+}
+
+// ListQuarantine lists what recoveries discarded.
+func (c *Client) ListQuarantine(ctx context.Context) (*QuarantineList, error) {
+	return callLeader[QuarantineList](ctx, c, PathQuarantineList, Request{})
+}
+
+// GetQuarantinePage returns one page of a quarantine item. A nil cursor starts at the first write.
+func (c *Client) GetQuarantinePage(ctx context.Context, node, name string, cursor []byte) (*QuarantinePage, error) {
+	return callLeader[QuarantinePage](ctx, c, PathQuarantineExport, Request{Node: node, Name: name, Cursor: cursor})
+}
+
+// Decommission declares nodes gone for good, and returns once that is recorded.
+func (c *Client) Decommission(ctx context.Context, nodes []string) error {
+	_, err := callLeader[struct{}](ctx, c, PathDecommission, Request{Nodes: nodes})
+	return err
+}
