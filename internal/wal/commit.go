@@ -1,0 +1,144 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"syscall"
+)
+
+// commitState belongs to the caller of Sync.
+type commitState struct {
+	// outgoing is the former incoming batch, and unwritten is its suffix that is in no frame yet.
+	outgoing, unwritten batch
+	// synced is the frame of the previous step, whose copy is not written yet. It is in the active
+	// segment, and its recordCount is zero if there is none.
+	synced      frame
+	syncedTable []byte
+	writer      sectorWriter
+}
+
+// commitStep is the I/O of one call of Sync.
+type commitStep struct {
+	segment  *activeSegment
+	prepared LSN
+	// frame describes records. Its recordCount is zero if the step writes only a copy.
+	frame   frame
+	records batch
+}
+
+// Sync runs one group commit step with one file sync: it writes the header copies of the previous
+// step's records, and the records that were appended since. It returns the LSN up to which records
+// are prepared. The caller repeats it while HasPending is true.
+//
+// An error is permanent, with one exception: if the disk is full and the reserve is exhausted or too
+// small for the next record, the error matches ErrNoSpace and a later call can succeed.
+func (l *Log) Sync() (prepared LSN, err error) {
+	for {
+		step, requiredSectorCount, err := l.planStep()
+		if err == nil && requiredSectorCount > 0 {
+			if err = l.activateSpare(requiredSectorCount); err == nil {
+				continue
+			}
+			if errors.Is(err, syscall.ENOSPC) && l.getFailure() == nil {
+				return step.prepared, fmt.Errorf("%w: %w", ErrNoSpace, err)
+			}
+			err = l.recordFailure(fmt.Errorf("start log segment: %w", err))
+		}
+		if err != nil || step.segment == nil {
+			return step.prepared, err
+		}
+		if err := l.writeStep(step); err != nil {
+			l.eraseStep(step)
+			return step.prepared, l.recordFailure(fmt.Errorf("commit to %s: %w", step.segment.name.getPath(), err))
+		}
+		return l.completeStep(step), nil
+	}
+}
+
+// planStep assigns unwritten records to a frame. If nothing can be written to the active segment, it
+// returns a step without a segment, and the sector count that the next record requires, if any.
+//
+// A frame and its copy share a segment, and the next segment starts only after that copy is synced.
+func (l *Log) planStep() (step commitStep, requiredSectorCount int, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	step.prepared = l.prepared
+	if l.failure != nil {
+		return step, 0, l.failure
+	}
+	if l.unwritten.recordCount == 0 && l.incoming.recordCount > 0 {
+		l.outgoing.clearRecords()
+		l.incoming, l.outgoing = l.outgoing, l.incoming
+		l.unwritten = l.outgoing
+		l.batchSectorCount = l.outgoing.countRequiredSectors()
+	}
+	if l.active != nil {
+		step.records = l.unwritten.getPrefix(l.applyRotation(), l.active.unallocated.countUsableSectors())
+	}
+	if step.records.recordCount > 0 {
+		step.frame = l.active.unallocated.allocateFrame(l.written+1, step.records)
+		l.unwritten.removePrefix(step.records)
+		l.written, l.active.last = step.frame.getLast(), step.frame.getLast()
+	}
+	if l.written > l.prepared {
+		step.segment = l.active
+	} else if l.unwritten.recordCount > 0 {
+		firstRecord := l.unwritten.getPrefix(1, math.MaxInt)
+		requiredSectorCount = firstRecord.countRequiredSectors() + regionGap
+	}
+	return step, requiredSectorCount, nil
+}
+
+// applyRotation returns how many more records the active segment may receive. It requires l.mutex.
+func (l *Log) applyRotation() int {
+	if len(l.rotations) > 0 && l.rotations[0] == l.written+1 && l.active.unallocated.start == 0 {
+		l.rotations = l.rotations[1:]
+	}
+	if len(l.rotations) == 0 {
+		return math.MaxInt
+	}
+	return int(l.rotations[0] - l.written - 1)
+}
+
+func (l *Log) writeStep(step commitStep) error {
+	file, number := step.segment.file, step.segment.name.number
+	if l.synced.recordCount > 0 {
+		header := sectorHeader{number, l.synced.copyStart, step.prepared, l.synced}
+		if err := l.writer.writeSectors(file, header, l.syncedTable, nil); err != nil {
+			return err
+		}
+	}
+	if step.frame.recordCount > 0 {
+		header := sectorHeader{number, step.frame.dataStart, step.prepared, step.frame}
+		if err := l.writer.writeSectors(file, header, step.records.table, step.records.payloads); err != nil {
+			return err
+		}
+	}
+	return file.Sync()
+}
+
+// eraseStep removes a failed step's sectors from the page cache. Linux marks pages clean after a failed
+// fsync, so the next Open would read them and could not make them durable. If erasing fails as well,
+// the frame may reappear as damage, which its copy identifies.
+func (l *Log) eraseStep(step commitStep) {
+	if step.frame.recordCount > 0 && step.frame.dataStart == 0 {
+		// Open does not sync a segment that appears to be empty, so zeros would not become durable.
+		_ = l.fs.Remove(step.segment.name.getPath())
+		return
+	}
+	_ = writeZeros(step.segment.file, step.frame.dataStart, step.frame.getDataEnd())
+	_ = writeZeros(step.segment.file, l.synced.copyStart, l.synced.getCopyEnd())
+}
+
+func (l *Log) completeStep(step commitStep) (prepared LSN) {
+	l.syncedTable = append(l.syncedTable[:0], step.records.table...)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.synced.recordCount > 0 {
+		l.prepared = l.synced.getLast()
+		step.segment.markPrepared(l.synced)
+	}
+	l.synced = step.frame
+	return l.prepared
+}

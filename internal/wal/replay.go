@@ -1,0 +1,230 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	iofs "io/fs"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+// Replay summarizes what Open or Read found.
+type Replay struct {
+	// LastLSN is the LSN before that of the next appended record.
+	LastLSN LSN
+	// UnidentifiedLoss means that both header copies of a prepared record are lost, so the visited
+	// records have a hole.
+	UnidentifiedLoss bool
+	// DamageFound means that a sector of a retained frame is bad, even if no record was affected.
+	DamageFound bool
+}
+
+// Read visits the same records as Open and changes nothing.
+func Read(fs vfs.FS, visit func(Record) error) (Replay, error) {
+	names, err := listFiles(fs)
+	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
+		return Replay{}, fmt.Errorf("read log: %w", err)
+	}
+	replayed, err := replayFiles(fs, names, visit)
+	if err != nil {
+		return Replay{}, fmt.Errorf("read log: %w", err)
+	}
+	return replayed.Replay, nil
+}
+
+type verdict int
+
+const (
+	// verdictIntact: all records are visited.
+	verdictIntact verdict = iota
+	// verdictDamaged: all records are visited, those with payload bytes in bad sectors as Damaged.
+	verdictDamaged
+	// verdictLost: the records before the hole in the table are visited, the others are an
+	// unidentified loss, and the replay continues with the next frame.
+	verdictLost
+	// verdictTorn: the frame and all later frames are dropped.
+	verdictTorn
+)
+
+// classifyFrame is the recovery decision table. provenPrepared means that some valid sector records a
+// prepared LSN at or above the frame's last record. A frame without any valid sector is decided by
+// the last two rows (see replayer.skipLostRecords).
+//
+//	frame sectors | table, from both copies | valid copy sector | provenPrepared | verdict
+//	all valid     | complete                | any               | any            | intact
+//	some bad      | complete                | yes               | any            | damaged
+//	some bad      | complete                | no                | yes            | damaged
+//	some bad      | complete                | no                | no             | torn
+//	some bad      | incomplete              | any               | yes            | lost
+//	some bad      | incomplete              | any               | no             | torn
+func classifyFrame(f *scannedFrame, provenPrepared bool) verdict {
+	isTableComplete := f.getReadableTableLength() == f.tableLength
+	switch {
+	case !slices.Contains(f.dataValid, false):
+		return verdictIntact
+	case isTableComplete && (provenPrepared || slices.Contains(f.copyValid, true)):
+		return verdictDamaged
+	case provenPrepared:
+		return verdictLost
+	default:
+		return verdictTorn
+	}
+}
+
+// replayer visits records and computes the state from which Open continues.
+type replayer struct {
+	Replay
+	fs     vfs.FS
+	visit  func(Record) error
+	reader sectorReader
+
+	side     *scannedFile // nil before the first reclamation
+	segments []*scannedFile
+	// prepared is the highest prepared LSN that any scanned sector records.
+	prepared LSN
+	// next is the ordinal of the next expected record.
+	next LSN
+	// tail is the retained frames above prepared. Their copies may be incomplete without any damage.
+	tail []*scannedFrame
+}
+
+func replayFiles(fs vfs.FS, names []fileName, visit func(Record) error) (*replayer, error) {
+	r := &replayer{fs: fs, visit: visit, next: 1}
+	if sideNames := selectFiles(names, kindSide); len(sideNames) > 0 {
+		if err := r.replaySideFile(sideNames[len(sideNames)-1]); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.replaySegments(selectFiles(names, kindSegment)); err != nil {
+		return nil, err
+	}
+	r.LastLSN = r.next - 1
+	return r, nil
+}
+
+// replaySideFile needs no torn-write rule: a side file gets its name only after it is synced.
+func (r *replayer) replaySideFile(name fileName) error {
+	file, frames, err := r.reader.scanFile(r.fs, name)
+	if err != nil {
+		return err
+	}
+	for _, f := range frames {
+		if err := r.retainFrame(f, classifyFrame(f, true), true); err != nil {
+			return err
+		}
+	}
+	r.skipLostRecords(LSN(name.recordCount))
+	r.side, r.prepared, r.next = file, file.prepared, max(name.cut, 1)
+	return nil
+}
+
+func (r *replayer) replaySegments(names []fileName) error {
+	// A frame stays undecided until a sector proves it prepared, or all segments are scanned.
+	var undecided []*scannedFrame
+	for _, name := range names {
+		file, frames, err := r.reader.scanFile(r.fs, name)
+		if err != nil {
+			return err
+		}
+		r.segments = append(r.segments, file)
+		r.prepared = max(r.prepared, file.prepared)
+		undecided = append(undecided, frames...)
+		for len(undecided) > 0 && undecided[0].getLast() <= r.prepared {
+			if err := r.retainFrame(undecided[0], classifyFrame(undecided[0], true), true); err != nil {
+				return err
+			}
+			undecided[0], undecided = nil, undecided[1:]
+		}
+	}
+	r.skipLostRecords(r.prepared)
+	for _, f := range undecided {
+		result := classifyFrame(f, false)
+		if result == verdictTorn || f.first > r.next {
+			break
+		}
+		if err := r.retainFrame(f, result, false); err != nil {
+			return err
+		}
+		r.tail = append(r.tail, f)
+	}
+	r.checkUnreadableTail()
+	return nil
+}
+
+// skipLostRecords advances past the prepared records up to last that no frame has supplied.
+func (r *replayer) skipLostRecords(last LSN) {
+	if r.next <= last {
+		r.next = last + 1
+		r.reportLoss()
+	}
+}
+
+func (r *replayer) reportLoss() { r.UnidentifiedLoss, r.DamageFound = true, true }
+
+// getTailSegments returns the segments from the last one with a retained frame, or all if there is none.
+func (r *replayer) getTailSegments() []*scannedFile {
+	for i, file := range slices.Backward(r.segments) {
+		if file.hasFrames() {
+			return r.segments[i:]
+		}
+	}
+	return r.segments
+}
+
+// checkUnreadableTail reports a loss if read errors hide both the next frame and its copy.
+func (r *replayer) checkUnreadableTail() {
+	for _, file := range r.getTailSegments() {
+		if slices.Contains(file.unreadable, file.gap.start) && slices.Contains(file.unreadable, file.gap.end-1) {
+			r.reportLoss()
+		}
+	}
+}
+
+// retainFrame makes the frame part of its file, and visits its records unless they are below the cut.
+func (r *replayer) retainFrame(f *scannedFrame, result verdict, provenPrepared bool) error {
+	f.file.markPrepared(f.frame)
+	if f.getLast() < r.next {
+		return nil
+	}
+	r.skipLostRecords(f.first - 1)
+	if result != verdictIntact || provenPrepared && slices.Contains(f.copyValid, false) {
+		r.DamageFound, f.file.damaged = true, true
+	}
+	if err := r.visitRecords(f, result == verdictIntact); err != nil {
+		return err
+	}
+	r.skipLostRecords(f.getLast())
+	return nil
+}
+
+// visitRecords visits the frame's records from r.next until the readable part of the table ends.
+func (r *replayer) visitRecords(f *scannedFrame, isIntact bool) error {
+	table := f.content[:f.getReadableTableLength()]
+	isSegment := f.file.name.kind == kindSegment
+	payloadEnd := f.tableLength
+	for ordinal := f.first; ordinal <= f.getLast(); ordinal++ {
+		decoded, ok := decodeEntry(table)
+		payloadStart := payloadEnd
+		payloadEnd += decoded.payloadLength
+		if !ok || payloadEnd > len(f.content) || isSegment && decoded.lsn != ordinal {
+			return nil
+		}
+		table = table[decoded.getLength():]
+		if ordinal < r.next {
+			continue
+		}
+		record := Record{LSN: decoded.lsn, Header: decoded.header, Damaged: decoded.damaged}
+		if payloadStart < payloadEnd {
+			sectors := f.dataValid[payloadStart/sectorBodyLength : countSectors(payloadEnd)]
+			if record.Damaged = !isIntact && slices.Contains(sectors, false); !record.Damaged {
+				record.Payload = f.content[payloadStart:payloadEnd:payloadEnd]
+			}
+		}
+		if err := r.visit(record); err != nil {
+			return err
+		}
+		r.next = ordinal + 1
+	}
+	return nil
+}

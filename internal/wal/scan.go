@@ -1,0 +1,172 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"syscall"
+
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+// readSectorCount is the size of a read. The buffer stays in the CPU cache while it is validated.
+const readSectorCount = 32
+
+// sectorReader reads sectors through a reused buffer.
+type sectorReader struct{ buffer []byte }
+
+// readSectors calls visit for each sector in [start, end). The sector is nil if reading it fails with
+// EIO, and zeros if it is beyond the end of the file.
+func (r *sectorReader) readSectors(file vfs.File, start, end int, visit func(index int, sector []byte) error) error {
+	if r.buffer == nil {
+		r.buffer = make([]byte, readSectorCount*vfs.SectorSize)
+	}
+	for ; start < end; start += readSectorCount {
+		chunk := r.buffer[:convertToBytes(min(end-start, readSectorCount))]
+		chunkErr := readPadded(file, chunk, start)
+		index := start
+		for sector := range slices.Chunk(chunk, vfs.SectorSize) {
+			err := chunkErr
+			if err != nil {
+				err = readPadded(file, sector, index)
+			}
+			if errors.Is(err, syscall.EIO) {
+				sector = nil
+			} else if err != nil {
+				return err
+			}
+			if err := visit(index, sector); err != nil {
+				return err
+			}
+			index++
+		}
+	}
+	return nil
+}
+
+func readPadded(file vfs.File, buffer []byte, index int) error {
+	length, err := file.ReadAt(buffer, convertToBytes(index))
+	if errors.Is(err, io.EOF) {
+		clear(buffer[length:])
+		return nil
+	}
+	return err
+}
+
+// scannedFrame is what the valid sectors of a file hold of one frame.
+type scannedFrame struct {
+	frame
+	file *scannedFile
+	// content is the table followed by the payloads. The table is merged from both of its copies.
+	content []byte
+	// dataValid and copyValid have one element per sector.
+	dataValid, copyValid []bool
+}
+
+// getReadableTableLength returns the length of the table's prefix that either copy supplies.
+func (f *scannedFrame) getReadableTableLength() int {
+	for i, valid := range f.copyValid {
+		if !valid && !f.dataValid[i] {
+			return i * sectorBodyLength
+		}
+	}
+	return f.tableLength
+}
+
+func (f *scannedFrame) addSector(index int, body []byte) {
+	if index < f.copyStart {
+		f.dataValid[index-f.dataStart] = true
+		copy(f.content[(index-f.dataStart)*sectorBodyLength:], body)
+		return
+	}
+	index -= f.copyStart
+	f.copyValid[index] = true
+	if !f.dataValid[index] {
+		copy(f.content[index*sectorBodyLength:f.tableLength], body)
+	}
+}
+
+// scannedFile is the state of a file after a scan, and after the replay of its frames.
+type scannedFile struct {
+	logFile
+	// prepared is the highest prepared LSN that a valid sector records.
+	prepared LSN
+	// valid and unreadable are sector indexes in ascending order.
+	valid, unreadable []int
+}
+
+// scanFile reads every sector of a file, so that no run of bad sectors can pass for the end of the
+// log. It returns the frames in the order of their records.
+func (r *sectorReader) scanFile(fs vfs.FS, name fileName) (*scannedFile, []*scannedFrame, error) {
+	file, err := fs.Open(name.getPath())
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	collector := frameCollector{
+		file:            &scannedFile{logFile: newLogFile(name)},
+		byDescription:   map[frame]*scannedFrame{},
+		unclaimedLength: name.sectorCount * sectorBodyLength,
+	}
+	if err := r.readSectors(file, 0, name.sectorCount, collector.addSector); err != nil {
+		return nil, nil, err
+	}
+	if count := len(collector.file.unreadable); count > name.sectorCount/2 {
+		// The disk has failed as a whole. Recovery must not drop or erase what it cannot read now.
+		return nil, nil, fmt.Errorf("%s: %d of %d sectors are unreadable: %w",
+			name.getPath(), count, name.sectorCount, syscall.EIO)
+	}
+	slices.SortStableFunc(collector.frames, func(a, b *scannedFrame) int { return cmp.Compare(a.first, b.first) })
+	return collector.file, collector.frames, nil
+}
+
+// frameCollector groups a file's valid sectors by frame.
+type frameCollector struct {
+	file          *scannedFile
+	frames        []*scannedFrame
+	byDescription map[frame]*scannedFrame
+	current       *scannedFrame
+	// unclaimedLength bounds allocation: the frames of a file are not longer than the file.
+	unclaimedLength int
+}
+
+func (c *frameCollector) addSector(index int, sector []byte) error {
+	if sector == nil {
+		c.file.unreadable = append(c.file.unreadable, index)
+		return nil
+	}
+	header, valid, err := decodeSectorHeader(sector, c.file.name, index)
+	if !valid {
+		return err
+	}
+	c.file.valid = append(c.file.valid, index)
+	c.file.prepared = max(c.file.prepared, header.prepared)
+	if c.current == nil || c.current.frame != header.frame {
+		c.current = c.findOrAddFrame(header.frame)
+	}
+	if c.current != nil {
+		c.current.addSector(index, sector[sectorHeaderLength:])
+	}
+	return nil
+}
+
+// findOrAddFrame returns nil for a new frame that exceeds the allocation bound.
+func (c *frameCollector) findOrAddFrame(description frame) *scannedFrame {
+	length := description.tableLength + description.payloadLength
+	if found := c.byDescription[description]; found != nil || length > c.unclaimedLength {
+		return found
+	}
+	c.unclaimedLength -= length
+	added := &scannedFrame{
+		frame:     description,
+		file:      c.file,
+		content:   make([]byte, length),
+		dataValid: make([]bool, countSectors(length)),
+		copyValid: make([]bool, countSectors(description.tableLength)),
+	}
+	c.byDescription[description] = added
+	c.frames = append(c.frames, added)
+	return added
+}
