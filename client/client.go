@@ -1,0 +1,125 @@
+// Package client is the Go client of Salvor. It sends each request directly to the node that serves the
+// key's partition, batches concurrent requests, and hides an ordinary failover by retrying what is safe
+// to retry. A write that may have been applied is never retried: it fails with ErrUnknown.
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/router"
+	"github.com/pinecrest-freight/salvor/internal/transport"
+)
+
+// Size limits, in bytes.
+const (
+	MaxKeySize   = proto.MaxKeySize
+	MaxValueSize = proto.MaxValueSize
+)
+
+// Every error of a request matches one of these with errors.Is, and its text begins with the RESP prefix.
+// A write was not applied, unless its error is ErrUnknown.
+var (
+	// ErrUnavailable means that the partition has no proven replica.
+	ErrUnavailable = router.ErrUnavailable
+	// ErrReadOnly means that the partition has one live replica, and refuses writes.
+	ErrReadOnly = router.ErrReadOnly
+	// ErrTryAgain means that the request met overload, or ended before a node could serve it.
+	ErrTryAgain = router.ErrTryAgain
+	// ErrDamaged means that no copy can supply a block that the request needs.
+	ErrDamaged = router.ErrDamaged
+	// ErrUnknown means that the write may have been applied, or may still be applied later.
+	ErrUnknown = router.ErrUnknown
+	// ErrInvalid means that the request is malformed or exceeds a size limit.
+	ErrInvalid = router.ErrInvalid
+)
+
+// ErrClosed accompanies ErrTryAgain or ErrUnknown when Close ended or preceded the request.
+var ErrClosed = router.ErrClosed
+
+// Client is safe for concurrent use. One Client per process is enough.
+type Client struct {
+	router         *router.Router
+	partitionCount int
+}
+
+// Open reads clusterFile, and waits for routes from the metadata service, for at most the request timeout.
+// ctx applies to Open only.
+func Open(ctx context.Context, clusterFile string, options ...Option) (*Client, error) {
+	settings, err := applyOptions(options)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := config.Load(clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	endpoint := &transport.Endpoint{ClusterID: cluster.ID, Logger: settings.logger}
+	client := &Client{router: router.New(cluster, endpoint, settings.limits), partitionCount: cluster.Partitions}
+	if err := client.router.WaitForRoutes(ctx); err != nil {
+		client.router.Close()
+		return nil, fmt.Errorf("%w (cluster file %s)", err, clusterFile)
+	}
+	return client, nil
+}
+
+// Close ends all pending requests and closes all connections. It always returns nil.
+func (c *Client) Close() error {
+	c.router.Close()
+	return nil
+}
+
+// PartitionCount returns the number of partitions of the cluster.
+func (c *Client) PartitionCount() int { return c.partitionCount }
+
+// PartitionForKey returns the partition that holds key.
+func (c *Client) PartitionForKey(key []byte) int {
+	return int(proto.PartitionForKey(key, c.partitionCount))
+}
+
+// Get returns the value of key, and whether key exists.
+func (c *Client) Get(ctx context.Context, key []byte) (value []byte, found bool, err error) {
+	result := c.executeRequest(ctx, Request{Operation: OperationGet, Key: key})
+	return result.Value, result.Found, result.Err
+}
+
+// Exists reports whether key exists.
+func (c *Client) Exists(ctx context.Context, key []byte) (bool, error) {
+	result := c.executeRequest(ctx, Request{Operation: OperationExists, Key: key})
+	return result.Found, result.Err
+}
+
+// Put sets key to value, and returns once at least two replicas hold the write durably.
+func (c *Client) Put(ctx context.Context, key, value []byte) (Receipt, error) {
+	result := c.executeRequest(ctx, Request{Operation: OperationSet, Key: key, Value: value})
+	return result.Receipt, result.Err
+}
+
+// Delete removes key, and reports whether it existed.
+func (c *Client) Delete(ctx context.Context, key []byte) (existed bool, receipt Receipt, err error) {
+	result := c.executeRequest(ctx, Request{Operation: OperationDelete, Key: key})
+	return result.Found, result.Receipt, result.Err
+}
+
+// Scan yields all keys, by partition and then in byte order. A key that exists throughout the scan is
+// yielded exactly once. The scan ends with an error at the first partition that it cannot read.
+func (c *Client) Scan(ctx context.Context) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for cursor := (router.Cursor{}); int(cursor.Partition) < c.partitionCount; {
+			keys, next, err := c.router.Scan(ctx, cursor, proto.MaxScanLimit)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, key := range keys {
+				if !yield(key, nil) {
+					return
+				}
+			}
+			cursor = next
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package router
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// Request is one operation. Key and Value must never change after Submit: a write to a socket may still
+// read them when the request has ended.
+type Request struct {
+	Operation proto.Operation
+	Key       []byte
+	Value     []byte
+	// Timeout bounds the request with its retries. Zero means Config.Timeout.
+	Timeout time.Duration
+
+	// scanPartition and scanLimit belong to proto.OperationScan.
+	scanPartition proto.PartitionID
+	scanLimit     int
+}
+
+// CheckSizes refuses a key or value above its limit.
+func CheckSizes(key, value []byte) error {
+	switch {
+	case len(key) > proto.MaxKeySize:
+		return fmt.Errorf("%w: key has %d bytes, limit is %d", ErrInvalid, len(key), proto.MaxKeySize)
+	case len(value) > proto.MaxValueSize:
+		return fmt.Errorf("%w: value has %d bytes, limit is %d", ErrInvalid, len(value), proto.MaxValueSize)
+	}
+	return nil
+}
+
+// Callback receives either a response with proto.StatusOK or an error. It must not block. response.Value
+// shares a buffer with other responses, so a callback copies it to keep or change it.
+type Callback func(response *proto.Response, err error)
+
+// Call is a pending request. It is in one of three states:
+//
+//	waiting    link == nil                     for a route, or for wakeTime to retry
+//	queued     link != nil, connection == nil  in link.queue; no byte of it has been written
+//	in flight  connection != nil               in connection.inFlight; the node may have received it
+type Call struct {
+	// request.ID is new in each attempt, so the response to an abandoned attempt matches no call.
+	request  proto.Request
+	callback Callback
+
+	// Times are readings of Router.readClock. wakeTime is at most deadline.
+	deadline time.Duration
+	wakeTime time.Duration
+	// attemptsStart is the time of Submit or of the last route change. The back-off grows from it.
+	attemptsStart time.Duration
+	// heapIndex is the index in Router.timers, or -1 once the call has ended.
+	heapIndex int
+
+	link       *nodeLink
+	connection *connection
+	// err is the error of the last attempt and, once the call has ended, its outcome.
+	err error
+
+	routeElement listElement
+	queueElement listElement
+}
+
+func (c *Call) isWrite() bool {
+	return c.request.Operation == proto.OperationSet || c.request.Operation == proto.OperationDelete
+}
+
+func (c *Call) getSize() int { return len(c.request.Key) + len(c.request.Value) }
+
+func (c *Call) newError(class, cause error) error {
+	err := &requestError{class: class, partition: c.request.Partition, cause: cause}
+	if c.link != nil {
+		err.node = c.link.name
+	}
+	return err
+}
+
+// detach puts the call in the waiting state.
+func (c *Call) detach() {
+	switch {
+	case c.connection != nil:
+		delete(c.connection.inFlight, c.request.ID)
+	case c.link != nil:
+		c.link.queue.remove(&c.queueElement)
+	default:
+		return
+	}
+	c.link.callCount--
+	c.link, c.connection = nil, nil
+}
+
+// callList is an intrusive FIFO list: unlike container/list, it allocates nothing per element.
+type callList struct{ head, tail *listElement }
+
+type listElement struct {
+	previous, next *listElement
+	call           *Call
+}
+
+func (l *callList) pushBack(element *listElement, call *Call) {
+	*element = listElement{previous: l.tail, call: call}
+	if l.tail == nil {
+		l.head = element
+	} else {
+		l.tail.next = element
+	}
+	l.tail = element
+}
+
+func (l *callList) remove(element *listElement) {
+	if element.previous == nil {
+		l.head = element.next
+	} else {
+		element.previous.next = element.next
+	}
+	if element.next == nil {
+		l.tail = element.previous
+	} else {
+		element.next.previous = element.previous
+	}
+	*element = listElement{}
+}

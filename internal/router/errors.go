@@ -1,0 +1,84 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// Error classes. Every error of a Router matches exactly one, and its text begins with the RESP prefix.
+var (
+	ErrUnavailable = errors.New("UNAVAILABLE no proven replica")
+	ErrReadOnly    = errors.New("READONLY one live replica")
+	ErrTryAgain    = errors.New("TRYAGAIN request not applied")
+	ErrDamaged     = errors.New("DAMAGED no copy can supply a block")
+	ErrUnknown     = errors.New("UNKNOWN the write may have been applied")
+	ErrInvalid     = errors.New("ERR invalid request")
+)
+
+// Causes that accompany a class.
+var (
+	// ErrClosed is the cause for a request that a closed Router ended or refused.
+	ErrClosed = errors.New("client is closed")
+
+	errOverloaded    = errors.New("too many pending requests")
+	errNoRoutes      = errors.New("no metadata member has sent routes")
+	errReconfiguring = errors.New("partition is reconfiguring")
+)
+
+// requestError formats its text on demand, because an outage fails many requests under the Router's mutex.
+type requestError struct {
+	class     error
+	partition proto.PartitionID
+	// node is the name of the node concerned, or empty.
+	node string
+	// cause may be nil.
+	cause error
+}
+
+func (e *requestError) Error() string {
+	text := fmt.Sprintf("%v: partition %d", e.class, e.partition)
+	if e.node != "" {
+		text += " on " + e.node
+	}
+	if e.cause != nil {
+		text += ": " + e.cause.Error()
+	}
+	return text
+}
+
+func (e *requestError) Is(target error) bool { return target == e.class }
+
+func (e *requestError) Unwrap() error { return e.cause }
+
+// classifyStatus returns the error class of a response whose status is not proto.StatusOK.
+func classifyStatus(status proto.Status, isWrite bool) error {
+	switch status {
+	case proto.StatusWrongNode, proto.StatusTryAgain:
+		return ErrTryAgain
+	case proto.StatusUnavailable:
+		return ErrUnavailable
+	case proto.StatusReadOnly:
+		return ErrReadOnly
+	case proto.StatusDamaged:
+		return ErrDamaged
+	case proto.StatusInvalid:
+		return ErrInvalid
+	}
+	if isWrite {
+		return ErrUnknown
+	}
+	return ErrTryAgain
+}
+
+// describeResponse returns the cause of a response whose status is not proto.StatusOK, or nil.
+func describeResponse(response *proto.Response) error {
+	switch {
+	case response.Detail != "":
+		return errors.New(response.Detail)
+	case response.Status == proto.StatusWrongNode:
+		return errReconfiguring
+	}
+	return nil
+}

@@ -1,0 +1,229 @@
+// Package router is the engine of the Go client and of the RESP server. It follows the routes that the
+// metadata service publishes, batches requests on one connection per node, and retries what is safe to
+// retry: reads, and writes that were certainly not applied.
+//
+// One mutex guards all state, and is never held during I/O or a callback. Each pending call is in the list
+// of its partition and in one heap of wake-up times, so a route change or a timeout costs time only for
+// the calls that it affects. There is no goroutine or timer per call.
+package router
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/transport"
+)
+
+// stallTimeout is the silence after which a node with pending calls counts as stalled, for admission.
+const stallTimeout = 100 * time.Millisecond
+
+// Config holds the limits of a Router. All must be positive.
+type Config struct {
+	// Timeout is the default of Request.Timeout.
+	Timeout time.Duration
+	// MaxPendingRequests and MaxPendingBytes bound the requests that have not ended, and their keys and values.
+	MaxPendingRequests int
+	MaxPendingBytes    int
+}
+
+// Router sends requests to the nodes that serve their partitions. It is safe for concurrent use.
+type Router struct {
+	cluster   *config.Cluster
+	endpoint  *transport.Endpoint
+	config    Config
+	startTime time.Time
+	// ctx ends at Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// routesReceived is closed when the first routes have been applied.
+	routesReceived chan struct{}
+
+	mutex sync.Mutex
+	// routes is indexed by partition, and is nil until the first use.
+	routes []route
+	links  map[proto.NodeID]*nodeLink
+	// timers holds every pending call. timer fires at timerTime, which is no later than any wakeTime.
+	timers    callHeap
+	timer     *time.Timer
+	timerTime time.Duration
+	// failed holds the calls whose callbacks unlockAndNotify has yet to run.
+	failed         []*Call
+	pendingBytes   int
+	lastRequestID  uint64
+	lastSubmitTime time.Duration
+	closed         bool
+}
+
+// New returns a Router that has no routing table, goroutine or connection until its first use.
+func New(cluster *config.Cluster, endpoint *transport.Endpoint, limits Config) *Router {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Router{
+		cluster: cluster, endpoint: endpoint, config: limits, startTime: time.Now(),
+		ctx: ctx, cancel: cancel, routesReceived: make(chan struct{}), timerTime: timerDisarmed,
+	}
+}
+
+// ensureStarted allocates the routing table and subscribes to routes, once.
+func (r *Router) ensureStarted() {
+	if r.routes != nil {
+		return
+	}
+	r.routes = make([]route, r.cluster.Partitions)
+	for index := range r.routes {
+		r.routes[index].state = proto.RouteReconfiguring
+	}
+	r.links = make(map[proto.NodeID]*nodeLink)
+	r.timer = time.AfterFunc(timerDisarmed, r.handleTimer)
+	r.lastSubmitTime = r.readClock()
+	startSubscription(r)
+}
+
+// WaitForRoutes waits until the first routes have arrived, for at most Config.Timeout.
+func (r *Router) WaitForRoutes(ctx context.Context) error {
+	r.mutex.Lock()
+	r.ensureStarted()
+	r.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
+	defer cancel()
+	select {
+	case <-r.routesReceived:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w: %w", ErrTryAgain, errNoRoutes, ctx.Err())
+	}
+}
+
+// Submit starts request, and never blocks. It either returns an error, or calls callback exactly once
+// from another goroutine. Pending requests have no order among them.
+func (r *Router) Submit(request Request, callback Callback) (*Call, error) {
+	if err := CheckSizes(request.Key, request.Value); err != nil {
+		return nil, err
+	}
+	partition := request.scanPartition
+	if request.Operation != proto.OperationScan {
+		partition = proto.PartitionForKey(request.Key, r.cluster.Partitions)
+	}
+	now := r.readClock()
+	deadline := now + min(cmp.Or(request.Timeout, r.config.Timeout), timerDisarmed/2)
+	call := &Call{
+		request: proto.Request{
+			Operation: request.Operation, Partition: partition,
+			Key: request.Key, Value: request.Value, Limit: request.scanLimit,
+		},
+		callback: callback, deadline: deadline, wakeTime: deadline, attemptsStart: now,
+	}
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.closed {
+		return nil, call.newError(ErrTryAgain, ErrClosed)
+	}
+	r.ensureStarted()
+	r.lastSubmitTime = now
+	route := &r.routes[partition]
+	if err := route.checkCall(call); err != nil {
+		return nil, err
+	}
+	if !r.hasCapacity(route, now) {
+		return nil, call.newError(ErrTryAgain, errOverloaded)
+	}
+	r.pendingBytes += call.getSize()
+	route.calls.pushBack(&call.routeElement, call)
+	heap.Push(&r.timers, call)
+	r.armTimer(now)
+	if route.link != nil {
+		route.link.enqueueCall(call, now)
+	}
+	return call, nil
+}
+
+// hasCapacity reserves the second half of the limits for nodes that respond, so that calls which wait
+// for failed nodes cannot exclude the calls of healthy partitions.
+func (r *Router) hasCapacity(route *route, now time.Duration) bool {
+	divisor := 2
+	if link := route.link; link != nil && (link.callCount == 0 || now-link.progressTime < stallTimeout) {
+		divisor = 1
+	}
+	return len(r.timers)*divisor < r.config.MaxPendingRequests &&
+		r.pendingBytes*divisor < r.config.MaxPendingBytes
+}
+
+// Execute is Submit that waits for the outcome. The end of ctx ends the request as a timeout would.
+func (r *Router) Execute(ctx context.Context, request Request) (*proto.Response, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrTryAgain, err)
+	}
+	var result *proto.Response
+	done := make(chan error, 1)
+	call, err := r.Submit(request, func(response *proto.Response, err error) {
+		result = response
+		done <- err
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case err = <-done:
+	case <-ctx.Done():
+		r.mutex.Lock()
+		if call.heapIndex >= 0 {
+			r.abortCall(call, ctx.Err())
+		}
+		r.unlockAndNotify()
+		err = <-done
+	}
+	return result, err
+}
+
+// Close ends every pending request, and refuses later ones.
+func (r *Router) Close() {
+	r.mutex.Lock()
+	defer r.unlockAndNotify()
+	r.closed = true
+	r.cancel()
+	for len(r.timers) > 0 {
+		r.abortCall(r.timers[len(r.timers)-1], ErrClosed)
+	}
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+}
+
+// removeCall ends call. The caller runs its callback after it has released the mutex.
+func (r *Router) removeCall(call *Call) {
+	call.detach()
+	r.routes[call.request.Partition].calls.remove(&call.routeElement)
+	heap.Remove(&r.timers, call.heapIndex)
+	r.pendingBytes -= call.getSize()
+}
+
+func (r *Router) failCall(call *Call, err error) {
+	r.removeCall(call)
+	call.err = err
+	r.failed = append(r.failed, call)
+}
+
+// abortCall ends a call that has no response.
+func (r *Router) abortCall(call *Call, cause error) {
+	class := ErrTryAgain
+	if call.isWrite() && call.connection != nil {
+		class = ErrUnknown
+	}
+	r.failCall(call, call.newError(class, cause))
+}
+
+// unlockAndNotify releases the mutex, and then runs the callbacks of the calls that failed under it.
+func (r *Router) unlockAndNotify() {
+	failed := r.failed
+	r.failed = nil
+	r.mutex.Unlock()
+	for _, call := range failed {
+		call.callback(nil, call.err)
+	}
+}

@@ -1,0 +1,105 @@
+package router
+
+import (
+	"container/heap"
+	"errors"
+	"math"
+	"time"
+)
+
+const (
+	minBackoff = time.Millisecond
+	maxBackoff = 100 * time.Millisecond
+	// timerDisarmed is the value of Router.timerTime when no wake-up is scheduled.
+	timerDisarmed = time.Duration(math.MaxInt64)
+)
+
+var errNoResponse = errors.New("no response before the timeout")
+
+// callHeap orders calls by wakeTime. It implements heap.Interface.
+type callHeap []*Call
+
+func (h callHeap) Len() int           { return len(h) }
+func (h callHeap) Less(i, j int) bool { return h[i].wakeTime < h[j].wakeTime }
+
+func (h callHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *callHeap) Push(element any) {
+	call := element.(*Call)
+	call.heapIndex = len(*h)
+	*h = append(*h, call)
+}
+
+func (h *callHeap) Pop() any {
+	last := len(*h) - 1
+	call := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	call.heapIndex = -1
+	return call
+}
+
+// computeBackoff returns the delay before the next attempt, after attempts have failed for elapsed. The
+// delay adds at most a quarter to any wait.
+func computeBackoff(elapsed time.Duration) time.Duration {
+	return min(max(elapsed/4, minBackoff), maxBackoff)
+}
+
+// readClock returns the monotonic time since New.
+func (r *Router) readClock() time.Duration { return time.Since(r.startTime) }
+
+func (r *Router) setWakeTime(call *Call, wakeTime, now time.Duration) {
+	call.wakeTime = wakeTime
+	heap.Fix(&r.timers, call.heapIndex)
+	r.armTimer(now)
+}
+
+// armTimer only ever moves the timer earlier, so requests that end in time do not touch it.
+func (r *Router) armTimer(now time.Duration) {
+	if len(r.timers) > 0 && r.timers[0].wakeTime < r.timerTime {
+		r.timerTime = r.timers[0].wakeTime
+		r.timer.Reset(r.timerTime - now)
+	}
+}
+
+// scheduleRetry handles an attempt that certainly had no effect.
+func (r *Router) scheduleRetry(call *Call, cause error, now time.Duration) {
+	call.err = call.newError(ErrTryAgain, cause)
+	call.detach()
+	// An attempt just before the deadline would turn a write that is certainly not applied into ErrUnknown.
+	if backoff := computeBackoff(now - call.attemptsStart); now+2*backoff < call.deadline {
+		r.setWakeTime(call, now+backoff, now)
+	}
+}
+
+func (r *Router) handleTimer() {
+	r.mutex.Lock()
+	defer r.unlockAndNotify()
+	now := r.readClock()
+	for len(r.timers) > 0 && r.timers[0].wakeTime <= now {
+		if call := r.timers[0]; call.deadline <= now {
+			r.expireCall(call)
+		} else {
+			r.redispatchCall(call, now)
+		}
+	}
+	r.timerTime = timerDisarmed
+	r.armTimer(now)
+}
+
+func (r *Router) expireCall(call *Call) {
+	switch {
+	case call.link != nil && call.connection == nil && call.link.dialErr != nil:
+		r.abortCall(call, call.link.dialErr)
+	case call.link != nil:
+		r.abortCall(call, errNoResponse)
+	case call.err != nil:
+		r.failCall(call, call.err)
+	case !r.hasRoutes():
+		r.abortCall(call, errNoRoutes)
+	default:
+		r.abortCall(call, errReconfiguring)
+	}
+}
