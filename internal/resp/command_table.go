@@ -1,0 +1,100 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// replyKind is the shape of the reply to a command on keys.
+type replyKind uint8
+
+const (
+	replyOK replyKind = iota
+	replyReceipt
+	replyCount
+	replyValue
+	replyValues
+)
+
+// commandSpec describes one command. Argument counts and positions exclude the name, and positions start at 1.
+type commandSpec struct {
+	name         string
+	usage        string
+	minArguments int
+	maxArguments int
+	// valuePosition is the argument that may be as large as a value, or 0.
+	valuePosition int
+	// handle computes the reply on the connection's goroutine. It is nil for a command on keys.
+	handle func(c *connection, arguments [][]byte) ([]byte, error)
+	// operation runs on each key of a command on keys.
+	operation proto.Operation
+	reply     replyKind
+}
+
+const unlimited = math.MaxInt
+
+var commandSpecs = []commandSpec{
+	{name: "GET", usage: "key", minArguments: 1, maxArguments: 1, operation: proto.OperationGet, reply: replyValue},
+	{
+		name: "SET", usage: "key value", minArguments: 2, maxArguments: 2, valuePosition: 2,
+		operation: proto.OperationSet, reply: replyOK,
+	},
+	{
+		name: "PUT", usage: "key value", minArguments: 2, maxArguments: 2, valuePosition: 2,
+		operation: proto.OperationSet, reply: replyReceipt,
+	},
+	{
+		name: "DEL", usage: "key [key ...]", minArguments: 1, maxArguments: unlimited,
+		operation: proto.OperationDelete, reply: replyCount,
+	},
+	{
+		name: "EXISTS", usage: "key [key ...]", minArguments: 1, maxArguments: unlimited,
+		operation: proto.OperationExists, reply: replyCount,
+	},
+	{
+		name: "MGET", usage: "key [key ...]", minArguments: 1, maxArguments: unlimited,
+		operation: proto.OperationGet, reply: replyValues,
+	},
+	{name: "SCAN", usage: "cursor [MATCH pattern] [COUNT count]", minArguments: 1, maxArguments: 7, handle: handleScan},
+	{name: "PING", usage: "[message]", maxArguments: 1, valuePosition: 1, handle: handlePing},
+	{name: "ECHO", usage: "message", minArguments: 1, maxArguments: 1, valuePosition: 1, handle: handlePing},
+	{name: "HELLO", usage: "[2|3 [AUTH user password] [SETNAME name]]", maxArguments: 6, handle: handleHello},
+	{name: "AUTH", usage: "[user] password", minArguments: 1, maxArguments: 2, handle: handleAuth},
+	{name: "INFO", usage: "[section ...]", maxArguments: 32, handle: handleInfo},
+	{name: "QUIT", usage: "without arguments", handle: handleQuit},
+}
+
+// findCommand returns the command name, if it accepts argumentCount arguments.
+func findCommand(name []byte, argumentCount int) (*commandSpec, error) {
+	for index := range commandSpecs {
+		switch spec := &commandSpecs[index]; {
+		case !isKeyword(name, spec.name):
+		case argumentCount < spec.minArguments || argumentCount > spec.maxArguments:
+			return nil, fmt.Errorf("ERR wrong number of arguments or unsupported option: expected %s %s", spec.name, spec.usage)
+		case argumentCount > maxArgumentCount:
+			return nil, fmt.Errorf("ERR command has %d arguments, limit is %d", argumentCount, maxArgumentCount)
+		default:
+			return spec, nil
+		}
+	}
+	return nil, fmt.Errorf("ERR unknown command '%s'", quoteInput(name))
+}
+
+// getArgumentLimit returns what an error message calls the argument at position, and its size limit.
+func (s *commandSpec) getArgumentLimit(position int) (description string, limit int) {
+	switch {
+	case position == s.valuePosition:
+		return "value", proto.MaxValueSize
+	case s.handle == nil:
+		return "key", proto.MaxKeySize
+	}
+	return "argument", proto.MaxKeySize
+}
+
+// isKeyword compares argument with an ASCII keyword, ignoring case.
+func isKeyword(argument []byte, keyword string) bool {
+	return len(argument) == len(keyword) && bytes.EqualFold(argument, []byte(keyword))
+}

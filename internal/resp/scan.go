@@ -1,0 +1,109 @@
+package resp
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/router"
+)
+
+const (
+	defaultScanCount = 10
+	maxPatternSize   = 1 << 10
+	// handleBits is the number of low bits of a RESP cursor that identify a key. The high bits are the partition.
+	handleBits = 40
+	// maxCursorCount is the number of cursors whose keys a node remembers.
+	maxCursorCount = 4096
+)
+
+// cursorTable converts between router cursors and the unsigned 64-bit cursors of RESP. Handle 0 is the
+// start of a partition. Other handles are random, so one from another node or run is unknown here, and
+// restarts its partition: a scan may then repeat keys, but skips none.
+type cursorTable struct {
+	mutex sync.Mutex
+	keys  map[uint64][]byte
+	// order lists the entries of keys, oldest first.
+	order []uint64
+}
+
+func (t *cursorTable) encodeCursor(cursor router.Cursor) uint64 {
+	encoded := uint64(cursor.Partition) << handleBits
+	if len(cursor.Key) == 0 {
+		return encoded
+	}
+	encoded |= 1 + rand.Uint64N(1<<handleBits-1)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.keys == nil {
+		t.keys = make(map[uint64][]byte)
+	}
+	if len(t.order) == maxCursorCount {
+		delete(t.keys, t.order[0])
+		t.order = t.order[1:]
+	}
+	t.keys[encoded], t.order = cursor.Key, append(t.order, encoded)
+	return encoded
+}
+
+func (t *cursorTable) decodeCursor(encoded uint64) router.Cursor {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return router.Cursor{Partition: proto.PartitionID(encoded >> handleBits), Key: t.keys[encoded]}
+}
+
+// handleScan runs alone in its pipeline: after all earlier commands, and before all later ones.
+func handleScan(c *connection, arguments [][]byte) ([]byte, error) {
+	server := c.server
+	encoded, err := strconv.ParseUint(string(arguments[0]), 10, 64)
+	if err != nil || encoded>>handleBits >= uint64(server.cluster.Partitions) {
+		return nil, fmt.Errorf("ERR invalid cursor '%s'", quoteInput(arguments[0]))
+	}
+	pattern, count, err := parseScanOptions(arguments[1:])
+	if err != nil {
+		return nil, err
+	}
+	c.pipeline.waitForOperations()
+	keys, next, err := server.router.Scan(server.socketCtx, server.cursors.decodeCursor(encoded), count)
+	if err != nil {
+		return nil, err
+	}
+	if int(next.Partition) == server.cluster.Partitions {
+		next = router.Cursor{}
+	}
+	keys = slices.DeleteFunc(keys, func(key []byte) bool { return !matchGlob(pattern, key) })
+	reply := redcon.AppendBulkUint(redcon.AppendArray(nil, 2), server.cursors.encodeCursor(next))
+	reply = redcon.AppendArray(reply, len(keys))
+	for _, key := range keys {
+		reply = redcon.AppendBulk(reply, key)
+	}
+	if !c.pipeline.memory.hasCapacity(int64(len(reply))) {
+		return nil, errNoMemory
+	}
+	return reply, nil
+}
+
+func parseScanOptions(options [][]byte) (pattern []byte, count int, err error) {
+	pattern, count = []byte("*"), defaultScanCount
+	for option := range slices.Chunk(options, 2) {
+		switch {
+		case len(option) == 2 && isKeyword(option[0], "MATCH"):
+			if pattern = option[1]; len(pattern) > maxPatternSize {
+				return nil, 0, fmt.Errorf("ERR pattern has %d bytes, limit is %d", len(pattern), maxPatternSize)
+			}
+		case len(option) == 2 && isKeyword(option[0], "COUNT"):
+			if count, err = strconv.Atoi(string(option[1])); err != nil || count < 1 {
+				return nil, 0, errors.New("ERR COUNT must be a positive integer")
+			}
+		default:
+			return nil, 0, fmt.Errorf("ERR unsupported or incomplete SCAN option '%s'", quoteInput(option[0]))
+		}
+	}
+	return pattern, count, nil
+}
