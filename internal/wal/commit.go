@@ -71,7 +71,7 @@ func (l *Log) planStep() (step commitStep, requiredSectorCount int, err error) {
 		l.outgoing.clearRecords()
 		l.incoming, l.outgoing = l.outgoing, l.incoming
 		l.unwritten = l.outgoing
-		l.batchSectorCount = l.outgoing.countRequiredSectors()
+		l.peakBatchSectorCount = max(l.peakBatchSectorCount, l.outgoing.countRequiredSectors())
 	}
 	if l.active != nil {
 		step.records = l.unwritten.getPrefix(l.applyRotation(), l.active.unallocated.countUsableSectors())

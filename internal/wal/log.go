@@ -65,8 +65,8 @@ type Log struct {
 	// spares is the empty segments, and free is the reclaimed files that can become spares.
 	spares, free   []fileName
 	lastFileNumber uint64
-	// batchSectorCount is the size of the latest batch, which is the measure of the write rate.
-	batchSectorCount int
+	// peakBatchSectorCount is the measure of the write rate. It decays as segments fill.
+	peakBatchSectorCount int
 	// isDiskFull means that the last preallocation failed with ENOSPC.
 	isDiskFull bool
 

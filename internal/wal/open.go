@@ -43,11 +43,9 @@ func (l *Log) recoverState(visit func(Record) error) (Replay, error) {
 		return Replay{}, err
 	}
 	l.appended, l.written, l.prepared = replayed.LastLSN, replayed.LastLSN, replayed.LastLSN
-	if len(names) == 0 {
-		// The first preallocation syncs the directory.
-		return replayed.Replay, nil
+	if len(names) > 0 {
+		l.lastFileNumber = names[len(names)-1].number
 	}
-	l.lastFileNumber = names[len(names)-1].number
 	l.free = selectFiles(names, kindFree)
 	if err := l.adoptSegments(replayed); err != nil {
 		return Replay{}, err

@@ -86,6 +86,7 @@ func (l *Log) writeSideFileToReserve(side *sideFile, cause error) error {
 		}
 		return cause
 	}
+	side.name.sectorCount = reserve.sectorCount
 	// The old name must be durably gone before the file holds sectors with the new number.
 	if err := renameDurably(l.fs, reserve, side.name.replaceKind(kindTemporary)); err != nil {
 		return err
@@ -118,41 +119,44 @@ func (l *Log) releaseFiles(side *logFile) error {
 func (l *Log) detachFiles(side *logFile) (recycled, deleted []fileName, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	minSectorCount := l.getSegmentSectorCount() / 2
+	var released []*logFile
 	if l.side != nil {
-		deleted = append(deleted, l.side.name)
+		released = append(released, l.side)
 	}
 	l.side = side
-	minSectorCount := l.getSegmentSectorCount() / 2
-	count := slices.IndexFunc(l.segments, func(segment *logFile) bool { return segment.last >= side.name.cut })
-	if count < 0 {
-		count = len(l.segments)
-	}
-	released := l.segments[:count]
-	l.segments = l.segments[count:]
-	for _, segment := range released {
+	for len(l.segments) > 0 && l.segments[0].last < side.name.cut {
+		segment := l.segments[0]
+		released, l.segments = append(released, segment), l.segments[1:]
 		l.usedSectorCount -= segment.name.sectorCount
 		if l.active != nil && l.active.logFile == segment {
 			err = l.deactivateSegment()
 		}
 	}
+	recycled, deleted = l.selectRecycledFiles(released, minSectorCount)
+	return recycled, deleted, err
+}
 
-	// Used and free files together stay within MaxSize. A full disk gets back all but the reserve.
+// selectRecycledFiles keeps the newest segments of at least minSectorCount, while used and free files
+// together stay within MaxSize. On a full disk it keeps only what refills the reserve. It requires l.mutex.
+func (l *Log) selectRecycledFiles(released []*logFile, minSectorCount int) (recycled, deleted []fileName) {
 	retainedSectorCount := l.usedSectorCount
 	for _, name := range l.free {
 		retainedSectorCount += name.sectorCount
 	}
-	for _, segment := range slices.Backward(released) {
-		sectorCount := segment.name.sectorCount
-		isUseful := sectorCount >= minSectorCount && retainedSectorCount+sectorCount <= l.maxSectorCount
+	for _, file := range slices.Backward(released) {
+		sectorCount := file.name.sectorCount
+		isUseful := file.name.kind == kindSegment && sectorCount >= minSectorCount &&
+			retainedSectorCount+sectorCount <= l.maxSectorCount
 		if l.isDiskFull {
-			isUseful = len(l.spares)+len(l.free)+len(recycled) < spareCount
+			isUseful = sectorCount >= minSegmentSectorCount && len(l.spares)+len(l.free)+len(recycled) < spareCount
 		}
-		if isUseful && !segment.damaged {
-			recycled = append(recycled, segment.name)
+		if isUseful && !file.damaged {
+			recycled = append(recycled, file.name)
 			retainedSectorCount += sectorCount
 		} else {
-			deleted = append(deleted, segment.name)
+			deleted = append(deleted, file.name)
 		}
 	}
-	return recycled, deleted, err
+	return recycled, deleted
 }

@@ -54,9 +54,6 @@ func (l *Log) planSideFile(cut LSN, live []Record) (*sideFile, error) {
 }
 
 func (s *sideFile) writeFrames(file vfs.File) error {
-	if err := file.Truncate(convertToBytes(s.name.sectorCount)); err != nil {
-		return err
-	}
 	s.logFile = newLogFile(s.name)
 	var writer sectorWriter
 	var encoded batch
@@ -77,5 +74,6 @@ func (s *sideFile) writeFrames(file vfs.File) error {
 		}
 		next += LSN(len(records))
 	}
-	return nil
+	// Without holes, the file can be reused on a full disk.
+	return writeZeros(file, s.gap.start, s.gap.start+regionGap)
 }

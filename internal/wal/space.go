@@ -77,7 +77,7 @@ func (l *Log) replenishSpares() error {
 // It follows the size of the log, because Open reads the spares too, and the size of the batches,
 // because the reserve must hold those that are in flight. It requires l.mutex.
 func (l *Log) getSegmentSectorCount() int {
-	count := max(l.usedSectorCount/8, 4*l.batchSectorCount, l.maxSectorCount/512)
+	count := max(l.usedSectorCount/8, 4*l.peakBatchSectorCount, l.maxSectorCount/512)
 	return max(min(count, l.maxSectorCount/32), minSegmentSectorCount)
 }
 
@@ -175,6 +175,7 @@ func (l *Log) useSpare(requiredSectorCount int) (segment *logFile) {
 	if segment != nil {
 		// The next record is assigned now, so that a concurrent Reclaim keeps the segment.
 		segment.last = l.written + 1
+		l.peakBatchSectorCount -= l.peakBatchSectorCount / 8
 	}
 	return segment
 }
