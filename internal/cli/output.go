@@ -118,3 +118,13 @@ func formatCount[Count int | int64](count Count, noun string) string {
 	}
 	return fmt.Sprintf("%d %s", count, noun)
 }
+
+// printRows prints one line for each of the first limit rows, and one that counts the rest.
+func printRows[Row any](output io.Writer, rows []Row, limit int, formatRow func(Row) string) {
+	for _, row := range rows[:min(len(rows), limit)] {
+		fmt.Fprintln(output, formatRow(row))
+	}
+	if len(rows) > limit {
+		fmt.Fprintf(output, "  and %d more (--json lists all)\n", len(rows)-limit)
+	}
+}

@@ -48,6 +48,17 @@ Exit codes: 0 done; 1 failed or refused; 2 wrong usage; 3 the command ran, and n
 	root.PersistentFlags().Bool(jsonFlag, false, "print one JSON document on standard output")
 	addGroup(root, "Operate a cluster:",
 		newStatusCommand(),
+		newPartitionsCommand(),
+		newDiagnoseCommand(),
+		newRecoverCommand(),
+		newHistoryCommand(),
+		newCheckpointCommand(),
+		newScrubCommand(),
+		newQuarantineCommand(),
+		newDecommissionCommand(),
+	)
+	addGroup(root, "Run a cluster:",
+		newInitCommand(),
 	)
 	return root
 }

@@ -14,6 +14,7 @@ import (
 // Limits of a cluster file.
 const (
 	MinNodeCount      = proto.ReplicaCount
+	MaxNodeCount      = 4096
 	MaxPartitionCount = 1 << 20
 	maxNameLength     = 63
 )
@@ -38,15 +39,21 @@ func (c *Cluster) findInvalidField() *fieldError {
 		return newFieldError("partitions", "expected 1 to %d, found %d", MaxPartitionCount, c.Partitions)
 	case c.Recovery != RecoveryAuto && c.Recovery != RecoveryManual:
 		return newFieldError("recovery", "expected %s or %s, found %q", RecoveryAuto, RecoveryManual, c.Recovery)
-	case len(c.Metas) != 1 && len(c.Metas) != 3 && len(c.Metas) != 5:
-		return newFieldError("metas", "expected 1, 3 or 5 metadata members, found %d", len(c.Metas))
-	case len(c.Nodes) < MinNodeCount:
-		return newFieldError("nodes", "expected at least %d nodes, found %d", MinNodeCount, len(c.Nodes))
 	}
 	if err := c.Settings.findInvalidField(); err != nil {
 		return err.addPrefix("settings")
 	}
-	return cmp.Or(checkName("id", c.ID), c.findInvalidProcess())
+	return cmp.Or(checkName("id", c.ID), checkProcessCounts(len(c.Metas), len(c.Nodes)), c.findInvalidProcess())
+}
+
+func checkProcessCounts(metaCount, nodeCount int) *fieldError {
+	if metaCount != 1 && metaCount != 3 && metaCount != 5 {
+		return newFieldError("metas", "expected 1, 3 or 5 metadata members, found %d", metaCount)
+	}
+	if nodeCount < MinNodeCount || nodeCount > MaxNodeCount {
+		return newFieldError("nodes", "expected %d to %d nodes, found %d", MinNodeCount, MaxNodeCount, nodeCount)
+	}
+	return nil
 }
 
 func (s Settings) findInvalidField() *fieldError {

@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+)
+
+func newHistoryCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "history --partition N",
+		Short: "Show a partition's drop history, seals and approvals",
+	}
+	partition := addParsedFlag(command, "partition", "partition `N`", parsePartition)
+	requireFlags(command, "partition")
+	return newOperatorCommand(command, func(o operation) error {
+		history, err := o.client.GetHistory(o.Context(), *partition.value)
+		if err != nil {
+			return err
+		}
+		return printResult(o.Command, history, func(output io.Writer) { printHistory(output, history) })
+	})
+}
+
+func printHistory(output io.Writer, history *admin.History) {
+	fmt.Fprintf(output, "Partition %d, oldest change first:\n", history.Partition)
+	printEvents(output, history.Events)
+	for _, event := range history.Events {
+		if event.RecoveryPoint == nil {
+			continue
+		}
+		fmt.Fprintf(output, "\nEpoch %d: sealed at %s", event.Epoch, formatPoint(*event.RecoveryPoint))
+		if event.Operator != "" {
+			fmt.Fprintf(output, ", approved by %s at %s", admin.Text(event.Operator), formatTime(event.Time))
+		}
+		fmt.Fprintln(output)
+		if len(event.Evidence) > 0 {
+			printSurvivors(output, event.Evidence)
+		}
+		if event.Loss != nil {
+			printLoss(output, event.Loss)
+		}
+	}
+}

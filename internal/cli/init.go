@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/config"
+)
+
+const (
+	defaultClusterFile = "cluster.yaml"
+	defaultBasePort    = 7400
+)
+
+// addSettingsFlag adds --set, and returns a function that parses it. Settings that it does not name are zero.
+func addSettingsFlag(command *cobra.Command) func() (config.Settings, error) {
+	assignments := command.Flags().StringArray("set", nil, "override a setting of the cluster file, as `NAME=VALUE` (repeatable)")
+	return func() (settings config.Settings, err error) {
+		if len(*assignments) > 0 {
+			document := strings.ReplaceAll(strings.Join(*assignments, "\n"), "=", ": ")
+			if err := config.DecodeYAML("--set", []byte(document), &settings); err != nil {
+				return settings, newUsageError("%w", err)
+			}
+		}
+		return settings, nil
+	}
+}
+
+func addRecoveryFlag(command *cobra.Command) *parsedFlag[string] {
+	return addParsedFlag(command, "recovery", "`MODE`: auto applies proven recoveries at once, manual waits for 'salvor recover' (default auto)",
+		newChoiceParser(config.RecoveryAuto, config.RecoveryManual))
+}
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init --partitions P (--meta NAME=HOST:PORT... --node NAME=RACK=HOST:PORT... | --nodes N)",
+		Short: "Write the cluster file of a new cluster",
+		Long: `Write the cluster file of a new cluster. It never overwrites a file.
+
+Each process uses two ports: PORT for cluster traffic, and the next one for operator commands (metadata
+members) or RESP (nodes). Write HOST:PORT:PORT2 to choose the second port.
+
+With --nodes, the file lists that many nodes on consecutive loopback ports, as a template to edit.`,
+		Example: `  salvor init --partitions 256 \
+    --meta m0=10.0.0.1:7400 --meta m1=10.0.1.1:7400 --meta m2=10.0.2.1:7400 \
+    --node n0=r0=10.0.0.2:7410:6379 --node n1=r1=10.0.1.2:7410:6379 --node n2=r2=10.0.2.2:7410:6379`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	path := flags.String(clusterFlag, defaultClusterFile, "cluster `FILE` to write")
+	partitionCount := addParsedFlag(command, "partitions", "partition count `P`, which cannot be changed later", parseCount)
+	metas := flags.StringArray("meta", nil, "a metadata member, as `NAME=HOST:PORT` (1, 3 or 5 times)")
+	nodes := flags.StringArray("node", nil, "a storage node, as `NAME=RACK=HOST:PORT` (at least 3 times)")
+	nodeCount := addParsedFlag(command, "nodes", "generate `N` nodes", parseCount)
+	rackCount := addParsedFlag(command, "racks", "generate `N` racks (default 3)", parseCount)
+	metaCount := addParsedFlag(command, "metas", "generate `N` metadata members (default 3)", parseCount)
+	basePort := addParsedFlag(command, "base-port", "first generated `PORT` (default 7400)", parseCount)
+	recovery, parseSettings := addRecoveryFlag(command), addSettingsFlag(command)
+	requireFlags(command, "partitions")
+	command.MarkFlagsOneRequired("node", "nodes")
+	command.MarkFlagsRequiredTogether("node", "meta")
+	for _, countFlag := range []string{"nodes", "racks", "metas", "base-port"} {
+		command.MarkFlagsMutuallyExclusive("node", countFlag)
+	}
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		settings, err := parseSettings()
+		if err != nil {
+			return err
+		}
+		cluster := config.NewCluster(*partitionCount.value)
+		cluster.Recovery, cluster.Settings = recovery.getOrDefault(config.RecoveryAuto), cluster.Settings.ApplyOverrides(settings)
+		if nodeCount.value == nil {
+			err = addListedProcesses(cluster, *metas, *nodes)
+		} else {
+			err = cluster.AddLoopbackProcesses(metaCount.getOrDefault(config.DefaultMetaCount), *nodeCount.value,
+				rackCount.getOrDefault(config.DefaultRackCount), newPortSequence(basePort.getOrDefault(defaultBasePort)))
+		}
+		if err := cmp.Or(err, cluster.Validate()); err != nil {
+			return newUsageError("%w", err)
+		}
+		if _, err := os.Lstat(*path); err == nil {
+			return fmt.Errorf("%s exists; a new file has a new cluster ID, which the existing data directories would refuse", *path)
+		}
+		if err := cluster.Save(*path); err != nil {
+			return err
+		}
+		return printResult(command, map[string]string{"cluster_file": *path, "id": cluster.ID}, func(output io.Writer) {
+			fmt.Fprintf(output, "Wrote %s: %s, %s, %s.\nCopy it to every machine, and start each process:\n", *path,
+				formatCount(len(cluster.Metas), "metadata member"), formatCount(len(cluster.Nodes), "node"), formatCount(cluster.Partitions, "partition"))
+			fmt.Fprintf(output, "  %s\n", formatCommandLine("meta --name "+cluster.Metas[0].Name+" --data-dir DIR [--listen HOST]", *path))
+			fmt.Fprintf(output, "  %s\n", formatCommandLine("node --name "+cluster.Nodes[0].Name+" --data-dir DIR [--listen HOST]", *path))
+		})
+	}
+	return command
+}
+
+func newPortSequence(firstPort int) func(count int) ([]int, error) {
+	return func(count int) (ports []int, _ error) {
+		for offset := range count {
+			ports = append(ports, firstPort+offset)
+		}
+		return ports, nil
+	}
+}
+
+func addListedProcesses(cluster *config.Cluster, metas, nodes []string) error {
+	for _, text := range metas {
+		name, addresses, _ := strings.Cut(text, "=")
+		address, adminAddress, ok := parseAddressPair(addresses)
+		if !ok {
+			return fmt.Errorf("--meta: expected NAME=HOST:PORT or NAME=HOST:PORT:ADMIN_PORT, found %q", text)
+		}
+		cluster.Metas = append(cluster.Metas, config.Meta{Name: name, Address: address, AdminAddress: adminAddress})
+	}
+	for _, text := range nodes {
+		name, location, _ := strings.Cut(text, "=")
+		rack, addresses, _ := strings.Cut(location, "=")
+		address, clientAddress, ok := parseAddressPair(addresses)
+		if !ok {
+			return fmt.Errorf("--node: expected NAME=RACK=HOST:PORT or NAME=RACK=HOST:PORT:RESP_PORT, found %q", text)
+		}
+		cluster.Nodes = append(cluster.Nodes, config.Node{Name: name, Rack: rack, Address: address, ClientAddress: clientAddress})
+	}
+	return nil
+}
+
+// parseAddressPair parses HOST:PORT:PORT2, or HOST:PORT, for which PORT2 is the next port.
+func parseAddressPair(text string) (first, second string, ok bool) {
+	if host, portText, err := net.SplitHostPort(text); err == nil {
+		port, err := strconv.Atoi(portText)
+		return text, net.JoinHostPort(host, strconv.Itoa(port+1)), err == nil
+	}
+	index := strings.LastIndexByte(text, ':')
+	first = text[:max(index, 0)]
+	host, _, err := net.SplitHostPort(first)
+	return first, net.JoinHostPort(host, text[index+1:]), err == nil
+}

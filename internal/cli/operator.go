@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/config"
+)
+
+// operation is the context of one run of an operator command.
+type operation struct {
+	*cobra.Command
+	arguments []string
+	cluster   *config.Cluster
+	client    *admin.Client
+}
+
+// newOperatorCommand completes command with --cluster, and with a RunE that connects to the cluster and calls run.
+func newOperatorCommand(command *cobra.Command, run func(operation) error) *cobra.Command {
+	addClusterFlag(command)
+	if command.Args == nil {
+		command.Args = cobra.NoArgs
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		cluster, err := loadCluster(command)
+		if err != nil {
+			return err
+		}
+		return run(operation{command, arguments, cluster, admin.NewClient(cluster)})
+	}
+	return command
+}
+
+// getClusterArgument returns the value of --cluster, which suggested commands repeat.
+func (o operation) getClusterArgument() string { return o.Flag(clusterFlag).Value.String() }
+
+// formatCommandLine returns a salvor command line that can be pasted into a shell. clusterFile may be empty.
+func formatCommandLine(arguments, clusterFile string) string {
+	if clusterFile == "" {
+		return "salvor " + arguments
+	}
+	return "salvor " + arguments + " --cluster " + quoteArgument(clusterFile)
+}
+
+func quoteArgument(argument string) string {
+	const safeCharacters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_-+=:,./@"
+	if argument != "" && strings.Trim(argument, safeCharacters) == "" {
+		return argument
+	}
+	return "'" + strings.ReplaceAll(argument, "'", `'\''`) + "'"
+}

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/user"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+func newRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover [--wait 5m] [--partition N [--accept-loss TOKEN]]",
+		Short: "Apply every proven recovery, or approve one loss report",
+		Long: `Apply every proven recovery. This never loses an acknowledged write, and is safe to interrupt and repeat.
+
+With --accept-loss, approve the loss report of one partition, which 'salvor diagnose --partition N' shows
+with its token. If the report has changed since, the token is refused. There is no bulk approval.
+
+The exit code is 3 if a partition is still dead.`,
+	}
+	wait := addParsedFlag(command, "wait", "follow nodes as they rejoin for up to `DURATION` (default: use only the nodes that are alive)", parseDuration)
+	partition := addParsedFlag(command, "partition", "recover only partition `N`", parsePartition)
+	token := addParsedFlag(command, "accept-loss", "approve the loss report that `TOKEN` identifies", parseToken)
+	return newOperatorCommand(command, func(o operation) error {
+		if token.value != nil && partition.value == nil {
+			return newUsageError("--accept-loss needs exactly one --partition: there is no bulk approval")
+		}
+		recovery, err := runRecovery(o, partition.value, token.value, wait.getOrDefault(0))
+		if err != nil {
+			return err
+		}
+		err = printResult(o.Command, recovery, func(output io.Writer) { printRecovery(output, recovery, o.getClusterArgument()) })
+		if err == nil && (len(recovery.Unrecovered) > 0 || recovery.InProgress > 0) {
+			return errNotAllWell
+		}
+		return err
+	})
+}
+
+func parseToken(text string) (string, error) {
+	if text == "" || strings.ContainsAny(text, ", \t\n") {
+		return "", errors.New("expected the token of one loss report")
+	}
+	return text, nil
+}
+
+func runRecovery(o operation, partition *proto.PartitionID, token *string, wait time.Duration) (*admin.Recovery, error) {
+	printProgress := newProgressPrinter(o.ErrOrStderr())
+	progress := func(recovery *admin.Recovery) {
+		printProgress("%d recovered, %d dead, %d in progress", len(recovery.Recovered), len(recovery.Unrecovered), recovery.InProgress)
+	}
+	switch {
+	case partition == nil:
+		return o.client.RecoverAll(o.Context(), wait, progress)
+	case token == nil:
+		return o.client.RecoverPartition(o.Context(), *partition, wait, progress)
+	}
+	operator, err := getOperatorName()
+	if err != nil {
+		return nil, err
+	}
+	answer, err := o.client.Approve(o.Context(), *partition, *token, operator)
+	if errors.As(err, new(*admin.RefusalError)) {
+		return nil, fmt.Errorf("the approval was refused: %w\nRead the current report: %s", err,
+			formatCommandLine(fmt.Sprintf("diagnose --partition %d", *partition), o.getClusterArgument()))
+	} else if err != nil {
+		return nil, fmt.Errorf("the approval may or may not be recorded, and is safe to repeat: %w", err)
+	}
+	o.PrintErrf("The approval by %s is recorded.\n", operator)
+	return o.client.FollowApproval(o.Context(), *partition, answer, wait, progress)
+}
+
+// getOperatorName returns user@host. A user without a name, as in many containers, is its UID.
+func getOperatorName() (string, error) {
+	name := strconv.Itoa(os.Getuid())
+	if account, err := user.Current(); err == nil {
+		name = account.Username
+	}
+	host, err := os.Hostname()
+	return name + "@" + host, err
+}
+
+func printRecovery(output io.Writer, recovery *admin.Recovery, clusterFile string) {
+	fmt.Fprintf(output, "Recovered %s.\n", formatCount(len(recovery.Recovered), "partition"))
+	printRows(output, recovery.Recovered, maxListedRows, func(partition admin.Recovered) string {
+		return fmt.Sprintf("  partition %d at %s", partition.ID, formatPoint(partition.RecoveryPoint))
+	})
+	if recovery.InProgress > 0 {
+		fmt.Fprintf(output, "Still in progress: %s.\n", formatCount(recovery.InProgress, "partition"))
+	}
+	if len(recovery.Unrecovered) > 0 {
+		fmt.Fprintf(output, "Still dead: %s (%s).\n\nNext: %s\n", formatCount(len(recovery.Unrecovered), "partition"),
+			formatList(recovery.Unrecovered, maxListedNames), formatCommandLine("diagnose", clusterFile))
+	}
+}
