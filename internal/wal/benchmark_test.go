@@ -20,8 +20,6 @@ func openBenchmarkLog(b *testing.B) (vfs.FS, *Log) {
 	return fs, log
 }
 
-func ignoreRecord(Record) error { return nil }
-
 func commitBatch(b *testing.B, log *Log, batchSize int) {
 	for range batchSize {
 		log.Append(benchmarkHeader, benchmarkPayload)

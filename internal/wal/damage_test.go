@@ -1,0 +1,303 @@
+package wal
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+type sectorAddress struct {
+	name  fileName
+	index int
+}
+
+func openFile(t require.TestingT, fs vfs.FS, name fileName) vfs.File {
+	file, err := fs.Open(name.getPath())
+	require.NoError(t, err)
+	return file
+}
+
+func readSector(t require.TestingT, fs vfs.FS, address sectorAddress) []byte {
+	sector := make([]byte, vfs.SectorSize)
+	require.NoError(t, readPadded(openFile(t, fs, address.name), sector, address.index))
+	return sector
+}
+
+func writeSector(t require.TestingT, fs vfs.FS, address sectorAddress, sector []byte) {
+	_, err := openFile(t, fs, address.name).WriteAt(sector, convertToBytes(address.index))
+	require.NoError(t, err)
+}
+
+// unreadableFS fails each read that includes one of its sectors, until that sector is written.
+type unreadableFS struct {
+	vfs.FS
+	sectors []sectorAddress
+}
+
+type unreadableFile struct {
+	vfs.File
+	fs   *unreadableFS
+	path string
+}
+
+func (u *unreadableFS) Open(path string) (vfs.File, error) {
+	file, err := u.FS.Open(path)
+	return unreadableFile{file, u, path}, err
+}
+
+func (f unreadableFile) matchRange(offset int64, length int) func(sectorAddress) bool {
+	return func(address sectorAddress) bool {
+		start := convertToBytes(address.index)
+		return offset <= start && start < offset+int64(length) && address.name.getPath() == f.path
+	}
+}
+
+func (f unreadableFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if slices.ContainsFunc(f.fs.sectors, f.matchRange(offset, len(buffer))) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (f unreadableFile) WriteAt(buffer []byte, offset int64) (int, error) {
+	f.fs.sectors = slices.DeleteFunc(f.fs.sectors, f.matchRange(offset, len(buffer)))
+	return f.File.WriteAt(buffer, offset)
+}
+
+// buildSampleLog returns a log with a side file, recycled segments, and tables and payloads of several
+// sectors, and the records that it replays.
+func buildSampleLog(t require.TestingT) (*vfs.Memory, []Record) {
+	fs := vfs.NewMemory()
+	log, _, _ := openLog(t, fs, smallOptions)
+	for range 20 {
+		commitRecord(t, log, 100)
+	}
+	records := []Record{newRecord(5000, 0), newRecord(60, 6000), {Header: []byte("lost"), Damaged: true}, newRecord(60, 10)}
+	require.NoError(t, log.Reclaim(log.Rotate(), records))
+	for _, frameLengths := range [][][2]int{
+		{{60, 300}},
+		{{60, 0}, {60, 5000}, {60, 0}, {60, 3000}, {60, 1}},
+		{{6000, 10}, {60, 4000}},
+		{{60, 0}},
+		{{60, 20000}, {60, 20000}},
+		{{3000, 1}, {3000, 9000}},
+	} {
+		for _, lengths := range frameLengths {
+			records = append(records, appendRecord(log, lengths[0], lengths[1]))
+		}
+		syncStep(t, log)
+	}
+	syncAll(t, log)
+	require.NoError(t, log.Preallocate())
+	return fs, records
+}
+
+// findAffectedRecords returns the indexes in records of those with payload bytes in the sector.
+func findAffectedRecords(records []Record, header sectorHeader, kind fileKind) (indexes []int) {
+	first := int(header.frame.first) - 1
+	if kind == kindSegment {
+		first = slices.IndexFunc(records, func(record Record) bool { return record.LSN == header.frame.first })
+	}
+	sectorStart, offset := (header.index-header.frame.dataStart)*sectorBodyLength, header.frame.tableLength
+	for i := first; i < first+header.frame.recordCount; i++ {
+		end := offset + len(records[i].Payload)
+		if max(offset, sectorStart) < min(end, sectorStart+sectorBodyLength) {
+			indexes = append(indexes, i)
+		}
+		offset = end
+	}
+	return indexes
+}
+
+// corruptionModes maps a mode to a function that returns the new content of a sector, or nil for EIO.
+var corruptionModes = map[string]func(t *testing.T, fs vfs.FS, address sectorAddress) []byte{
+	"unreadable": func(*testing.T, vfs.FS, sectorAddress) []byte { return nil },
+	"zeroed":     func(*testing.T, vfs.FS, sectorAddress) []byte { return make([]byte, vfs.SectorSize) },
+	"bit_flip": func(t *testing.T, fs vfs.FS, address sectorAddress) []byte {
+		sector := readSector(t, fs, address)
+		sector[(address.index*address.index*37)%vfs.SectorSize] ^= 0x10
+		return sector
+	},
+	"other_offset": func(t *testing.T, fs vfs.FS, address sectorAddress) []byte {
+		return readSector(t, fs, sectorAddress{address.name, max(1-address.index, 0)})
+	},
+	"other_file_or_earlier_use": func(t *testing.T, fs vfs.FS, address sectorAddress) []byte {
+		sector := readSector(t, fs, address)
+		binary.LittleEndian.PutUint64(sector[16:], address.name.number-1)
+		binary.LittleEndian.PutUint64(sector, xxh3.Hash(sector[8:]))
+		return sector
+	},
+}
+
+func corruptSectors(t *testing.T, fs *unreadableFS, mode string, addresses ...sectorAddress) {
+	for _, address := range addresses {
+		if sector := corruptionModes[mode](t, fs.FS, address); sector != nil {
+			writeSector(t, fs, address, sector)
+		} else {
+			fs.sectors = append(fs.sectors, address)
+		}
+	}
+}
+
+func TestOneBadSectorDamagesOnlyItsPayloads(t *testing.T) {
+	original, records := buildSampleLog(t)
+	lastLSN := records[len(records)-1].LSN
+	for _, name := range append(listTestFiles(t, original, kindSide), listTestFiles(t, original, kindSegment)...) {
+		for index := range name.sectorCount {
+			address := sectorAddress{name, index}
+			header, isUsed, err := decodeSectorHeader(readSector(t, original, address), name, index)
+			require.NoError(t, err)
+			expected := slices.Clone(records)
+			if isUsed {
+				for _, i := range findAffectedRecords(records, header, name.kind) {
+					expected[i].Payload, expected[i].Damaged = nil, true
+				}
+			}
+			// A missing copy of the last frame is also what a torn write leaves, and Open rewrites it.
+			isLastCopy := header.frame.getLast() == lastLSN && index >= header.frame.copyStart
+			for mode := range corruptionModes {
+				t.Run(fmt.Sprintf("file=%d/sector=%d/%s", name.number, index, mode), func(t *testing.T) {
+					checkBadSector(t, original, mode, address, expected, isUsed && !isLastCopy)
+				})
+			}
+		}
+	}
+}
+
+func checkBadSector(t *testing.T, original *vfs.Memory, mode string, address sectorAddress, expected []Record, isDamage bool) {
+	fs := &unreadableFS{FS: original.Clone()}
+	corruptSectors(t, fs, mode, address)
+	log, records, replay := openLog(t, fs, smallOptions)
+	requireRecords(t, expected, records)
+	require.Equal(t, Replay{LastLSN: expected[len(expected)-1].LSN, DamageFound: isDamage}, replay)
+	_, damagedCount, err := log.Verify()
+	require.NoError(t, err)
+	require.Equal(t, isDamage, damagedCount == 1)
+
+	require.NoError(t, log.Reclaim(log.Rotate(), records))
+	expected = append(slices.Clone(expected), commitRecord(t, log, 5000))
+	checkedCount, damagedCount, err := log.Verify()
+	require.NoError(t, err)
+	require.Positive(t, checkedCount)
+	require.Zero(t, damagedCount)
+	_, records, replay = openLog(t, fs, smallOptions)
+	requireRecords(t, expected, records)
+	require.False(t, replay.DamageFound)
+}
+
+// buildSingleRecordFrames returns a log of one segment in which frame i is sector i, and its copy is
+// sector i from the end. The last frame has no copy yet.
+func buildSingleRecordFrames(t *testing.T, frameCount int) (fs *unreadableFS, records []Record, frames, copies []sectorAddress) {
+	fs = &unreadableFS{FS: vfs.NewMemory()}
+	log, _, _ := openLog(t, fs, Options{})
+	for i := range frameCount {
+		records = append(records, appendRecord(log, 60, 100))
+		syncStep(t, log)
+		name := log.active.name
+		frames, copies = append(frames, sectorAddress{name, i}), append(copies, sectorAddress{name, name.sectorCount - 1 - i})
+	}
+	return fs, records, frames, copies
+}
+
+func TestRecoveryDecisionTable(t *testing.T) {
+	// Records 1 to 3 are prepared. The step that wrote frame 4 and copy 3 may have been torn.
+	for _, test := range []struct {
+		name                 string
+		badFrames, badCopies []int
+		visited, damaged     []LSN
+		expected             Replay
+	}{
+		{"frame_without_copy_is_intact", nil, nil, []LSN{1, 2, 3, 4}, nil, Replay{LastLSN: 4}},
+		{"torn_copy_is_rewritten", nil, []int{3}, []LSN{1, 2, 3, 4}, nil, Replay{LastLSN: 4}},
+		{"torn_frame_is_dropped", []int{4}, nil, []LSN{1, 2, 3}, nil, Replay{LastLSN: 3}},
+		{"last_frame_with_copy_is_damage", []int{3, 4}, nil, []LSN{1, 2, 3}, []LSN{3}, Replay{LastLSN: 3, DamageFound: true}},
+		{"unprepared_frame_is_dropped_with_its_successor", []int{3}, []int{3}, []LSN{1, 2}, nil, Replay{LastLSN: 2}},
+		{"prepared_frame_without_copy_is_a_loss", []int{2}, []int{2}, []LSN{1, 3, 4}, nil, Replay{4, true, true}},
+		{"leading_frames_without_copies_are_a_loss", []int{1, 2}, []int{1, 2}, []LSN{3, 4}, nil, Replay{4, true, true}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			fs, original, frames, copies := buildSingleRecordFrames(t, 4)
+			for _, number := range test.badFrames {
+				corruptSectors(t, fs, "zeroed", frames[number-1])
+			}
+			for _, number := range test.badCopies {
+				corruptSectors(t, fs, "bit_flip", copies[number-1])
+			}
+			var expected []Record
+			for _, lsn := range test.visited {
+				record := original[lsn-1]
+				if slices.Contains(test.damaged, lsn) {
+					record.Payload, record.Damaged = nil, true
+				}
+				expected = append(expected, record)
+			}
+			for range 2 {
+				log, records, replay := openLog(t, fs, Options{})
+				requireRecords(t, expected, records)
+				require.Equal(t, test.expected, replay)
+				expected = append(expected, commitRecord(t, log, 1))
+				test.expected.LastLSN++
+			}
+		})
+	}
+}
+
+func TestOpenStoresTheMissingCopy(t *testing.T) {
+	fs, records, frames, _ := buildSingleRecordFrames(t, 2)
+	openLog(t, fs, Options{})
+	corruptSectors(t, fs, "zeroed", frames[1])
+	_, visited, _ := openLog(t, fs, Options{})
+	requireRecords(t, []Record{records[0], {LSN: 2, Header: records[1].Header, Damaged: true}}, visited)
+}
+
+func TestUnreadableTailAndCopyAreALoss(t *testing.T) {
+	fs, records, frames, copies := buildSingleRecordFrames(t, 2)
+	corruptSectors(t, fs, "unreadable", frames[1], copies[1])
+	_, visited, replay := openLog(t, fs, Options{})
+	requireRecords(t, records[:1], visited)
+	require.True(t, replay.UnidentifiedLoss)
+}
+
+func TestUnreadableDiskFailsOpenAndErasesNothing(t *testing.T) {
+	fs, records, frames, _ := buildSingleRecordFrames(t, 3)
+	for index := range frames[0].name.sectorCount {
+		corruptSectors(t, fs, "unreadable", sectorAddress{frames[0].name, index})
+	}
+	_, _, err := Open(fs, Options{}, ignoreRecord)
+	require.ErrorIs(t, err, syscall.EIO)
+	_, visited, _ := openLog(t, fs.FS, Options{})
+	requireRecords(t, records, visited)
+}
+
+func TestMissingFileIsALoss(t *testing.T) {
+	original, _ := buildSampleLog(t)
+	for _, kind := range []fileKind{kindSide, kindSegment} {
+		fs := original.Clone()
+		name := listTestFiles(t, fs, kind)[0]
+		require.NoError(t, openFile(t, fs, name).Truncate(0))
+		_, _, replay := openLog(t, fs, smallOptions)
+		require.True(t, replay.UnidentifiedLoss, "truncated %s", kind)
+
+		fs = original.Clone()
+		require.NoError(t, fs.Remove(name.getPath()))
+		_, _, replay = openLog(t, fs, smallOptions)
+		require.True(t, replay.UnidentifiedLoss, "removed %s", kind)
+	}
+}
+
+func TestUnknownFormatVersionFailsOpen(t *testing.T) {
+	fs, _, frames, _ := buildSingleRecordFrames(t, 1)
+	sector := readSector(t, fs, frames[0])
+	sector[8] = formatVersion + 1
+	binary.LittleEndian.PutUint64(sector, xxh3.Hash(sector[8:]))
+	writeSector(t, fs, frames[0], sector)
+	_, _, err := Open(fs, Options{}, ignoreRecord)
+	require.ErrorContains(t, err, "format version 2, expected 1")
+}
