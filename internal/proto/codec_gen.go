@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Ack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Ballot))
 	o = msgp.AppendUint64(o, uint64(z.Prepared))
@@ -18,7 +18,11 @@ func (z *Ack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Resend)
 	o = msgp.AppendUint64(o, uint64(z.DamagedThrough))
 	o = msgp.AppendUint64(o, z.Check)
-	o = msgp.AppendBytes(o, (z.Fetched)[:])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fetched)))
+	for za0001 := range z.Fetched {
+		o = msgp.AppendUint64(o, z.Fetched[za0001])
+	}
+	o = msgp.AppendBool(o, z.Flush)
 	return
 }
 
@@ -107,9 +111,30 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = msgp.ReadExactBytes(bts, (z.Fetched)[:])
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Fetched")
+			return
+		}
+		if cap(z.Fetched) >= int(zb0007) {
+			z.Fetched = (z.Fetched)[:zb0007]
+		} else {
+			z.Fetched = make([]uint64, zb0007)
+		}
+		for za0001 := range z.Fetched {
+			z.Fetched[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fetched", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Flush, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Flush")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -129,7 +154,7 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ack) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fetched) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 
@@ -899,6 +924,80 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Entry) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Key) + msgp.BytesPrefixSize + len(z.Value)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *EntryHeader) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Partition))
+	o, err = z.Entry.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Entry")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Committed))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EntryHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partition")
+				return
+			}
+			z.Partition = PartitionID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Entry.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Committed")
+				return
+			}
+			z.Committed = Decree(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EntryHeader) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + z.Entry.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -1938,6 +2037,148 @@ func (z *Heartbeat) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 11
+	o = append(o, 0x9b)
+	o = msgp.AppendInt(o, z.Version)
+	o = msgp.AppendString(o, z.ClusterID)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendUint64(o, uint64(z.LastRun))
+	o = msgp.AppendUint64(o, uint64(z.Run))
+	o = msgp.AppendBool(o, z.Registered)
+	o = msgp.AppendBool(o, z.TrustFsync)
+	o = msgp.AppendUint64(o, z.TailEpoch)
+	o = msgp.AppendUint64(o, z.UnboundedEpoch)
+	o = msgp.AppendBool(o, z.Stopped)
+	o = msgp.AppendUint64(o, z.LastLSN)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClusterID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastRun")
+				return
+			}
+			z.LastRun = RunID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Run")
+				return
+			}
+			z.Run = RunID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Registered, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Registered")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TrustFsync, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrustFsync")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TailEpoch, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TailEpoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnboundedEpoch, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnboundedEpoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Stopped, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stopped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastLSN, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastLSN")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Identity) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.StringPrefixSize + len(z.ClusterID) + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *KeyRange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -2063,10 +2304,11 @@ func (z *KnownKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z LeaseHolder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendUint64(o, uint64(z.Run))
+	o = msgp.AppendBool(o, z.Unfenced)
 	return
 }
 
@@ -2103,6 +2345,14 @@ func (z *LeaseHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unfenced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unfenced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2117,7 +2367,174 @@ func (z *LeaseHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z LeaseHolder) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	if z.Entry == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Entry.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+	}
+	if z.State == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.State.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+	}
+	if z.Truncation == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Truncation.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Truncation")
+			return
+		}
+	}
+	if z.Record == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Record.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Entry = nil
+		} else {
+			if z.Entry == nil {
+				z.Entry = new(EntryHeader)
+			}
+			bts, err = z.Entry.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entry")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.State = nil
+		} else {
+			if z.State == nil {
+				z.State = new(ReplicaState)
+			}
+			bts, err = z.State.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "State")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Truncation = nil
+		} else {
+			if z.Truncation == nil {
+				z.Truncation = new(Truncation)
+			}
+			bts, err = z.Truncation.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Truncation")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Record = nil
+		} else {
+			if z.Record == nil {
+				z.Record = new(Record)
+			}
+			bts, err = z.Record.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Record")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LogHeader) Msgsize() (s int) {
+	s = 1
+	if z.Entry == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Entry.Msgsize()
+	}
+	if z.State == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.State.Msgsize()
+	}
+	if z.Truncation == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Truncation.Msgsize()
+	}
+	if z.Record == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Record.Msgsize()
+	}
 	return
 }
 
@@ -2510,11 +2927,12 @@ func (z NodeID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeStats) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, z.BytesCopied)
 	o = msgp.AppendInt64(o, z.BytesRemaining)
 	o = msgp.AppendInt64(o, z.TableBytes)
+	o = msgp.AppendBool(o, z.DiskFull)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Alarms)))
 	for za0001 := range z.Alarms {
 		o = msgp.AppendString(o, z.Alarms[za0001])
@@ -2555,6 +2973,14 @@ func (z *NodeStats) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DiskFull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskFull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -2590,9 +3016,86 @@ func (z *NodeStats) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeStats) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Alarms {
 		s += msgp.StringPrefixSize + len(z.Alarms[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.ID)
+	if z.Manifest == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Manifest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Manifest")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Manifest = nil
+		} else {
+			if z.Manifest == nil {
+				z.Manifest = new(Manifest)
+			}
+			bts, err = z.Manifest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Manifest")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Offer) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	if z.Manifest == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Manifest.Msgsize()
 	}
 	return
 }
@@ -2769,13 +3272,19 @@ func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Committed))
 	o = msgp.AppendUint64(o, z.Check)
 	o = msgp.AppendBool(o, z.Probe)
-	if z.Offer == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Offer.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Offer")
-			return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Offers)))
+	for za0002 := range z.Offers {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Offers[za0002].ID)
+		if z.Offers[za0002].Manifest == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Offers[za0002].Manifest.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Offers", za0002, "Manifest")
+				return
+			}
 		}
 	}
 	if z.Checkpoint == nil {
@@ -2872,20 +3381,59 @@ func (z *Prepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Offer = nil
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offers")
+			return
+		}
+		if cap(z.Offers) >= int(zb0006) {
+			z.Offers = (z.Offers)[:zb0006]
 		} else {
-			if z.Offer == nil {
-				z.Offer = new(Manifest)
-			}
-			bts, err = z.Offer.UnmarshalMsg(bts)
+			z.Offers = make([]Offer, zb0006)
+		}
+		for za0002 := range z.Offers {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Offer")
+				err = msgp.WrapError(err, "Offers", za0002)
 				return
+			}
+			for zb0007 > 0 {
+				z.Offers[za0002].ID, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Offers", za0002, "ID")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Offers[za0002].Manifest = nil
+				} else {
+					if z.Offers[za0002].Manifest == nil {
+						z.Offers[za0002].Manifest = new(Manifest)
+					}
+					bts, err = z.Offers[za0002].Manifest.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Offers", za0002, "Manifest")
+						return
+					}
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2928,11 +3476,14 @@ func (z *Prepare) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
-	if z.Offer == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Offer.Msgsize()
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Offers {
+		s += 1 + msgp.Uint64Size
+		if z.Offers[za0002].Manifest == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Offers[za0002].Manifest.Msgsize()
+		}
 	}
 	if z.Checkpoint == nil {
 		s += msgp.NilSize
@@ -3136,6 +3687,86 @@ func (z *QuarantineItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *QuarantineItem) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Quarantined) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Truncation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Truncation")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+	for za0001 := range z.Entries {
+		o, err = z.Entries[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Quarantined) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Truncation.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Truncation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if cap(z.Entries) >= int(zb0002) {
+			z.Entries = (z.Entries)[:zb0002]
+		} else {
+			z.Entries = make([]Entry, zb0002)
+		}
+		for za0001 := range z.Entries {
+			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Quarantined) Msgsize() (s int) {
+	s = 1 + z.Truncation.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Entries {
+		s += z.Entries[za0001].Msgsize()
+	}
 	return
 }
 
@@ -3497,8 +4128,8 @@ func (z Redirect) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -3507,7 +4138,6 @@ func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.LastRun))
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendBool(o, z.Stored)
-	o = msgp.AppendBool(o, z.TrustFsync)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Newest.Term)
@@ -3564,14 +4194,6 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.TrustFsync, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "TrustFsync")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		var zb0004 uint32
 		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -3620,7 +4242,7 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Register) Msgsize() (s int) {
-	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -3691,6 +4313,123 @@ func (z *Registered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Registered) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Refusal)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint32(o, uint32(z.Partition))
+	o = msgp.AppendUint64(o, uint64(z.Promised))
+	if z.Manifest == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Manifest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Manifest")
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.Committed))
+	o = msgp.AppendUint64(o, z.TailEpoch)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partition")
+				return
+			}
+			z.Partition = PartitionID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Promised")
+				return
+			}
+			z.Promised = Ballot(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Manifest = nil
+		} else {
+			if z.Manifest == nil {
+				z.Manifest = new(Manifest)
+			}
+			bts, err = z.Manifest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Manifest")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Committed")
+				return
+			}
+			z.Committed = Decree(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TailEpoch, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TailEpoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReplicaState) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+	if z.Manifest == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Manifest.Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -5236,5 +5975,131 @@ func (z *TaskReply) Msgsize() (s int) {
 		s += z.Entries[za0002].Msgsize()
 	}
 	s += msgp.BytesPrefixSize + len(z.Cursor)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Truncation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint32(o, uint32(z.Partition))
+	o = msgp.AppendUint64(o, uint64(z.Keep))
+	o = msgp.AppendUint64(o, uint64(z.Committed))
+	o = msgp.AppendInt64(o, z.Time)
+	if z.Manifest == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Manifest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Manifest")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Retired)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Truncation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partition")
+				return
+			}
+			z.Partition = PartitionID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keep")
+				return
+			}
+			z.Keep = Decree(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Committed")
+				return
+			}
+			z.Committed = Decree(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Manifest = nil
+		} else {
+			if z.Manifest == nil {
+				z.Manifest = new(Manifest)
+			}
+			bts, err = z.Manifest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Manifest")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Retired, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retired")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Truncation) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	if z.Manifest == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Manifest.Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }

@@ -16,6 +16,9 @@ const (
 // ReplicaCount is the number of copies of a healthy partition.
 const ReplicaCount = 3
 
+// MinDecreeLead is the least by which a new decree limit leads the last assigned decree (I4).
+const MinDecreeLead = 1024
+
 // BallotsPerTerm is the number of ballots that one metadata leader can issue for one partition.
 const BallotsPerTerm = 1_000_000
 
@@ -28,7 +31,7 @@ type (
 	Ballot uint64
 	// Decree numbers the entries of one partition, from 1.
 	Decree uint64
-	// Epoch counts the changes to a partition's record.
+	// Epoch counts the changes to a partition's record, except extensions of its decree limit.
 	Epoch uint64
 	// Generation counts the losses of continuity of a node's disk (I5).
 	Generation uint32

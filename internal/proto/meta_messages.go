@@ -10,8 +10,7 @@ type Register struct {
 	Run     RunID
 	// Stored marks the completion of a registration that an earlier run stored. It never starts a
 	// generation.
-	Stored     bool
-	TrustFsync bool
+	Stored bool
 	// Newest is the newest revision on the node's disk.
 	Newest Revision
 }
@@ -44,6 +43,8 @@ type NodeStats struct {
 	// BytesRemaining counts the table bytes that such transfers still have to fetch.
 	BytesRemaining int64
 	TableBytes     int64
+	// DiskFull is set while the node accepts no entries.
+	DiskFull bool
 	// Alarms describes the late survivors that contradicted a decision.
 	Alarms []string
 }

@@ -34,6 +34,8 @@ type Copy struct {
 type LeaseHolder struct {
 	Node NodeID
 	Run  RunID
+	// Unfenced is set when no member of its write set was fenced, so it may serve until its isolation timeout.
+	Unfenced bool
 }
 
 // Seal is a recovery decision: the history ends exactly at Position. Entries beyond Position whose
@@ -51,7 +53,7 @@ type Seal struct {
 type Record struct {
 	Partition PartitionID
 	Epoch     Epoch
-	// Revision is the Raft entry that stored this epoch.
+	// Revision is the Raft entry that stored this epoch, or that last raised DecreeLimit within it.
 	Revision Revision
 	// Ballot is the primary's ballot while the record is open, and the last fence while it is sealed.
 	Ballot Ballot

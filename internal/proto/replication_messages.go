@@ -1,6 +1,13 @@
 package proto
 
-//msgp:vartuple Prepare Ack EntryRequest EntryReply Replication
+//msgp:vartuple Offer Prepare Ack EntryRequest EntryReply Replication
+
+// Offer lists tables that every backup must fetch before the primary installs them.
+type Offer struct {
+	// ID is unique within a ballot.
+	ID       uint64
+	Manifest *Manifest
+}
 
 // Prepare is a primary's message to one backup or learner.
 type Prepare struct {
@@ -10,10 +17,10 @@ type Prepare struct {
 	Committed Decree
 	// Check is echoed in an Ack, to confirm that the receiver had not been fenced when Check was sent.
 	Check uint64
-	// Probe asks for an immediate Ack.
+	// Probe asks for an immediate Ack with Resend set.
 	Probe bool
-	// Offer is a checkpoint whose tables the receiver must fetch before the primary installs it.
-	Offer *Manifest
+	// Offers, when not empty, replaces the receiver's earlier offers.
+	Offers []Offer
 	// Checkpoint replaces entries that the receiver lacks and that the primary no longer has.
 	Checkpoint *Manifest
 }
@@ -30,8 +37,10 @@ type Ack struct {
 	Resend         bool
 	DamagedThrough Decree
 	Check          uint64
-	// Fetched identifies the newest Offer whose tables the sender holds.
-	Fetched Digest
+	// Fetched lists the IDs of the offers whose tables the sender holds.
+	Fetched []uint64
+	// Flush asks for a checkpoint, because the sender is short of memory.
+	Flush bool
 }
 
 // EntryRequest asks any holder for the entries after After, up to Through.

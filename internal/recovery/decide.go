@@ -1,0 +1,180 @@
+// Package recovery decides where a partition's history ends, and what is at risk when that cannot be
+// proven. It is pure: no clock, no I/O, and no dependence on the order of its input.
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// Rule is a row of the decision table. The first that matches applies.
+type Rule string
+
+// Rules.
+const (
+	// RuleSeal: the record is sealed, and the history ends at the seal.
+	RuleSeal Rule = "seal"
+	// RuleVerifiedTail: a witness with a verified tail holds every committed entry.
+	RuleVerifiedTail Rule = "verified_tail"
+	// RuleTwoWitnesses: at most one disk of a write set lies, so one of two witnesses is complete.
+	RuleTwoWitnesses Rule = "two_witnesses"
+	// RuleNone: nothing but the decree limit bounds the history.
+	RuleNone Rule = "none"
+)
+
+// Problem is the reason why a partition has no proof.
+type Problem uint8
+
+// Problems.
+const (
+	ProblemNone Problem = iota
+	// ProblemNoWitness: no member of the last write set answered with its recorded generation.
+	ProblemNoWitness
+	// ProblemLoneWitness: the only witness may have lost the end of its log.
+	ProblemLoneWitness
+	// ProblemBelowFloor: the witnesses end before a decree that is known to be committed.
+	ProblemBelowFloor
+	// ProblemSealNotReached: no survivor's log reaches the seal.
+	ProblemSealNotReached
+	// ProblemDamagedEntry: a needed entry is intact on no survivor.
+	ProblemDamagedEntry
+)
+
+// Verdicts.
+const (
+	VerdictProven   = "proven"
+	VerdictUnproven = "unproven"
+	VerdictDamaged  = "damaged"
+)
+
+// Decision is the result of Decide.
+type Decision struct {
+	Rule    Rule
+	Problem Problem
+	// Point is the recovery point when Problem is ProblemNone, and otherwise the best copy that can be
+	// assembled.
+	Point proto.Position
+	// Source is a survivor that holds the entry at Point.
+	Source proto.NodeID
+	// Floor is the highest decree that is known to be committed.
+	Floor proto.Decree
+	// Survivors is sorted by node.
+	Survivors []Survivor
+	// WaitingFor lists the absent nodes whose evidence could remove Loss.
+	WaitingFor []proto.NodeID
+	// Loss is nil when nothing is at risk. Lost table blocks give a Loss without a Problem.
+	Loss *Loss
+}
+
+// GetVerdict returns VerdictProven, VerdictUnproven or VerdictDamaged.
+func (d *Decision) GetVerdict() string {
+	switch {
+	case d.Loss == nil:
+		return VerdictProven
+	case d.Problem == ProblemNone || d.Problem == ProblemDamagedEntry:
+		return VerdictDamaged
+	default:
+		return VerdictUnproven
+	}
+}
+
+// bound is what a rule proves about the end of the history.
+type bound struct {
+	rule Rule
+	// required is at or above every committed decree. A recovery must reach it.
+	required proto.Position
+	// longest is the most that a recovery keeps.
+	longest proto.Position
+}
+
+// Decide evaluates the evidence of record's epoch, at most one element per node, and ignores any other.
+// savedCommitted is the lazily saved committed point.
+func Decide(record *proto.Record, savedCommitted proto.Decree, evidence []proto.Evidence) Decision {
+	decision := Decision{Floor: max(savedCommitted, record.LastSeal().Position.Decree)}
+	for _, item := range evidence {
+		if item.Epoch == record.Epoch && item.Partition == record.Partition {
+			survivor := clipEvidence(record, item)
+			decision.Survivors = append(decision.Survivors, survivor)
+			decision.Floor = max(decision.Floor, survivor.Committed.Decree)
+		}
+	}
+	slices.SortFunc(decision.Survivors, func(a, b Survivor) int { return cmp.Compare(a.Member.Node, b.Member.Node) })
+
+	end, problem := findBound(record, decision.Survivors)
+	if problem == ProblemNone && end.required.Decree < decision.Floor {
+		// More disks lied than the rule assumes, so only the longest witness can still be complete.
+		end.required = end.longest
+		if end.longest.Decree < decision.Floor {
+			problem = ProblemBelowFloor
+		}
+	}
+	readable := findReadableHistory(decision.Survivors)
+	decision.Rule, decision.Point, decision.Source = end.rule, readable.end, readable.source
+	switch {
+	case problem != ProblemNone:
+		decision.Problem = problem
+	case readable.end.Decree >= end.longest.Decree:
+		decision.Point = end.longest
+	case readable.end.Decree >= end.required.Decree:
+	case slices.ContainsFunc(decision.Survivors, func(s Survivor) bool { return s.GetPrepared().Decree >= end.required.Decree }):
+		decision.Problem = ProblemDamagedEntry
+	default:
+		decision.Problem = ProblemSealNotReached
+	}
+	decision.Loss = reportLoss(record, &decision, end, readable)
+	if decision.Loss != nil {
+		decision.WaitingFor = listUsefulNodes(record, &decision)
+	}
+	return decision
+}
+
+// findBound applies the decision table.
+func findBound(record *proto.Record, survivors []Survivor) (bound, Problem) {
+	if record.Sealed {
+		position := record.LastSeal().Position
+		return bound{RuleSeal, position, position}, ProblemNone
+	}
+	var prepared, verified []proto.Position
+	for _, survivor := range survivors {
+		if !survivor.Witness {
+			continue
+		}
+		prepared = append(prepared, survivor.GetPrepared())
+		switch {
+		case survivor.PrimaryBallot == record.Ballot:
+			verified = append(verified, survivor.Committed)
+		case survivor.Tail == proto.TailVerified:
+			verified = append(verified, survivor.GetPrepared())
+		}
+	}
+	compareDecrees := func(a, b proto.Position) int { return cmp.Compare(a.Decree, b.Decree) }
+	switch {
+	case len(verified) > 0:
+		lowest := slices.MinFunc(verified, compareDecrees)
+		return bound{RuleVerifiedTail, lowest, lowest}, ProblemNone
+	case len(prepared) >= 2:
+		slices.SortFunc(prepared, compareDecrees)
+		return bound{RuleTwoWitnesses, prepared[1], prepared[len(prepared)-1]}, ProblemNone
+	case len(prepared) == 1:
+		return bound{rule: RuleNone}, ProblemLoneWitness
+	default:
+		return bound{rule: RuleNone}, ProblemNoWitness
+	}
+}
+
+// listUsefulNodes returns the copies that sent no evidence and that could supply proof or missing data.
+func listUsefulNodes(record *proto.Record, decision *Decision) []proto.NodeID {
+	var nodes []proto.NodeID
+	for _, holder := range record.Copies {
+		answered := slices.ContainsFunc(decision.Survivors, func(s Survivor) bool { return s.Member.Node == holder.Node })
+		inWriteSet := slices.ContainsFunc(record.WriteSet, func(m proto.Member) bool { return m.Node == holder.Node })
+		mayReachSeal := record.Sealed && (holder.Role == proto.RoleReader || holder.Role == proto.RoleAssembler)
+		if !answered && (inWriteSet || mayReachSeal || decision.GetVerdict() == VerdictDamaged) {
+			nodes = append(nodes, holder.Node)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
