@@ -1,0 +1,136 @@
+package history
+
+import (
+	"cmp"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// Options configures Check.
+type Options struct {
+	// Losses lists the reports whose losses are tolerated. It requires PartitionCount.
+	Losses         []Loss
+	PartitionCount int
+	// Timeout makes the keys whose check has not begun by then inconclusive. With 0 there is no timeout,
+	// and the result depends only on the arguments.
+	Timeout time.Duration
+}
+
+// Check tests operations for lost acknowledged writes, values without an applied put, duplicate receipts
+// and per-key linearizability. It does not modify operations.
+func Check(operations []Operation, options Options) *Result {
+	deadline := time.Now().Add(options.Timeout)
+	result := &Result{OperationCount: len(operations), Violations: []Finding{}, Inconclusive: []Finding{}, Resend: []Resend{}}
+	operationsByKey, writers := map[string][]*Operation{}, map[uint64]bool{}
+	for index := range operations {
+		operation := &operations[index]
+		if operation.Kind == Get && operation.Outcome != OK {
+			continue
+		}
+		operationsByKey[operation.Key] = append(operationsByKey[operation.Key], operation)
+		if operation.Kind == Put {
+			writers[operation.Value.Writer] = true
+		}
+		if operation.isAcknowledgedWrite() {
+			result.AcknowledgedWriteCount++
+		} else if operation.Outcome == Unknown {
+			result.UnknownWriteCount++
+		}
+	}
+	losses := indexLosses(operations, options.Losses)
+	keys := slices.Sorted(maps.Keys(operationsByKey))
+	keyResults := make([]keyResult, len(keys))
+	runInParallel(len(keys), func(index int) {
+		check := keyCheck{key: keys[index], operations: operationsByKey[keys[index]], writers: writers}
+		if options.Timeout != 0 && time.Now().After(deadline) {
+			keyResults[index].finding = newFinding(CheckTimeout, check.operations[0])
+			return
+		}
+		if len(losses) > 0 {
+			check.losses = losses[proto.PartitionForKey([]byte(check.key), options.PartitionCount)]
+		}
+		keyResults[index] = check.checkKey()
+	})
+	for index := range keyResults {
+		result.addKeyResult(&keyResults[index])
+	}
+	for _, finding := range findDuplicateReceipts(operations) {
+		result.addFinding(finding)
+	}
+	switch {
+	case result.ViolationCount > 0:
+		result.Verdict = VerdictFailed
+	case result.InconclusiveKeyCount > 0:
+		result.Verdict = VerdictInconclusive
+	default:
+		result.Verdict = VerdictPassed
+	}
+	return result
+}
+
+func (r *Result) addKeyResult(key *keyResult) {
+	r.KeyCount++
+	r.LostWriteCount += key.lostWriteCount
+	r.ToleratedLossCount += key.toleratedLossCount
+	if key.isUnverified {
+		r.UnverifiedKeyCount++
+	}
+	if key.finding != nil {
+		r.addFinding(key.finding)
+	}
+	if key.resend != nil {
+		r.Resend = append(r.Resend, newResend(key.resend))
+	}
+}
+
+// runInParallel calls task once for each index below count.
+func runInParallel(count int, task func(index int)) {
+	var next atomic.Int64
+	var group sync.WaitGroup
+	for range min(count, runtime.GOMAXPROCS(0)) {
+		group.Go(func() {
+			for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+				task(index)
+			}
+		})
+	}
+	group.Wait()
+}
+
+// findDuplicateReceipts ignores ballots: a partition commits one write per decree, under any primary.
+func findDuplicateReceipts(operations []Operation) []*Finding {
+	writesByPartition := map[proto.PartitionID][]*Operation{}
+	for index := range operations {
+		if write := &operations[index]; write.isAcknowledgedWrite() && write.hasReceipt() {
+			writesByPartition[write.Receipt.Partition] = append(writesByPartition[write.Receipt.Partition], write)
+		}
+	}
+	var findings []*Finding
+	for _, partition := range slices.Sorted(maps.Keys(writesByPartition)) {
+		writes := writesByPartition[partition]
+		slices.SortFunc(writes, func(a, b *Operation) int { return cmp.Compare(a.Receipt.Decree, b.Receipt.Decree) })
+		for index, write := range writes[1:] {
+			if write.Receipt.Decree == writes[index].Receipt.Decree {
+				findings = append(findings, newFinding(DuplicateReceipt, writes[index], write))
+			}
+		}
+	}
+	return findings
+}
+
+// ListWrittenKeys returns the sorted keys that have an acknowledged or unknown write.
+func ListWrittenKeys(operations []Operation) []string {
+	keys := map[string]bool{}
+	for index := range operations {
+		if write := &operations[index]; write.Kind != Get && write.Outcome != Failed {
+			keys[write.Key] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(keys))
+}

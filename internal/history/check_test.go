@@ -1,0 +1,206 @@
+package history
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+const testKey = "parcel:1"
+
+// newValue returns the absent value for sequence 0.
+func newValue(sequence uint64) ValueID {
+	return ValueID{Writer: min(1, sequence), Sequence: sequence}
+}
+
+func newPut(sequence uint64, call, end int64) Operation {
+	return Operation{Key: testKey, Kind: Put, Outcome: OK, Value: newValue(sequence), Call: call, Return: end}
+}
+
+func newDelete(call, end int64) Operation {
+	return Operation{Key: testKey, Kind: Delete, Outcome: OK, Call: call, Return: end}
+}
+
+func newGet(sequence uint64, call, end int64) Operation {
+	return Operation{Key: testKey, Kind: Get, Outcome: OK, Value: newValue(sequence), Call: call, Return: end}
+}
+
+func newFinalGet(sequence uint64, call int64) Operation {
+	read := newGet(sequence, call, call+1)
+	read.Final = true
+	return read
+}
+
+func setOutcome(operation Operation, outcome Outcome) Operation {
+	operation.Outcome = outcome
+	return operation
+}
+
+func setDecree(operation Operation, decree proto.Decree) Operation {
+	operation.Receipt = Receipt{Ballot: 1, Decree: decree}
+	return operation
+}
+
+func setKey(operation Operation, key string) Operation {
+	operation.Key = key
+	return operation
+}
+
+func setValue(operation Operation, value ValueID) Operation {
+	operation.Value = value
+	return operation
+}
+
+func TestCheckFindsEachViolation(t *testing.T) {
+	for name, test := range map[string]struct {
+		expectedKind string
+		operations   []Operation
+	}{
+		"lost put":         {LostWrite, []Operation{newPut(1, 0, 1), newPut(2, 2, 3), newFinalGet(1, 4)}},
+		"lost only put":    {LostWrite, []Operation{newPut(1, 0, 1), newFinalGet(0, 4)}},
+		"lost delete":      {LostWrite, []Operation{newPut(1, 0, 1), newDelete(2, 3), newFinalGet(1, 4)}},
+		"lost by receipts": {LostWrite, []Operation{setDecree(newPut(1, 0, 3), 1), setDecree(newPut(2, 0, 3), 2), newFinalGet(1, 4)}},
+		"stale read":       {NotLinearizable, []Operation{newPut(1, 0, 1), newPut(2, 2, 3), newGet(1, 4, 5), newFinalGet(2, 6)}},
+		"stale absence":    {NotLinearizable, []Operation{newPut(1, 0, 1), newGet(0, 2, 3), newFinalGet(1, 6)}},
+		"read before put":  {NotLinearizable, []Operation{newGet(1, 0, 1), newPut(1, 2, 3)}},
+		"unknown put visible and then not": {NotLinearizable, []Operation{
+			newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), Unknown), newGet(2, 4, 5), newGet(1, 6, 7)}},
+		"unknown delete applied twice": {NotLinearizable, []Operation{
+			setOutcome(newDelete(0, 1), Unknown), newPut(1, 2, 3), newGet(0, 4, 5), newPut(2, 6, 7), newGet(0, 8, 9)}},
+		"value never written":  {PhantomValue, []Operation{newPut(1, 0, 1), newGet(2, 2, 3)}},
+		"value of another key": {PhantomValue, []Operation{setKey(newPut(1, 0, 1), "other"), newGet(1, 2, 3)}},
+		"corrupt value":        {PhantomValue, []Operation{setValue(newGet(1, 2, 3), CorruptValue)}},
+		"refused put visible":  {RefusedWriteApplied, []Operation{setOutcome(newPut(1, 0, 1), Failed), newGet(1, 2, 3)}},
+		"duplicate receipt": {DuplicateReceipt, []Operation{
+			setDecree(newPut(1, 0, 1), 7), setDecree(setKey(newPut(2, 2, 3), "other"), 7)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result := Check(test.operations, Options{})
+			require.Equal(t, VerdictFailed, result.Verdict)
+			require.Len(t, result.Violations, 1)
+			require.Equal(t, test.expectedKind, result.Violations[0].Kind)
+			require.ErrorContains(t, result.GetError(), test.expectedKind)
+		})
+	}
+}
+
+func TestCheckAcceptsLegalHistories(t *testing.T) {
+	for name, operations := range map[string][]Operation{
+		"unknown put never applied": {newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), Unknown), newFinalGet(1, 4)},
+		"unknown put applied late":  {setOutcome(newPut(1, 0, 1), Unknown), newPut(2, 2, 3), newGet(2, 4, 5), newFinalGet(1, 6)},
+		"unknown delete applied":    {setOutcome(newDelete(0, 1), Unknown), newPut(1, 2, 3), newFinalGet(0, 4)},
+		"refused put":               {newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), Failed), newFinalGet(1, 4)},
+		"failed get":                {newPut(1, 0, 1), setOutcome(newGet(0, 2, 3), Failed), newFinalGet(1, 4)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result := Check(operations, Options{})
+			require.NoError(t, result.GetError())
+			require.Zero(t, result.UnverifiedKeyCount)
+		})
+	}
+}
+
+func TestCheckCountsKeysWithoutFinalRead(t *testing.T) {
+	result := Check([]Operation{
+		setKey(newPut(1, 0, 1), "never read"),
+		newPut(2, 0, 1), newFinalGet(2, 2), newPut(3, 4, 5),
+	}, Options{})
+	require.Equal(t, VerdictPassed, result.Verdict)
+	require.Equal(t, 2, result.UnverifiedKeyCount)
+}
+
+func TestTimeoutIsInconclusive(t *testing.T) {
+	result := Check([]Operation{newPut(1, 0, 1), newFinalGet(1, 2)}, Options{Timeout: time.Nanosecond})
+	require.Equal(t, VerdictInconclusive, result.Verdict)
+	require.ErrorContains(t, result.GetError(), CheckTimeout)
+}
+
+func TestValueOfAnotherWriterIsInconclusive(t *testing.T) {
+	result := Check([]Operation{setValue(newGet(1, 0, 1), ValueID{Writer: 2, Sequence: 1}), newPut(1, 2, 3)}, Options{})
+	require.Equal(t, VerdictInconclusive, result.Verdict)
+	require.ErrorContains(t, result.GetError(), MissingHistory)
+}
+
+// simulateRegister returns a linearizable history of one key: operation i takes effect at time i*gap, and
+// its call and return are up to maxLatency away.
+func simulateRegister(random *rand.Rand, operationCount int, gap, maxLatency int64) []Operation {
+	var state ValueID
+	operations := make([]Operation, operationCount)
+	for index := range operations {
+		now := int64(index) * gap
+		operation := Operation{
+			Key: testKey, Kind: []Kind{Get, Get, Get, Put, Put, Delete}[random.IntN(6)], Outcome: OK,
+			Call: now - random.Int64N(1+random.Int64N(maxLatency)), Return: now + random.Int64N(1+random.Int64N(maxLatency)),
+		}
+		switch operation.Kind {
+		case Get:
+			operation.Value = state
+		case Put:
+			operation.Value = newValue(uint64(index + 1))
+		}
+		if operation.Kind != Get && random.IntN(8) == 0 {
+			operation.Outcome = Unknown
+		}
+		if operation.Outcome == OK || random.IntN(2) == 0 {
+			state = operation.Value
+		}
+		operations[index] = operation
+	}
+	return operations
+}
+
+func checkWithPlainPorcupine(operations []Operation) bool {
+	var converted []porcupine.Operation
+	for _, operation := range operations {
+		converted = append(converted, porcupine.Operation{
+			Input: operation.Kind, Output: operation.Value, Call: operation.Call, Return: operation.getDeadline(),
+		})
+	}
+	return porcupine.CheckOperations(porcupine.Model{
+		Init: func() any { return ValueID{} },
+		Step: func(state, kind, value any) (bool, any) { return kind != Get || state == value, value },
+	}, converted)
+}
+
+func TestReducedCheckAgreesWithPlainPorcupine(t *testing.T) {
+	verdictCounts := map[bool]int{}
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		for range 300 {
+			operations := simulateRegister(random, 2+random.IntN(16), 1+random.Int64N(2), 1+random.Int64N(16))
+			for range 1 + random.IntN(4) {
+				if read, other := &operations[random.IntN(len(operations))], operations[random.IntN(len(operations))]; read.Kind == Get {
+					read.Value = other.Value
+				}
+			}
+			expected := checkWithPlainPorcupine(operations)
+			verdictCounts[expected]++
+			require.Equal(t, expected, Check(operations, Options{}).Verdict == VerdictPassed, "%+v", operations)
+		}
+	})
+	require.Greater(t, verdictCounts[true], 1000)
+	require.Greater(t, verdictCounts[false], 1000)
+}
+
+func TestHotKeyWithHighConcurrencyIsDecided(t *testing.T) {
+	operations := simulateRegister(rand.New(rand.NewPCG(1, 2)), 150_000, 1, 2000)
+	require.NoError(t, Check(operations, Options{}).GetError())
+
+	early := slices.IndexFunc(operations, func(operation Operation) bool { return operation.Kind == Put && operation.Outcome == OK })
+	staleRead := newGet(operations[early].Value.Sequence, 100_000, 100_001)
+	require.ErrorContains(t, Check(append(operations, staleRead), Options{}).GetError(), NotLinearizable)
+}
+
+func BenchmarkCheckHotKey(b *testing.B) {
+	operations := simulateRegister(rand.New(rand.NewPCG(1, 2)), 1_000_000, 1, 2000)
+	for b.Loop() {
+		require.NoError(b, Check(operations, Options{}).GetError())
+	}
+}

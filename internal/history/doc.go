@@ -1,0 +1,18 @@
+// Package history records client operations, and checks them against the store's promises.
+//
+// A history file is JSON Lines, written by one process:
+//
+//	{"salvor_history":1,"writer":"9f3c07d2a1b84e65","cluster":"...","partitions":48,"clock":"...","wall_offset":17}
+//	{"call":1,"op":"put","key":"parcel:7","time":5000}
+//	{"call":2,"op":"get","key":"parcel:7","time":5100,"final":true}
+//	{"crc32":1234567890}
+//	{"return":1,"outcome":"ok","time":5900,"receipt":[3,1000001,42]}
+//	{"return":2,"outcome":"ok","time":6000,"value":"9f3c07d2a1b84e65.1"}
+//	{"crc32":987654321}
+//
+// The first line holds the format version. A call record reaches the file before its request is sent, so
+// a killed writer leaves calls without returns, which have an unknown outcome, and no unrecorded write.
+// The value of a put is identified by the header's writer and the call number. A successful get without
+// a value found the key absent. Times are nanoseconds of the machine's monotonic clock. A crc32 record
+// holds the IEEE checksum of the call and return lines since the previous one, without line ends.
+package history

@@ -1,0 +1,129 @@
+package history
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// Kind is the type of an operation.
+type Kind uint8
+
+// Operation kinds.
+const (
+	Get Kind = iota + 1
+	Put
+	Delete
+)
+
+var kindNames = []string{"", "get", "put", "delete"}
+
+// String returns the kind's name in a history file.
+func (k Kind) String() string { return kindNames[k] }
+
+// Outcome is what the client learned about an operation.
+type Outcome uint8
+
+// Outcomes.
+const (
+	// Unknown is a write that may be applied at any time after its call, or a get without a result.
+	Unknown Outcome = iota
+	// OK is an acknowledged write, or a get with a result.
+	OK
+	// Failed is a write that the store reported as not applied, or a get that returned an error.
+	Failed
+)
+
+var outcomeNames = []string{"unknown", "ok", "failed"}
+
+// String returns the outcome's name in a history file.
+func (o Outcome) String() string { return outcomeNames[o] }
+
+// ValueID identifies the value of one put. The zero ValueID is the absence of a value.
+type ValueID struct {
+	Writer   uint64
+	Sequence uint64
+}
+
+// CorruptValue is the result of a get whose bytes fail verification.
+var CorruptValue = ValueID{Writer: math.MaxUint64, Sequence: math.MaxUint64}
+
+// String returns the hexadecimal writer and the decimal sequence, or "absent", or "corrupt".
+func (v ValueID) String() string {
+	switch v {
+	case ValueID{}:
+		return "absent"
+	case CorruptValue:
+		return "corrupt"
+	}
+	return string(v.appendText(nil))
+}
+
+func (v ValueID) appendText(text []byte) []byte {
+	text = append(strconv.AppendUint(text, v.Writer, 16), '.')
+	return strconv.AppendUint(text, v.Sequence, 10)
+}
+
+// Receipt locates an acknowledged write in its partition's log. Decree 0 means that there is no receipt.
+type Receipt struct {
+	Partition proto.PartitionID `json:"partition"`
+	Ballot    proto.Ballot      `json:"ballot"`
+	Decree    proto.Decree      `json:"decree"`
+}
+
+// Operation is one client request and its result. Every key is absent before its first operation.
+type Operation struct {
+	Key     string
+	Kind    Kind
+	Outcome Outcome
+	// Final marks a get that verifies the key after all faults and writes.
+	Final bool
+	// Value is what a put wrote, which no other put of the key may write, or what a get returned.
+	Value ValueID
+	// Call and Return are nanoseconds on one clock. Return is ignored with the outcome Unknown.
+	Call, Return int64
+	Receipt      Receipt
+}
+
+// String describes the operation, without its key.
+func (o *Operation) String() string {
+	text := o.Kind.String()
+	if o.Kind != Delete {
+		text += " " + o.Value.String()
+	}
+	text += fmt.Sprintf(" (%s, call %d", o.Outcome, o.Call)
+	if o.Outcome != Unknown {
+		text += fmt.Sprintf(", return %d", o.Return)
+	}
+	if o.hasReceipt() {
+		text += fmt.Sprintf(", receipt [%d %d %d]", o.Receipt.Partition, o.Receipt.Ballot, o.Receipt.Decree)
+	}
+	return text + ")"
+}
+
+func (o *Operation) getKeyText() admin.Text { return admin.Text(o.Key) }
+
+func (o *Operation) hasReceipt() bool { return o.Receipt.Decree != 0 }
+
+func (o *Operation) isAcknowledgedWrite() bool { return o.Kind != Get && o.Outcome == OK }
+
+func (o *Operation) isAbsentRead() bool { return o.Kind == Get && o.Value == ValueID{} }
+
+// getDeadline returns the latest time at which the operation can take effect.
+func (o *Operation) getDeadline() int64 {
+	if o.Outcome == Unknown {
+		return math.MaxInt64
+	}
+	return o.Return
+}
+
+// precedes reports whether write o was certainly applied before write other, if both were applied.
+func (o *Operation) precedes(other *Operation) bool {
+	if o.hasReceipt() && other.hasReceipt() {
+		return o.Receipt.Decree < other.Receipt.Decree
+	}
+	return o.getDeadline() < other.Call
+}
