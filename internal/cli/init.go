@@ -79,8 +79,8 @@ With --nodes, the file lists that many nodes on consecutive loopback ports, as a
 		if nodeCount.value == nil {
 			err = addListedProcesses(cluster, *metas, *nodes)
 		} else {
-			err = cluster.AddLoopbackProcesses(metaCount.getOrDefault(config.DefaultMetaCount), *nodeCount.value,
-				rackCount.getOrDefault(config.DefaultRackCount), newPortSequence(basePort.getOrDefault(defaultBasePort)))
+			err = addGeneratedProcesses(cluster, metaCount.getOrDefault(config.DefaultMetaCount), *nodeCount.value,
+				rackCount.getOrDefault(config.DefaultRackCount), basePort.getOrDefault(defaultBasePort))
 		}
 		if err := cmp.Or(err, cluster.Validate()); err != nil {
 			return newUsageError("%w", err)
@@ -101,13 +101,12 @@ With --nodes, the file lists that many nodes on consecutive loopback ports, as a
 	return command
 }
 
-func newPortSequence(firstPort int) func(count int) ([]int, error) {
-	return func(count int) (ports []int, _ error) {
-		for offset := range count {
-			ports = append(ports, firstPort+offset)
-		}
-		return ports, nil
+func addGeneratedProcesses(cluster *config.Cluster, metaCount, nodeCount, rackCount, basePort int) error {
+	if err := config.CheckCounts(metaCount, nodeCount, rackCount); err != nil {
+		return err
 	}
+	cluster.AddLoopbackProcesses(metaCount, nodeCount, rackCount, func(index int) int { return basePort + index })
+	return nil
 }
 
 func addListedProcesses(cluster *config.Cluster, metas, nodes []string) error {

@@ -19,7 +19,7 @@ const (
 var ruleDescriptions = map[string]string{
 	"seal":          "an earlier decision fixed the end of the history",
 	"verified_tail": "a witness knows where its log ended",
-	"two_witnesses": "two witnesses cannot both have lost an acknowledged write",
+	"two_witnesses": "the fault model lets only one witness lose synced writes",
 	"none":          "a proof needs a seal, a witness with a verified tail, or two witnesses",
 }
 

@@ -8,23 +8,27 @@ const (
 	DefaultMetaCount = 3
 )
 
-// AddLoopbackProcesses adds members m0.. and nodes n0.. on 127.0.0.1, with node i in rack i mod rackCount.
-// allocatePorts returns count distinct ports.
-func (c *Cluster) AddLoopbackProcesses(metaCount, nodeCount, rackCount int, allocatePorts func(count int) ([]int, error)) error {
+// PortsPerProcess is the number of listeners of a node or a metadata member.
+const PortsPerProcess = 2
+
+// CheckCounts returns an error if the counts are outside the limits of a cluster.
+func CheckCounts(metaCount, nodeCount, rackCount int) error {
 	if err := checkProcessCounts(metaCount, nodeCount); err != nil {
 		return err
 	}
 	if rackCount < 1 || rackCount > nodeCount {
 		return fmt.Errorf("racks: expected 1 to the node count of %d, found %d", nodeCount, rackCount)
 	}
-	ports, err := allocatePorts(2 * (metaCount + nodeCount))
-	if err != nil {
-		return err
-	}
+	return nil
+}
+
+// AddLoopbackProcesses adds members m0.. and nodes n0.. on 127.0.0.1, with node i in rack i mod rackCount.
+// The counts must pass CheckCounts. getPort returns the port of the listener with the given index.
+func (c *Cluster) AddLoopbackProcesses(metaCount, nodeCount, rackCount int, getPort func(index int) int) {
+	listenerCount := 0
 	takeAddress := func() string {
-		address := fmt.Sprintf("127.0.0.1:%d", ports[0])
-		ports = ports[1:]
-		return address
+		listenerCount++
+		return fmt.Sprintf("127.0.0.1:%d", getPort(listenerCount-1))
 	}
 	for index := range metaCount {
 		c.Metas = append(c.Metas, Meta{Name: fmt.Sprintf("m%d", index), Address: takeAddress(), AdminAddress: takeAddress()})
@@ -37,5 +41,4 @@ func (c *Cluster) AddLoopbackProcesses(metaCount, nodeCount, rackCount int, allo
 			ClientAddress: takeAddress(),
 		})
 	}
-	return nil
 }
