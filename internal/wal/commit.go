@@ -1,10 +1,8 @@
 package wal
 
 import (
-	"errors"
 	"fmt"
 	"math"
-	"syscall"
 )
 
 // commitState belongs to the caller of Sync.
@@ -40,10 +38,7 @@ func (l *Log) Sync() (prepared LSN, err error) {
 			if err = l.activateSpare(requiredSectorCount); err == nil {
 				continue
 			}
-			if errors.Is(err, syscall.ENOSPC) && l.getFailure() == nil {
-				return step.prepared, fmt.Errorf("%w: %w", ErrNoSpace, err)
-			}
-			err = l.recordFailure(fmt.Errorf("start log segment: %w", err))
+			err = l.classifyAllocationError(fmt.Errorf("start log segment: %w", err))
 		}
 		if err != nil || step.segment == nil {
 			return step.prepared, err

@@ -124,12 +124,6 @@ func (l *Log) recordFailure(err error) error {
 	return l.failure
 }
 
-func (l *Log) getFailure() error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.failure
-}
-
 // addSegment requires l.mutex.
 func (l *Log) addSegment(segment *logFile) {
 	l.segments = append(l.segments, segment)

@@ -54,16 +54,16 @@ func (l *Log) Reclaim(cut LSN, live []Record) error {
 	if errors.Is(err, syscall.ENOSPC) {
 		err = l.writeSideFileToReserve(side, err)
 	}
-	if errors.Is(err, syscall.ENOSPC) {
-		return fmt.Errorf("%w: side file of %d bytes: %w", ErrNoSpace, convertToBytes(side.name.sectorCount), err)
-	}
-	if err == nil {
-		err = l.releaseFiles(&side.logFile)
-	}
 	if err != nil {
-		return l.recordFailure(fmt.Errorf("reclaim log below LSN %d: %w", cut, err))
+		return l.classifyAllocationError(fmt.Errorf("write side file of %d bytes: %w", convertToBytes(side.name.sectorCount), err))
 	}
-	return l.replenishSpares()
+	if err := l.releaseFiles(&side.logFile); err != nil {
+		return l.recordFailure(fmt.Errorf("release log segments below LSN %d: %w", cut, err))
+	}
+	if err := l.replenishSpares(); !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	return nil
 }
 
 // writeSideFileToReserve overwrites a free file or a spare, which needs no new disk space. If none is

@@ -9,7 +9,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
-// ErrNoSpace marks the errors of Sync and Reclaim that a full disk causes. They are not permanent.
+// ErrNoSpace marks the errors that a full disk causes. They are not permanent.
 var ErrNoSpace = errors.New("no disk space for the log")
 
 const (
@@ -32,23 +32,23 @@ func writeZeros(file vfs.File, start, end int) error {
 }
 
 // HasSpace is false from a preallocation that fails with ENOSPC until one that succeeds. Meanwhile
-// the caller appends only control records, and calls Preallocate periodically.
+// the caller appends only control records.
 func (l *Log) HasSpace() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return !l.isDiskFull
 }
 
-// NeedsPreallocation reports whether a spare segment is missing. It is false while HasSpace is false,
-// so that a caller that polls it does not retry without a delay.
+// NeedsPreallocation reports whether a spare segment is missing.
 func (l *Log) NeedsPreallocation() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return len(l.spares) < spareCount && !l.isDiskFull && l.failure == nil
+	return len(l.spares) < spareCount && l.failure == nil
 }
 
 // Preallocate creates the missing spare segments, which Sync otherwise creates while commits wait.
-// A full disk is no error: it is reported by HasSpace. Any error is permanent.
+// On a full disk the error matches ErrNoSpace, and the caller retries after a delay. Any other error
+// is permanent.
 func (l *Log) Preallocate() error {
 	l.allocationMutex.Lock()
 	defer l.allocationMutex.Unlock()
@@ -65,12 +65,18 @@ func (l *Log) replenishSpares() error {
 		if failure != nil || isComplete {
 			return failure
 		}
-		if err := l.addSpare(0); errors.Is(err, syscall.ENOSPC) {
-			return nil
-		} else if err != nil {
-			return l.recordFailure(fmt.Errorf("preallocate log segment: %w", err))
+		if err := l.addSpare(0); err != nil {
+			return l.classifyAllocationError(fmt.Errorf("preallocate log segment: %w", err))
 		}
 	}
+}
+
+// classifyAllocationError marks ENOSPC as ErrNoSpace, and makes any other error permanent.
+func (l *Log) classifyAllocationError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return fmt.Errorf("%w: %w", ErrNoSpace, err)
+	}
+	return l.recordFailure(err)
 }
 
 // getSegmentSectorCount returns the size of a new segment: 512 KiB to 8 MiB at the default MaxSize.
