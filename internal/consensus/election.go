@@ -1,0 +1,103 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+const (
+	// deferralTimeout is how long a member suspends its own campaign in favour of another's.
+	deferralTimeout = 200 * time.Millisecond
+	handoverTimeout = 100 * time.Millisecond
+)
+
+var errNoPreVote = errors.New("the pre-vote was not granted")
+
+// watchLeader makes a follower campaign at start and exactly heartbeatTimeout after the leader's last
+// message. The library itself checks only at random intervals of up to twice that timeout, and
+// whenever a reloaded configuration lowers the timeout.
+func (i *instance) watchLeader() {
+	for {
+		delay := time.Until(i.raft.LastContact().Add(heartbeatTimeout))
+		if delay <= 0 {
+			delay = heartbeatTimeout / 4
+			if i.raft.State() == raft.Follower {
+				config := i.raft.ReloadableConfig()
+				for _, config.HeartbeatTimeout = range []time.Duration{heartbeatTimeout + 1, heartbeatTimeout} {
+					_ = i.raft.ReloadConfig(config) // both configurations are valid
+				}
+			}
+		}
+		select {
+		case <-time.After(delay):
+		case <-i.ctx.Done():
+			return
+		}
+	}
+}
+
+// mayVoteFor reports whether a log that ends at last holds every entry that this member may have lost.
+func (i *instance) mayVoteFor(last proto.Revision) bool {
+	state := i.state.get()
+	return !i.isBelowFloor() || !state.IsCatchingUp && compareRevisions(last, state.Floor) >= 0
+}
+
+// admitPreVote reports whether the library may grant a pre-vote. It prevents split votes: of two
+// candidates with equal logs the one with the lower name proceeds, and the other suspends its campaign.
+func (i *instance) admitPreVote(request *raft.RequestPreVoteRequest) bool {
+	last := proto.Revision{Term: request.LastLogTerm, Index: request.LastLogIndex}
+	order := compareRevisions(last, i.log.getLast())
+	isCampaigning := i.raft.State() == raft.Candidate && !i.isBelowFloor()
+	if !i.mayVoteFor(last) || isCampaigning && order == 0 && i.config.Name < string(request.ID) && request.Term >= i.state.term.Load() {
+		return false
+	}
+	if order >= 0 {
+		now := time.Now()
+		i.lastDeferral.Store(&now)
+	}
+	return true
+}
+
+// RequestPreVote retries until the peer grants the pre-vote or the campaign ends. The peer may be
+// starting, or may notice the loss of the leader slightly later.
+func (t transport) RequestPreVote(id raft.ServerID, peer raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
+	i := t.instance
+	<-i.started
+	ctx, cancel := context.WithTimeout(i.ctx, 2*electionTimeout)
+	defer cancel()
+	mayCampaign := func() bool { return !i.isBelowFloor() && time.Since(*i.lastDeferral.Load()) > deferralTimeout }
+	err := errNoPreVote
+	retryUntil(ctx, func() bool {
+		if i.raft.State() != raft.Candidate || i.raft.CurrentTerm() >= request.Term {
+			return true
+		}
+		if mayCampaign() && i.network.RequestPreVote(id, peer, request, response) == nil &&
+			(response.Term > request.Term || response.Granted && mayCampaign()) {
+			err = nil
+		}
+		return err == nil
+	})
+	return err
+}
+
+// handOver asks the peer with the most recent log to campaign at once. The instance has stopped, so the
+// other members must form a quorum.
+func (m *Member) handOver() {
+	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+	defer cancel()
+	current := m.pollPeers(ctx, handoverTimeout/4)
+	if current.count(hasJoined) < m.quorumSize {
+		return
+	}
+	successor := slices.MaxFunc(m.peers, func(a, b string) int { return compareRevisions(current.answers[a].Last, current.answers[b].Last) })
+	request := &raft.TimeoutNowRequest{RPCHeader: newHeader(m.config.Name)}
+	if err := m.newNetwork(ctx, nil).TimeoutNow("", raft.ServerAddress(successor), request, &raft.TimeoutNowResponse{}); err != nil {
+		m.config.Logger.Debug("leadership handover failed", "successor", successor, "error", err)
+	}
+}

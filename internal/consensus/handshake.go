@@ -1,0 +1,193 @@
+package consensus
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+const protocolVersion = 1
+
+// greeting is the first message in each direction of a stream.
+type greeting struct {
+	Version   int
+	ClusterID string
+	Name      string
+	// RecordedRun is the receiver's latest run that the sender knows, or zero.
+	RecordedRun run
+}
+
+// peerStatus is the second message in each direction. Raft RPCs follow if both members have joined.
+type peerStatus struct {
+	Run  run
+	Disk diskStatus
+	// HasJoined is set once the member has checked its disk against the other members.
+	HasJoined bool
+	Term      uint64
+	// Last bounds every entry that the member has acknowledged.
+	Last proto.Revision
+}
+
+// handshake is the outcome of exchanging both messages.
+type handshake struct {
+	peerStatus
+	recordedRun   run
+	haveAllJoined bool
+}
+
+// greet runs the handshake of a stream that was dialed to peer.
+func (m *Member) greet(stream net.Conn, peer string) (handshake, error) {
+	sent := m.createGreeting(peer)
+	var received greeting
+	if err := exchangeMessages(stream, sent, &received); err != nil {
+		return handshake{}, err
+	}
+	if received.Name != peer {
+		return handshake{}, fmt.Errorf("the address of member %q belongs to member %q", peer, received.Name)
+	}
+	own, err := m.checkGreeting(received)
+	if err != nil {
+		return handshake{}, err
+	}
+	var status peerStatus
+	if err := exchangeMessages(stream, own, &status); err != nil {
+		return handshake{}, err
+	}
+	return handshake{status, received.RecordedRun, own.HasJoined && status.HasJoined}, m.recordRun(peer, sent.RecordedRun, status)
+}
+
+// answerGreeting runs the handshake of an accepted stream, and reports whether Raft RPCs may follow.
+func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
+	var received greeting
+	if err := readMessage(stream, &received); err != nil {
+		return false, err
+	}
+	own, err := m.checkGreeting(received)
+	if err != nil {
+		return false, err
+	}
+	sent := m.createGreeting(received.Name)
+	var status peerStatus
+	if err := exchangeMessages(stream, sent, &status); err != nil {
+		return false, err
+	}
+	if err := m.recordRun(received.Name, sent.RecordedRun, status); err != nil {
+		return false, err
+	}
+	return own.HasJoined && status.HasJoined, writeMessage(stream, own)
+}
+
+func (m *Member) createGreeting(peer string) greeting {
+	return greeting{Version: protocolVersion, ClusterID: m.config.ClusterID, Name: m.config.Name, RecordedRun: m.state.get().PeerRuns[peer]}
+}
+
+// checkGreeting compares the peer's record of this member with this disk's runs, and returns this
+// member's resulting status.
+func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
+	if received.Version != protocolVersion || received.ClusterID != m.config.ClusterID || !slices.Contains(m.peers, received.Name) {
+		return peerStatus{}, fmt.Errorf("member %q of cluster %q with protocol version %d is not a peer in cluster %q with protocol version %d",
+			received.Name, received.ClusterID, received.Version, m.config.ClusterID, protocolVersion)
+	}
+	recorded := received.RecordedRun
+	var isContradicted bool
+	err := m.state.update(func(state *memberState) {
+		isKnown := slices.Contains(state.Runs, recorded)
+		switch {
+		case isKnown && state.Disk == diskEmpty:
+			state.Disk = diskValid // the peer created the group, and saw this disk empty at that time
+		case !isKnown && recorded.Sequence >= state.Runs[0].Sequence && state.Disk != diskStale:
+			state.Disk, isContradicted = diskStale, true
+		}
+	})
+	if err != nil {
+		return peerStatus{}, err
+	}
+	if isContradicted {
+		m.config.Logger.Warn("the data directory was wiped or restored: a peer knows a run that it lacks", "peer", received.Name, "run", recorded.Sequence)
+	}
+	hasJoined := m.hasJoined.Load()
+	state := m.state.get()
+	if hasJoined && state.Disk != diskValid {
+		err := fmt.Errorf("member %q took part with an old data directory: member %q knows its run %d, which the directory lacks; restart the member to catch up",
+			m.config.Name, received.Name, recorded.Sequence)
+		m.cancel(err)
+		return peerStatus{}, err
+	}
+	return peerStatus{
+		Run: state.getRun(), Disk: state.Disk, HasJoined: hasJoined,
+		Term: m.state.term.Load(), Last: getLaterRevision(m.log.getLast(), state.Floor),
+	}, nil
+}
+
+// recordRun replaces checked, the record that the peer has compared with its disk, with its current run.
+func (m *Member) recordRun(peer string, checked run, status peerStatus) error {
+	if status.Disk != diskValid {
+		return nil
+	}
+	var conflict error
+	err := m.state.update(func(state *memberState) {
+		if current := state.PeerRuns[peer]; current != checked && current != status.Run {
+			conflict = fmt.Errorf("the recorded run of member %q changed to %d during the handshake", peer, current.Sequence)
+			return
+		}
+		state.PeerRuns[peer] = status.Run
+	})
+	return errors.Join(err, conflict)
+}
+
+// dial returns a stream to peer after its handshake. The stream is closed when ctx ends.
+func (m *Member) dial(ctx context.Context, peer string) (net.Conn, handshake, error) {
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	connection, err := m.config.Dial(dialContext, peer)
+	if err != nil {
+		return nil, handshake{}, err
+	}
+	stream := closeWithContext(ctx, connection)
+	var result handshake
+	if err = stream.SetDeadline(time.Now().Add(rpcTimeout)); err == nil {
+		result, err = m.greet(stream, peer)
+	}
+	if err != nil {
+		stream.Close()
+		return nil, handshake{}, fmt.Errorf("handshake with member %q: %w", peer, err)
+	}
+	return stream, result, nil
+}
+
+func exchangeMessages(stream io.ReadWriter, request, response any) error {
+	if err := writeMessage(stream, request); err != nil {
+		return err
+	}
+	return readMessage(stream, response)
+}
+
+// writeMessage writes a 16-bit length and a JSON value.
+func writeMessage(writer io.Writer, message any) error {
+	encoded, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	_, err = writer.Write(append(binary.LittleEndian.AppendUint16(nil, uint16(len(encoded))), encoded...))
+	return err
+}
+
+func readMessage(reader io.Reader, message any) error {
+	var length uint16
+	if err := binary.Read(reader, binary.LittleEndian, &length); err != nil {
+		return err
+	}
+	encoded := make([]byte, length)
+	if _, err := io.ReadFull(reader, encoded); err != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, message)
+}

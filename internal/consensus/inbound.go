@@ -1,0 +1,155 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+const maxAdmittedRPCs = 16
+
+// receivedSnapshot is an InstallSnapshot RPC whose data has arrived.
+type receivedSnapshot struct {
+	snapshot
+	rpc     raft.RPC
+	request *raft.InstallSnapshotRequest
+}
+
+// serveRPCs runs the library and filters its RPCs until the member stops. It reports whether the member
+// was the leader at that time.
+func (m *Member) serveRPCs(rpcs <-chan raft.RPC) (wasLeader bool, err error) {
+	snapshots := make(chan receivedSnapshot)
+	i, err := m.startInstance()
+	for err == nil {
+		select {
+		case rpc := <-rpcs:
+			i.filterRPC(rpc, snapshots)
+		case received := <-snapshots:
+			i, err = i.installSnapshot(received)
+		case <-m.ctx.Done():
+			wasLeader = i.raft.State() == raft.Leader
+			i.shutDown()
+			return wasLeader, nil
+		}
+	}
+	return false, err
+}
+
+func (i *instance) filterRPC(rpc raft.RPC, snapshots chan<- receivedSnapshot) {
+	switch request := rpc.Command.(type) {
+	case *raft.AppendEntriesRequest:
+		i.skipCompactedEntries(request)
+	case *raft.RequestPreVoteRequest:
+		if !i.admitPreVote(request) {
+			rpc.Respond(&raft.RequestPreVoteResponse{Term: i.state.term.Load()}, nil)
+			return
+		}
+	case *raft.RequestVoteRequest:
+		if !i.mayVoteFor(proto.Revision{Term: request.LastLogTerm, Index: request.LastLogIndex}) {
+			rpc.Respond(&raft.RequestVoteResponse{Term: i.state.term.Load()}, nil)
+			return
+		}
+	case *raft.TimeoutNowRequest:
+		if i.isBelowFloor() {
+			rpc.Respond(nil, fmt.Errorf("member %q is catching up", i.config.Name))
+			return
+		}
+	case *raft.InstallSnapshotRequest:
+		i.Member.goroutines.Go(func() { i.receiveSnapshot(rpc, request, snapshots) })
+		return
+	}
+	select {
+	case i.admitted <- rpc:
+	case <-i.ctx.Done():
+	}
+}
+
+// skipCompactedEntries makes a request start at the log's first entry if it starts earlier. The library
+// would reject it, although compacted entries are committed and therefore match.
+func (i *instance) skipCompactedEntries(request *raft.AppendEntriesRequest) {
+	if first := i.log.getFirst(); request.PrevLogEntry < first.Index {
+		request.Entries = request.Entries[min(first.Index-request.PrevLogEntry, uint64(len(request.Entries))):]
+		request.PrevLogEntry, request.PrevLogTerm = first.Index, first.Term
+	}
+}
+
+// answerHeartbeat replies to the current term's leader without waiting for the library, which may be
+// writing to the disk. The term changes before any vote in a later term, so the reply is accurate.
+func (m *Member) answerHeartbeat(rpc raft.RPC) {
+	term := m.state.term.Load()
+	if rpc.Command.(*raft.AppendEntriesRequest).Term != term {
+		rpc.Respond(m.deliverHeartbeat(m.ctx, rpc.Command.(*raft.AppendEntriesRequest)))
+		return
+	}
+	select {
+	case m.admitted <- raft.RPC{Command: rpc.Command, RespChan: make(chan raft.RPCResponse, 1)}:
+	default: // the queued RPCs will also reset the follower's timeout
+	}
+	rpc.Respond(&raft.AppendEntriesResponse{RPCHeader: newHeader(m.config.Name), Term: term, Success: true}, nil)
+}
+
+// deliverHeartbeat returns the library's response, which follows that to every RPC admitted earlier.
+func (m *Member) deliverHeartbeat(ctx context.Context, request *raft.AppendEntriesRequest) (any, error) {
+	responses := make(chan raft.RPCResponse, 1)
+	select {
+	case m.admitted <- raft.RPC{Command: request, RespChan: responses}:
+	case <-ctx.Done():
+	}
+	select {
+	case response := <-responses:
+		return response.Response, response.Error
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (m *Member) receiveSnapshot(rpc raft.RPC, request *raft.InstallSnapshotRequest, snapshots chan<- receivedSnapshot) {
+	if request.Size < 0 || request.Size > maxSnapshotSize {
+		rpc.Respond(nil, fmt.Errorf("snapshot size is %d bytes, the limit is %d", request.Size, maxSnapshotSize))
+		return
+	}
+	value := snapshot{revision: proto.Revision{Term: request.LastLogTerm, Index: request.LastLogIndex}, data: make([]byte, request.Size)}
+	if _, err := io.ReadFull(rpc.Reader, value.data); err != nil {
+		rpc.Respond(nil, err)
+		return
+	}
+	select {
+	case snapshots <- receivedSnapshot{value, rpc, request}:
+	case <-m.ctx.Done():
+	}
+}
+
+// installSnapshot returns the instance that continues. The library's own installation either keeps
+// divergent entries, or deletes all entries and keeps their last index cached, so it is restarted on
+// the new snapshot instead.
+func (i *instance) installSnapshot(received receivedSnapshot) (*instance, error) {
+	if _, err := i.deliverHeartbeat(i.ctx, newHeartbeat(string(received.request.ID), received.request.Term)); err != nil {
+		received.rpc.Respond(nil, err)
+		return i, nil
+	}
+	term := i.state.term.Load()
+	response := &raft.InstallSnapshotResponse{Term: term, Success: term == received.request.Term}
+	if !response.Success || i.log.covers(received.revision) {
+		received.rpc.Respond(response, nil)
+		return i, nil
+	}
+	i.shutDown()
+	if err := i.state.saveTerm(); err != nil {
+		return nil, err
+	}
+	if err := i.snapshots.write(received.snapshot); err != nil {
+		return nil, err
+	}
+	i.log.reset(received.revision)
+	if err := i.log.write(i.log.rewriteFile); err != nil {
+		return nil, err
+	}
+	i.config.Logger.Info("installed a Raft snapshot", "index", received.revision.Index, "bytes", len(received.data))
+	i.machine.startRestore(received.snapshot)
+	received.rpc.Respond(response, nil)
+	return i.startInstance()
+}

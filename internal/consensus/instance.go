@@ -1,0 +1,107 @@
+package consensus
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+const (
+	// heartbeatTimeout is the silence after which a follower campaigns, and a leader steps down.
+	heartbeatTimeout = 400 * time.Millisecond
+	// electionTimeout bounds one election, including its syncs. Pre-votes are retried within it.
+	electionTimeout = time.Second
+	// snapshotLogSize is the size of the log file at which a snapshot is taken: about 16 MB of commands,
+	// or 4,096 small batches.
+	snapshotLogSize     = 32 << 20
+	maintenanceInterval = time.Second
+)
+
+// instance is one execution of the Raft library. A member replaces it to install a snapshot.
+type instance struct {
+	*Member
+	ctx        context.Context
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+	network    *raft.NetworkTransport
+	// raft may be read by the library's goroutines once started is closed.
+	raft    *raft.Raft
+	started chan struct{}
+	// lastDeferral is when this member last deferred to another member's campaign.
+	lastDeferral atomic.Pointer[time.Time]
+}
+
+func (m *Member) startInstance() (*instance, error) {
+	i := &instance{Member: m, started: make(chan struct{})}
+	i.ctx, i.stop = context.WithCancel(m.ctx)
+	i.network = m.newNetwork(i.ctx, nil)
+	i.lastDeferral.Store(&time.Time{})
+	notifications := make(chan bool)
+	config := raft.DefaultConfig()
+	config.LocalID = raft.ServerID(m.config.Name)
+	config.HeartbeatTimeout, config.LeaderLeaseTimeout, config.ElectionTimeout = heartbeatTimeout, heartbeatTimeout, electionTimeout
+	config.BatchApplyCh, config.NoSnapshotRestoreOnStart, config.NoLegacyTelemetry = true, true, true
+	config.NotifyCh = notifications
+	config.TrailingLogs = 0 // logStore bounds them by size
+	config.SnapshotThreshold = ^uint64(0)
+	config.LogOutput, config.LogLevel = m.newLibraryLogWriter(), "info"
+	var err error
+	if i.raft, err = raft.NewRaft(config, m.machine, m.log, m.state, m.snapshots, transport{i.network, i}); err != nil {
+		i.stop()
+		return nil, err
+	}
+	close(i.started)
+	i.goroutines.Go(func() { i.watchLeadership(notifications) })
+	i.goroutines.Go(i.watchLeader)
+	i.goroutines.Go(i.maintainStorage)
+	m.instance.Store(i)
+	return i, nil
+}
+
+// shutDown returns when the instance has made its last call of the stores and the state machine.
+func (i *instance) shutDown() {
+	i.stop()
+	_ = i.raft.Shutdown().Error() // always nil
+	i.goroutines.Wait()
+	i.machine.endLeadership()
+}
+
+func (i *instance) maintainStorage() {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			i.checkFloor()
+			isLogLarge := i.log.getFileSize() >= snapshotLogSize && i.raft.AppliedIndex() > i.snapshots.getRevision().Index
+			if isLogLarge || i.snapshots.isUnreadable.Load() {
+				if err := i.raft.Snapshot().Error(); err != nil && i.ctx.Err() == nil {
+					i.warnings.Do(func() { i.config.Logger.Warn("Raft snapshot failed", "error", err) })
+				}
+			}
+		case <-i.ctx.Done():
+			return
+		}
+	}
+}
+
+// checkFloor clears a floor that the log has reached, and reports one that blocks an election.
+func (i *instance) checkFloor() {
+	floor := i.state.get().Floor
+	switch {
+	case floor.Index == 0:
+	case !i.isBelowFloor():
+		i.config.Logger.Info("caught up with the metadata group", "index", floor.Index)
+		_ = i.state.update(func(state *memberState) { // a failure stops the member
+			state.Floor.Term, state.Floor.Index, state.IsCatchingUp = 0, 0, false
+		})
+	case i.GetLeader() == "":
+		i.warnings.Do(func() {
+			i.config.Logger.Warn("no metadata leader: this member has lost entries that may be committed, and waits for a member that holds them",
+				"last_index", i.log.getLast().Index, "required_term", floor.Term, "required_index", floor.Index)
+		})
+	}
+}

@@ -1,0 +1,161 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	pollTimeout = 2 * time.Second
+	// contradictionTimeout is how long a starting member that has reached a majority waits for the other
+	// members, any of which might know that its disk is old.
+	contradictionTimeout = 250 * time.Millisecond
+)
+
+// poll is the outcome of one handshake with each peer.
+type poll struct {
+	answers  map[string]handshake
+	failures map[string]error
+}
+
+func (p poll) count(matches func(handshake) bool) int {
+	count := 0
+	for _, answer := range p.answers {
+		if matches(answer) {
+			count++
+		}
+	}
+	return count
+}
+
+func isDiskValid(answer handshake) bool { return answer.Disk == diskValid }
+
+func hasJoined(answer handshake) bool { return answer.HasJoined }
+
+// pollPeers retries a handshake with each peer. It returns when all have answered, after pollTimeout,
+// or majorityTimeout after the valid disks that answered form a majority with this member.
+func (m *Member) pollPeers(ctx context.Context, majorityTimeout time.Duration) poll {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	result := poll{answers: map[string]handshake{}, failures: map[string]error{}}
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, peer := range m.peers {
+		group.Go(func() {
+			retryUntil(ctx, func() bool {
+				stream, answer, err := m.dial(ctx, peer)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if err != nil {
+					result.failures[peer] = err
+					return false
+				}
+				stream.Close()
+				result.answers[peer] = answer
+				if result.count(isDiskValid)+1 >= m.quorumSize {
+					time.AfterFunc(majorityTimeout, cancel)
+				}
+				return true
+			})
+		})
+	}
+	group.Wait()
+	return result
+}
+
+// join returns true when the member may exchange Raft RPCs, and false if it has been stopped.
+func (m *Member) join() bool {
+	var previous poll
+	start := time.Now()
+	return retryUntil(m.ctx, func() bool {
+		var current poll
+		var reason string
+		if m.state.get().Disk != diskValid {
+			current = m.pollPeers(m.ctx, pollTimeout)
+			reason = m.validateDisk(previous, current)
+			previous = current
+		}
+		if m.state.get().Disk == diskValid {
+			current = m.pollPeers(m.ctx, contradictionTimeout)
+			reason = "a majority of members with valid disks is not reachable"
+			if current.count(isDiskValid)+1 >= m.quorumSize && m.markJoined() {
+				return true
+			}
+		}
+		if time.Since(start) > pollTimeout/2 && m.ctx.Err() == nil {
+			m.warnings.Do(func() {
+				m.config.Logger.Warn("cannot join the metadata group: "+reason, "disk", m.state.get().Disk, "peers", m.describePoll(current))
+			})
+		}
+		return false
+	})
+}
+
+// markJoined sets hasJoined unless a handshake has found the disk to be stale.
+func (m *Member) markJoined() bool {
+	m.state.writeMutex.Lock()
+	defer m.state.writeMutex.Unlock()
+	m.hasJoined.Store(m.ctx.Err() == nil && m.state.get().Disk == diskValid)
+	return m.hasJoined.Load()
+}
+
+// validateDisk makes an empty or stale disk valid if two consecutive polls allow it, and otherwise
+// returns the reason why not.
+//
+// The member may have voted for any peer, or acknowledged an entry to any peer, so every peer must
+// answer. A quorum of them must have joined: it then shares a member with every quorum that counted
+// this one. The same runs must have answered the previous poll, so that a peer that has lost its state
+// too had stopped before any of the current answers.
+func (m *Member) validateDisk(previous, current poll) string {
+	if len(current.answers) < len(m.peers) {
+		return "this member's disk is empty or stale, so every other member must be reachable"
+	}
+	isGroupEmpty := current.count(func(answer handshake) bool { return answer.Disk == diskEmpty }) == len(m.peers)
+	isRepeated := maps.EqualFunc(previous.answers, current.answers, func(a, b handshake) bool { return a.Run == b.Run })
+	isRecoverable := isRepeated && current.count(hasJoined) >= m.quorumSize
+	err := m.state.update(func(state *memberState) {
+		switch {
+		case state.Disk == diskEmpty && isGroupEmpty:
+			state.Disk = diskValid
+			for peer, answer := range current.answers {
+				state.PeerRuns[peer] = answer.Run
+			}
+		case state.Disk != diskValid && isRecoverable:
+			boundLostState(state, current)
+			m.state.term.Store(state.Term)
+		}
+	})
+	if err != nil {
+		return err.Error()
+	}
+	return fmt.Sprintf("fewer than %d other members have valid disks, so committed entries may be missing from all of them; "+
+		"restore a member's current disk or rebuild the metadata", m.quorumSize)
+}
+
+// boundLostState assumes that the member has voted in the highest term of any peer and has acknowledged
+// the most recent log. It starts a history of runs above every peer's record.
+func boundLostState(state *memberState, current poll) {
+	sequence := state.getRun().Sequence
+	for _, answer := range current.answers {
+		state.Term = max(state.Term, answer.Term)
+		state.Floor = getLaterRevision(state.Floor, answer.Last)
+		sequence = max(sequence, answer.recordedRun.Sequence)
+	}
+	state.VoteTerm, state.Vote = state.Term, ""
+	state.Disk, state.IsCatchingUp, state.Runs = diskValid, true, []run{newRun(sequence)}
+}
+
+func (m *Member) describePoll(current poll) string {
+	descriptions := make([]string, len(m.peers))
+	for index, peer := range m.peers {
+		descriptions[index] = fmt.Sprintf("%s: unreachable (%v)", peer, current.failures[peer])
+		if answer, ok := current.answers[peer]; ok {
+			descriptions[index] = fmt.Sprintf("%s: disk %s, last index %d", peer, answer.Disk, answer.Last.Index)
+		}
+	}
+	return strings.Join(descriptions, "; ")
+}

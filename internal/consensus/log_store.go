@@ -1,0 +1,225 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+const (
+	logFileName = "raft/log"
+	// Compacted entries stay in memory up to these limits, so a follower that lags slightly needs no snapshot.
+	maxTrailingBytes   = 16 << 20
+	maxTrailingEntries = 1024
+)
+
+// logStore implements raft.LogStore. It holds every entry in memory, and reads its file only at start.
+type logStore struct {
+	fileSystem vfs.FS
+	state      *stateStore
+	fail       func(error)
+
+	// writeMutex serializes changes. It guards base, file and frames.
+	writeMutex sync.Mutex
+	// base is the revision after which the file's entries begin.
+	base proto.Revision
+	// file is nil while the file on disk is damaged or obsolete. The next write replaces it, so a
+	// damaged file is kept until a leader supplies entries.
+	file   vfs.File
+	frames frameFile
+
+	// mutex is never held during I/O. Changing entries needs both mutexes.
+	mutex sync.RWMutex
+	// entries is consecutive and never empty. The first is committed and may have lost its payload: the
+	// library needs its term to match the entry after it, and never sends it.
+	entries []*raft.Log
+}
+
+// load reads the entries of a scanned file, up to any damage.
+func (s *logStore) load(scan scanResult) error {
+	s.reset(scan.header.Base)
+	for index, payload := range scan.payloads {
+		batch, err := decodeEntries(payload)
+		if err == nil {
+			err = s.checkBatch(batch)
+		}
+		if err != nil {
+			return fmt.Errorf("read frame %d of %s: %w", index+1, logFileName, err)
+		}
+		s.insertBatch(batch)
+	}
+	return nil
+}
+
+// resume prepares a loaded, undamaged file for appends. It removes a torn tail, and syncs the frames
+// that a killed process may have left only in the page cache.
+func (s *logStore) resume(scan scanResult) (err error) {
+	s.frames = scan.frameFile
+	if s.file, err = s.fileSystem.Open(logFileName); err != nil {
+		return err
+	}
+	if err := s.file.Truncate(s.frames.size); err != nil {
+		return err
+	}
+	return s.frames.syncAndRecordEnd(s.file)
+}
+
+// reset discards every entry and continues the log after base, which is durable elsewhere.
+func (s *logStore) reset(base proto.Revision) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.closeFile()
+	s.base = base
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.entries = []*raft.Log{{Term: base.Term, Index: base.Index, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(s.state.configuration)}}
+}
+
+func (s *logStore) closeFile() {
+	if s.file != nil {
+		s.file.Close()
+	}
+	s.file, s.frames = nil, frameFile{}
+}
+
+// rewriteFile replaces the file with the entries after s.base.
+func (s *logStore) rewriteFile() (err error) {
+	s.closeFile()
+	var payloads [][]byte
+	if entries := s.entries[s.base.Index+1-s.entries[0].Index:]; len(entries) > 0 {
+		payloads = append(payloads, encodeEntries(entries))
+	}
+	if s.frames, err = writeFrameFile(s.fileSystem, logFileName, s.base, s.getLast(), payloads); err != nil {
+		return err
+	}
+	s.file, err = s.fileSystem.Open(logFileName)
+	return err
+}
+
+func (s *logStore) checkBatch(batch []*raft.Log) error {
+	if len(batch) == 0 {
+		return fmt.Errorf("batch after index %d is empty", s.getLast().Index)
+	}
+	if first, last := batch[0].Index, s.getLast().Index; first <= s.base.Index || first > last+1 {
+		return fmt.Errorf("batch starts at index %d, expected %d to %d", first, s.base.Index+1, last+1)
+	}
+	for offset, entry := range batch {
+		if expected := batch[0].Index + uint64(offset); entry.Index != expected {
+			return fmt.Errorf("batch holds index %d, expected %d", entry.Index, expected)
+		}
+	}
+	return nil
+}
+
+func (s *logStore) insertBatch(batch []*raft.Log) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.entries = s.entries[:batch[0].Index-s.entries[0].Index]
+	for _, entry := range batch {
+		stored := *entry // entry is part of a larger object of the library
+		s.entries = append(s.entries, &stored)
+	}
+}
+
+func (s *logStore) getFirst() proto.Revision {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return getRevision(s.entries[0])
+}
+
+func (s *logStore) getLast() proto.Revision {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return getRevision(s.entries[len(s.entries)-1])
+}
+
+// covers reports whether the log holds, or has compacted, a committed revision.
+func (s *logStore) covers(committed proto.Revision) bool {
+	var entry raft.Log
+	if s.GetLog(committed.Index, &entry) == nil {
+		return entry.Term == committed.Term
+	}
+	return committed.Index < s.getFirst().Index
+}
+
+func (s *logStore) getFileSize() int64 {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.frames.size
+}
+
+func (s *logStore) FirstIndex() (uint64, error) { return s.getFirst().Index, nil }
+
+func (s *logStore) LastIndex() (uint64, error) { return s.getLast().Index, nil }
+
+func (s *logStore) GetLog(index uint64, entry *raft.Log) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	first := s.entries[0].Index
+	if index < first || index-first >= uint64(len(s.entries)) {
+		return raft.ErrLogNotFound
+	}
+	*entry = *s.entries[index-first]
+	return nil
+}
+
+func (s *logStore) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
+
+// StoreLogs atomically replaces the entries from the batch's first index on.
+func (s *logStore) StoreLogs(batch []*raft.Log) error {
+	return s.write(func() error {
+		if err := s.checkBatch(batch); err != nil {
+			return err
+		}
+		if err := s.state.saveTerm(); err != nil {
+			return err
+		}
+		if s.file == nil {
+			if err := s.rewriteFile(); err != nil {
+				return err
+			}
+		}
+		if err := s.frames.appendFrame(s.file, getRevision(batch[len(batch)-1]), encodeEntries(batch)); err != nil {
+			return err
+		}
+		s.insertBatch(batch)
+		return nil
+	})
+}
+
+// DeleteRange compacts a prefix that a snapshot covers. The library deletes a suffix only immediately
+// before it stores the replacement, so that is left to StoreLogs.
+func (s *logStore) DeleteRange(first, last uint64) error {
+	return s.write(func() error {
+		if first > s.entries[0].Index || last <= s.base.Index {
+			return nil
+		}
+		start := int(last - s.entries[0].Index)
+		s.base = getRevision(s.entries[start])
+		for limit, size := max(0, start-maxTrailingEntries), 0; start > limit && size < maxTrailingBytes; start-- {
+			size += len(s.entries[start].Data)
+		}
+		s.mutex.Lock()
+		s.entries = slices.Clone(s.entries[start:])
+		s.mutex.Unlock()
+		return s.rewriteFile()
+	})
+}
+
+// write runs change, and stops the member if it fails.
+func (s *logStore) write(change func() error) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	err := change()
+	if err != nil {
+		s.closeFile()
+		err = fmt.Errorf("write %s: %w", logFileName, err)
+		s.fail(err)
+	}
+	return err
+}

@@ -1,0 +1,82 @@
+package consensus
+
+import (
+	"io"
+
+	"github.com/hashicorp/raft"
+)
+
+// maxAppendBytes bounds the commands of one RPC that carries more than one entry.
+const maxAppendBytes = 4 << 20
+
+// transport implements raft.Transport for one instance. After failed RPCs the library's replication
+// backs off for up to 10 s, so this layer retries them itself for as long as the term lasts.
+type transport struct {
+	raft.Transport
+	instance *instance
+}
+
+func newHeader(name string) raft.RPCHeader {
+	return raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(name), Addr: []byte(name)}
+}
+
+// newHeartbeat returns a request that makes its receiver a follower of leader in term.
+func newHeartbeat(leader string, term uint64) *raft.AppendEntriesRequest {
+	return &raft.AppendEntriesRequest{RPCHeader: newHeader(leader), Term: term}
+}
+
+func (i *instance) sendHeartbeat(peer string, term uint64) (response raft.AppendEntriesResponse, err error) {
+	err = i.network.AppendEntries("", raft.ServerAddress(peer), newHeartbeat(i.config.Name, term), &response)
+	return response, err
+}
+
+// retryInRole repeats a failing call while the member keeps its role and term.
+func (i *instance) retryInRole(role raft.RaftState, term uint64, call func() error) (err error) {
+	<-i.started
+	retryUntil(i.ctx, func() bool {
+		err = call()
+		return err == nil || i.raft.State() != role || i.raft.CurrentTerm() != term
+	})
+	return err
+}
+
+func (t transport) Consumer() <-chan raft.RPC { return t.instance.admitted }
+
+// SetHeartbeatHandler drops the library's handler. It would change the term concurrently with the main
+// goroutine, which can then append entries in the term of another leader.
+func (t transport) SetHeartbeatHandler(func(raft.RPC)) {}
+
+// AppendEntriesPipeline is declined, so that every request passes through AppendEntries.
+func (t transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft.AppendPipeline, error) {
+	return nil, raft.ErrPipelineReplicationNotSupported
+}
+
+// AppendEntries may shorten request, from which the library reads the follower's progress afterwards.
+func (t transport) AppendEntries(id raft.ServerID, peer raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+	size := 0
+	for index, entry := range request.Entries {
+		if size += len(entry.Data); size > maxAppendBytes && index > 0 {
+			request.Entries = request.Entries[:index]
+			break
+		}
+	}
+	// The library's follower commits up to the end of its own log, which may diverge after this request.
+	request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
+	return t.instance.retryInRole(raft.Leader, request.Term, func() error { return t.Transport.AppendEntries(id, peer, request, response) })
+}
+
+func (t transport) RequestVote(id raft.ServerID, peer raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) error {
+	return t.instance.retryInRole(raft.Candidate, request.Term, func() error { return t.Transport.RequestVote(id, peer, request, response) })
+}
+
+// InstallSnapshot can read data only once, so it first waits until the peer is reachable.
+func (t transport) InstallSnapshot(id raft.ServerID, peer raft.ServerAddress, request *raft.InstallSnapshotRequest, response *raft.InstallSnapshotResponse, data io.Reader) error {
+	err := t.instance.retryInRole(raft.Leader, request.Term, func() error {
+		_, err := t.instance.sendHeartbeat(string(peer), request.Term)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return t.Transport.InstallSnapshot(id, peer, request, response, data)
+}
