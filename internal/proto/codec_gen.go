@@ -386,10 +386,21 @@ func (z Ballot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.ID)
-	o = msgp.AppendBytes(o, z.Data)
+	o = msgp.AppendBytes(o, (z.Digest)[:])
+	o = msgp.AppendInt64(o, z.First)
+	o = msgp.AppendInt64(o, z.Count)
+	o = msgp.AppendUint8(o, uint8(z.Presence))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
+	for za0002 := range z.Extents {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendInt64(o, z.Extents[za0002].First)
+		o = msgp.AppendBytes(o, z.Extents[za0002].Data)
+		o = msgp.AppendBool(o, z.Extents[za0002].Unverified)
+	}
 	return
 }
 
@@ -410,10 +421,93 @@ func (z *BlockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Data, bts, err = msgp.ReadBytesZC(bts)
+		bts, err = msgp.ReadExactBytes(bts, (z.Digest)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "Data")
+			err = msgp.WrapError(err, "Digest")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.First, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Count, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Presence")
+				return
+			}
+			z.Presence = Presence(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Extents")
+			return
+		}
+		if cap(z.Extents) >= int(zb0003) {
+			z.Extents = (z.Extents)[:zb0003]
+		} else {
+			z.Extents = make([]Extent, zb0003)
+		}
+		for za0002 := range z.Extents {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Extents", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				z.Extents[za0002].First, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Extents", za0002, "First")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Extents[za0002].Data, bts, err = msgp.ReadBytesZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Extents", za0002, "Data")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Extents[za0002].Unverified, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Extents", za0002, "Unverified")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -432,15 +526,18 @@ func (z *BlockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Extents {
+		s += 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Extents[za0002].Data) + msgp.BoolSize
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o, err = z.File.MarshalMsg(o)
@@ -449,7 +546,8 @@ func (z *BlockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.First)
-	o = msgp.AppendInt(o, z.Count)
+	o = msgp.AppendInt64(o, z.Count)
+	o = msgp.AppendBool(o, z.Urgent)
 	return
 }
 
@@ -498,9 +596,17 @@ func (z *BlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Count, bts, err = msgp.ReadIntBytes(bts)
+		z.Count, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Urgent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Urgent")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -520,7 +626,7 @@ func (z *BlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size + z.File.Msgsize() + msgp.Int64Size + msgp.IntSize
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + z.File.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -1517,6 +1623,68 @@ func (z *Evidence) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Extent) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.First)
+	o = msgp.AppendBytes(o, z.Data)
+	o = msgp.AppendBool(o, z.Unverified)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Extent) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.First, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Data, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unverified, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unverified")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Extent) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Data) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Fence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1771,10 +1939,11 @@ func (z *FenceReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z FileID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.Ballot))
 	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendUint32(o, z.Part)
 	return
 }
 
@@ -1807,6 +1976,14 @@ func (z *FileID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Part, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Part")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1821,7 +1998,140 @@ func (z *FileID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z FileID) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Gap) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Lost.File.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lost", "File")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Lost.Block)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, z.Lost.Keys.Start)
+	o = msgp.AppendBytes(o, z.Lost.Keys.End)
+	o = msgp.AppendInt(o, z.Depth)
+	o = msgp.AppendBool(o, z.Accepted)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Gap) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Lost.File.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost", "File")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Lost.Block, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost", "Block")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost", "Keys")
+				return
+			}
+			for zb0003 > 0 {
+				z.Lost.Keys.Start, bts, err = msgp.ReadBytesBytes(bts, z.Lost.Keys.Start)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", "Keys", "Start")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Lost.Keys.End, bts, err = msgp.ReadBytesBytes(bts, z.Lost.Keys.End)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", "Keys", "End")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Depth, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Depth")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Accepted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Accepted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Gap) Msgsize() (s int) {
+	s = 1 + 1 + z.Lost.File.Msgsize() + msgp.Int64Size + 1 + msgp.BytesPrefixSize + len(z.Lost.Keys.Start) + msgp.BytesPrefixSize + len(z.Lost.Keys.End) + msgp.IntSize + msgp.BoolSize
 	return
 }
 
@@ -2543,10 +2853,11 @@ func (z *LostBlock) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, uint64(z.File.Ballot))
-	o = msgp.AppendUint64(o, z.File.Sequence)
+	o, err = z.File.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "File")
+		return
+	}
 	o = msgp.AppendInt64(o, z.Block)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -2564,40 +2875,10 @@ func (z *LostBlock) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.File.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "File")
 			return
-		}
-		for zb0002 > 0 {
-			{
-				var zb0003 uint64
-				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "File", "Ballot")
-					return
-				}
-				z.File.Ballot = Ballot(zb0003)
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.File.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "File", "Sequence")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2610,19 +2891,19 @@ func (z *LostBlock) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Keys")
 			return
 		}
-		for zb0004 > 0 {
+		for zb0002 > 0 {
 			z.Keys.Start, bts, err = msgp.ReadBytesBytes(bts, z.Keys.Start)
 			if err != nil {
 				err = msgp.WrapError(err, "Keys", "Start")
 				return
 			}
-			if zb0004--; zb0004 == 0 {
+			if zb0002--; zb0002 == 0 {
 				break
 			}
 			z.Keys.End, bts, err = msgp.ReadBytesBytes(bts, z.Keys.End)
@@ -2630,10 +2911,10 @@ func (z *LostBlock) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Keys", "End")
 				return
 			}
-			if zb0004--; zb0004 == 0 {
+			if zb0002--; zb0002 == 0 {
 				break
 			}
-			for ; zb0004 > 0; zb0004-- {
+			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -2658,15 +2939,15 @@ func (z *LostBlock) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LostBlock) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + 1 + msgp.BytesPrefixSize + len(z.Keys.Start) + msgp.BytesPrefixSize + len(z.Keys.End)
+	s = 1 + z.File.Msgsize() + msgp.Int64Size + 1 + msgp.BytesPrefixSize + len(z.Keys.Start) + msgp.BytesPrefixSize + len(z.Keys.End)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Position")
@@ -2678,6 +2959,14 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Files[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Files", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
+	for za0002 := range z.Gaps {
+		o, err = z.Gaps[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Gaps", za0002)
 			return
 		}
 	}
@@ -2730,6 +3019,27 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gaps")
+			return
+		}
+		if cap(z.Gaps) >= int(zb0003) {
+			z.Gaps = (z.Gaps)[:zb0003]
+		} else {
+			z.Gaps = make([]Gap, zb0003)
+		}
+		for za0002 := range z.Gaps {
+			bts, err = z.Gaps[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gaps", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2747,6 +3057,10 @@ func (z *Manifest) Msgsize() (s int) {
 	s = 1 + z.Position.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Files {
 		s += z.Files[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Gaps {
+		s += z.Gaps[za0002].Msgsize()
 	}
 	return
 }
@@ -3490,6 +3804,34 @@ func (z *Prepare) Msgsize() (s int) {
 	} else {
 		s += z.Checkpoint.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Presence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Presence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Presence(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Presence) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -5605,14 +5947,21 @@ func (z Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TableFile) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, uint64(z.ID.Ballot))
-	o = msgp.AppendUint64(o, z.ID.Sequence)
+	// array header, size 9
+	o = append(o, 0x99)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendBytes(o, (z.Digest)[:])
+	o = msgp.AppendUint8(o, z.Format)
+	o = msgp.AppendInt64(o, z.BlockSize)
+	o = msgp.AppendInt64(o, z.PayloadSize)
+	o = msgp.AppendInt64(o, z.DataSize)
+	o = msgp.AppendString(o, z.SmallestKey)
+	o = msgp.AppendString(o, z.LargestKey)
 	return
 }
 
@@ -5625,40 +5974,10 @@ func (z *TableFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.ID.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ID")
 			return
-		}
-		for zb0002 > 0 {
-			{
-				var zb0003 uint64
-				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ID", "Ballot")
-					return
-				}
-				z.ID.Ballot = Ballot(zb0003)
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.ID.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ID", "Sequence")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -5679,6 +5998,54 @@ func (z *TableFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Format, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BlockSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BlockSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PayloadSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PayloadSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DataSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DataSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SmallestKey, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SmallestKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LargestKey, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LargestKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5693,7 +6060,7 @@ func (z *TableFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TableFile) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	s = 1 + z.ID.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.SmallestKey) + msgp.StringPrefixSize + len(z.LargestKey)
 	return
 }
 

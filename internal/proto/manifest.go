@@ -1,12 +1,14 @@
 package proto
 
-//msgp:vartuple FileID TableFile Manifest KeyRange LostBlock
+//msgp:vartuple FileID TableFile Manifest KeyRange LostBlock Gap
 
 // FileID names a table within its partition. One run of one primary holds each ballot, so equal
 // identifiers mean equal bytes.
 type FileID struct {
 	Ballot   Ballot
 	Sequence uint64
+	// Part numbers the files that one merge writes, in key order.
+	Part uint32
 }
 
 // TableFile describes one immutable table.
@@ -16,6 +18,16 @@ type TableFile struct {
 	Size int64
 	// Digest covers the file's block digests, and through them every block.
 	Digest Digest
+	// Format is the version of the file's format.
+	Format    uint8
+	BlockSize int64
+	// PayloadSize is the length of the sstable at the start of the file, and DataSize is the length of
+	// its data blocks.
+	PayloadSize int64
+	DataSize    int64
+	// SmallestKey and LargestKey are binary. They are strings so that TableFile is comparable.
+	SmallestKey string
+	LargestKey  string
 }
 
 // Manifest is a checkpoint: the tables that hold the effect of every entry up to Position. It is
@@ -26,6 +38,18 @@ type Manifest struct {
 	Time int64
 	// Files lists the tables, newest first.
 	Files []TableFile
+	// Gaps lists the key ranges that merges could not read, newest first.
+	Gaps []Gap
+}
+
+// Gap carries a lost block's key range forward after its file is gone. It hides that range in every
+// older table and gap.
+type Gap struct {
+	Lost LostBlock
+	// Depth is the number of the manifest's files that are newer than the gap.
+	Depth int
+	// Accepted is set once the loss is approved. The keys then read as absent instead of failing.
+	Accepted bool
 }
 
 // KeyRange is the keys from Start to End, both included. An empty End means no upper bound.

@@ -1,18 +1,48 @@
 package proto
 
-//msgp:vartuple BlockRequest BlockReply
+//msgp:vartuple BlockRequest BlockReply Extent
 
-// BlockRequest asks any holder for consecutive blocks of a table.
+// Presence tells how much of a table a node holds.
+type Presence uint8
+
+// Presence values.
+const (
+	FileAbsent Presence = iota
+	// FilePartial is a file whose copy has not finished.
+	FilePartial
+	// FileComplete is a durable, finished file. Some of its blocks may be damaged.
+	FileComplete
+)
+
+// BlockRequest asks any holder for consecutive blocks of a table. With Count 0 it is a probe, which
+// asks only for the file's Presence.
 type BlockRequest struct {
 	ID        uint64
 	Partition PartitionID
 	File      TableFile
 	First     int64
-	Count     int
+	Count     int64
+	// Urgent requests are not queued behind other requests.
+	Urgent bool
+}
+
+// Extent is the content of consecutive blocks.
+type Extent struct {
+	First int64
+	Data  []byte `msg:",zerocopy"`
+	// Unverified is set when the holder cannot read the digests of these blocks.
+	Unverified bool
 }
 
 // BlockReply answers a BlockRequest. The receiver verifies every block.
 type BlockReply struct {
-	ID   uint64
-	Data []byte `msg:",zerocopy"`
+	// ID, Digest, First and Count repeat the request's. Digest is that of its File.
+	ID       uint64
+	Digest   Digest
+	First    int64
+	Count    int64
+	Presence Presence
+	// Extents is in ascending order. A holder of the complete file reports a block as damaged by
+	// leaving it out.
+	Extents []Extent
 }
