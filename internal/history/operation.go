@@ -74,6 +74,11 @@ type Receipt struct {
 	Decree    proto.Decree      `json:"decree"`
 }
 
+// NewReceipt returns the receipt with the three numbers of a PUT's reply.
+func NewReceipt(partition, ballot, decree uint64) Receipt {
+	return Receipt{proto.PartitionID(partition), proto.Ballot(ballot), proto.Decree(decree)}
+}
+
 // Operation is one client request and its result. Every key is absent before its first operation.
 type Operation struct {
 	Key     string

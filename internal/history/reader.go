@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
 	"runtime"
 	"slices"
 	"strconv"
@@ -16,7 +17,6 @@ import (
 	"sync"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
 const (
@@ -66,6 +66,20 @@ type parser struct {
 	// pendingIndexes maps the number of each call without a return to its index in file.Operations.
 	pendingIndexes map[uint64]int
 	checksum       uint32
+}
+
+// LoadFile parses the history file at path.
+func LoadFile(path string) (*File, error) {
+	input, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	file, err := ReadFile(input)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return file, nil
 }
 
 // ReadFile parses a history. It accepts CRLF, a byte order mark, blank lines and a truncated last line.
@@ -197,7 +211,7 @@ func (p *parser) applyReturn(r *record) error {
 	}
 	operation.Outcome, operation.Return = Outcome(outcome), *r.Time
 	if operation.isAcknowledgedWrite() {
-		operation.Receipt = Receipt{proto.PartitionID(r.Receipt[0]), proto.Ballot(r.Receipt[1]), proto.Decree(r.Receipt[2])}
+		operation.Receipt = NewReceipt(r.Receipt[0], r.Receipt[1], r.Receipt[2])
 	}
 	if operation.Kind != Get || r.Value == "" {
 		return nil

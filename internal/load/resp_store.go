@@ -1,0 +1,178 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
+	"github.com/redis/go-redis/v9/maintnotifications"
+
+	"github.com/pinecrest-freight/salvor/client"
+)
+
+const (
+	// respWorkerCount is the number of pipelines in flight. A reply that waits delays only its own pipeline.
+	respWorkerCount   = 128
+	respPipelineDepth = 256
+	respQueueLength   = 1 << 17
+)
+
+// disableRedisLog silences a log line for each failed dial. The failures are counted as errors.
+var disableRedisLog = sync.OnceFunc(logging.Disable)
+
+// respStore sends pipelines through go-redis, and never repeats a command that it may have sent.
+type respStore struct {
+	nodes   []*redis.Client
+	queue   chan respCall
+	workers sync.WaitGroup
+}
+
+type respCall struct {
+	arguments []any
+	deadline  time.Time
+	done      func(client.Result)
+}
+
+var respCommands = map[client.Operation]string{client.OperationGet: "GET", client.OperationSet: "PUT", client.OperationDelete: "DEL"}
+
+func newRESPStore(addresses []string) *respStore {
+	disableRedisLog()
+	s := &respStore{queue: make(chan respCall, respQueueLength)}
+	for _, address := range addresses {
+		s.nodes = append(s.nodes, redis.NewClient(&redis.Options{
+			Addr: address, Protocol: 2, DisableIdentity: true, PoolSize: respWorkerCount,
+			MaxRetries: -1, DialerRetries: 1, ReadTimeout: -1, WriteTimeout: -1, ContextTimeoutEnabled: true,
+			MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
+		}))
+	}
+	for range respWorkerCount {
+		s.workers.Go(s.runWorker)
+	}
+	return s
+}
+
+// Submit requires a request with a Timeout.
+func (s *respStore) Submit(request client.Request, done func(client.Result)) {
+	arguments := []any{respCommands[request.Operation], string(request.Key)}
+	if request.Operation == client.OperationSet {
+		arguments = append(arguments, string(request.Value))
+	}
+	select {
+	case s.queue <- respCall{arguments, time.Now().Add(request.Timeout), done}:
+	default:
+		done(client.Result{Err: fmt.Errorf("%w: %d requests are queued", client.ErrTryAgain, respQueueLength)})
+	}
+}
+
+// Close waits for the submitted requests.
+func (s *respStore) Close() error {
+	close(s.queue)
+	s.workers.Wait()
+	var failures []error
+	for _, node := range s.nodes {
+		failures = append(failures, node.Close())
+	}
+	return errors.Join(failures...)
+}
+
+// runWorker stays with one node until a connection to it fails.
+func (s *respStore) runWorker() {
+	nodeIndex := rand.IntN(len(s.nodes))
+	for first := range s.queue {
+		calls := s.fillPipeline(first)
+		for range s.nodes {
+			var isConnected bool
+			if calls, isConnected = sendPipeline(s.nodes[nodeIndex], calls); isConnected {
+				break
+			}
+			nodeIndex = (nodeIndex + 1) % len(s.nodes)
+		}
+		for _, call := range calls {
+			call.done(client.Result{Err: fmt.Errorf("%w: no node accepts connections", client.ErrTryAgain)})
+		}
+	}
+}
+
+func (s *respStore) fillPipeline(first respCall) []respCall {
+	calls := []respCall{first}
+	for len(calls) < respPipelineDepth {
+		select {
+		case call, isOpen := <-s.queue:
+			if !isOpen {
+				return calls
+			}
+			calls = append(calls, call)
+		default:
+			return calls
+		}
+	}
+	return calls
+}
+
+// sendPipeline completes calls, or returns those that it did not send because the dial failed.
+func sendPipeline(node *redis.Client, calls []respCall) (unsent []respCall, isConnected bool) {
+	calls = slices.DeleteFunc(calls, func(call respCall) bool {
+		hasExpired := time.Now().After(call.deadline)
+		if hasExpired {
+			call.done(client.Result{Err: fmt.Errorf("%w: the request timed out in the queue", client.ErrTryAgain)})
+		}
+		return hasExpired
+	})
+	if len(calls) == 0 {
+		return nil, true
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), calls[len(calls)-1].deadline)
+	defer cancel()
+	pipeline := node.Pipeline()
+	commands := make([]*redis.Cmd, len(calls))
+	for index, call := range calls {
+		commands[index] = pipeline.Do(ctx, call.arguments...)
+	}
+	_, err := pipeline.Exec(ctx)
+	if networkErr, ok := errors.AsType[*net.OpError](err); ok && networkErr.Op == "dial" {
+		return calls, false
+	}
+	for index, call := range calls {
+		call.done(convertReply(commands[index]))
+	}
+	return nil, err == nil || errors.As(err, new(redis.Error))
+}
+
+func convertReply(command *redis.Cmd) client.Result {
+	switch reply, err := command.Result(); {
+	case errors.Is(err, redis.Nil):
+		return client.Result{}
+	case err != nil:
+		return client.Result{Err: convertError(err)}
+	case command.Name() == "get":
+		if value, ok := reply.(string); ok {
+			return client.Result{Value: []byte(value), Found: true}
+		}
+	case command.Name() == "del":
+		if count, ok := reply.(int64); ok {
+			return client.Result{Found: count > 0}
+		}
+	default:
+		if receipt, err := command.Uint64Slice(); err == nil && len(receipt) == 3 {
+			return client.Result{Receipt: client.Receipt{Partition: int(receipt[0]), Ballot: receipt[1], Decree: receipt[2]}}
+		}
+	}
+	return client.Result{Err: fmt.Errorf("%w: %s has a reply of unexpected type %T", client.ErrUnknown, command.Name(), command.Val())}
+}
+
+func convertError(err error) error {
+	for _, class := range errorClasses {
+		if errors.As(err, new(redis.Error)) && strings.HasPrefix(err.Error(), class.prefix+" ") {
+			return fmt.Errorf("%w: %w", class.err, err)
+		}
+	}
+	return fmt.Errorf("%w: %w", client.ErrUnknown, err)
+}

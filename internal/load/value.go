@@ -1,0 +1,58 @@
+package load
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/pinecrest-freight/salvor/internal/history"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+const (
+	valueHeaderSize = 40
+	// fillerOffsetCount is the number of offsets at which a filler can begin in the filler text.
+	fillerOffsetCount = 1 << 20
+)
+
+// getFillerText returns random base64 text, which is equal in all processes and compresses little.
+var getFillerText = sync.OnceValue(func() []byte {
+	random := make([]byte, base64.RawStdEncoding.DecodedLen(fillerOffsetCount+proto.MaxValueSize))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random) // Never fails.
+	return base64.RawStdEncoding.AppendEncode(nil, random)
+})
+
+func selectFiller(header []byte, valueSize int) []byte {
+	return getFillerText()[xxh3.Hash(header)%fillerOffsetCount:][:valueSize-valueHeaderSize]
+}
+
+// encodeValue overwrites buffer with the value of one put.
+func encodeValue(buffer []byte, id history.ValueID, size int) []byte {
+	var fields [valueHeaderSize / 2]byte
+	binary.BigEndian.PutUint64(fields[0:], id.Writer)
+	binary.BigEndian.PutUint64(fields[8:], id.Sequence)
+	binary.BigEndian.PutUint32(fields[16:], uint32(size))
+	header := hex.AppendEncode(buffer[:0], fields[:])
+	return append(header, selectFiller(header, size)...)
+}
+
+// decodeValue returns the identity of value, or history.CorruptValue if encodeValue cannot have written it.
+func decodeValue(value []byte) history.ValueID {
+	if len(value) < valueHeaderSize || len(value) > proto.MaxValueSize {
+		return history.CorruptValue
+	}
+	var fields [valueHeaderSize / 2]byte
+	header := value[:valueHeaderSize]
+	_, err := hex.Decode(fields[:], header)
+	id := history.ValueID{Writer: binary.BigEndian.Uint64(fields[0:]), Sequence: binary.BigEndian.Uint64(fields[8:])}
+	if err != nil || id.Writer == 0 || int(binary.BigEndian.Uint32(fields[16:])) != len(value) ||
+		!bytes.Equal(value[valueHeaderSize:], selectFiller(header, len(value))) {
+		return history.CorruptValue
+	}
+	return id
+}
