@@ -94,7 +94,7 @@ func TestErrorsNameFileLineAndField(t *testing.T) {
 		{"  - {name: n2", "#", "c.yaml:10: nodes: expected 3 to 4096 nodes, found 2"},
 		{"nodes:", "  - {name: m1}\nnodes:", "c.yaml:8: metas: expected 1, 3 or 5 metadata members, found 2"},
 		{"metas:", "---\nmetas:", "c.yaml:7: expected one YAML document"},
-		{"  lease", "\tlease", "c.yaml: invalid syntax: yaml: line 5"},
+		{"  lease", "\tlease", "c.yaml: invalid syntax: yaml: line 5: found character that cannot start any token; replace tabs"},
 		{sampleFile, "# Empty\n", "c.yaml: the file holds no YAML document"},
 	} {
 		_, err := parseCluster("c.yaml", []byte(strings.Replace(sampleFile, test.old, test.replacement, 1)))

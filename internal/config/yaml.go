@@ -73,6 +73,8 @@ func parseDocument(fileName string, data []byte) (*yaml.Node, error) {
 			return nil, fmt.Errorf("%s: the file holds no YAML document", fileName)
 		case errors.Is(err, io.EOF):
 			return root, nil
+		case err != nil && bytes.ContainsAny(data, "\t\u00a0"):
+			return nil, fmt.Errorf("%s: invalid syntax: %w; replace tabs and non-breaking spaces with spaces", fileName, err)
 		case err != nil:
 			return nil, fmt.Errorf("%s: invalid syntax: %w", fileName, err)
 		case isNull(document.Content[0]):
