@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/pinecrest-freight/salvor/internal/fault"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
@@ -35,46 +36,9 @@ func writeSector(t require.TestingT, fs vfs.FS, address sectorAddress, sector []
 	require.NoError(t, err)
 }
 
-// unreadableFS fails each read that includes one of its sectors, until that sector is written.
-type unreadableFS struct {
-	vfs.FS
-	sectors []sectorAddress
-}
-
-type unreadableFile struct {
-	vfs.File
-	fs   *unreadableFS
-	path string
-}
-
-func (u *unreadableFS) Open(path string) (vfs.File, error) {
-	file, err := u.FS.Open(path)
-	return unreadableFile{file, u, path}, err
-}
-
-func (f unreadableFile) matchRange(offset int64, length int) func(sectorAddress) bool {
-	return func(address sectorAddress) bool {
-		start := convertToBytes(address.index)
-		return offset <= start && start < offset+int64(length) && address.name.getPath() == f.path
-	}
-}
-
-func (f unreadableFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if slices.ContainsFunc(f.fs.sectors, f.matchRange(offset, len(buffer))) {
-		return 0, syscall.EIO
-	}
-	return f.File.ReadAt(buffer, offset)
-}
-
-func (f unreadableFile) WriteAt(buffer []byte, offset int64) (int, error) {
-	f.fs.sectors = slices.DeleteFunc(f.fs.sectors, f.matchRange(offset, len(buffer)))
-	return f.File.WriteAt(buffer, offset)
-}
-
 // buildSampleLog returns a log with a side file, recycled segments, and tables and payloads of several
 // sectors, and the records that it replays.
-func buildSampleLog(t require.TestingT) (*vfs.Memory, []Record) {
-	fs := vfs.NewMemory()
+func buildSampleLog(t require.TestingT, fs vfs.FS) []Record {
 	log, _, _ := openLog(t, fs, smallOptions)
 	for range 20 {
 		commitRecord(t, log, 100)
@@ -96,7 +60,7 @@ func buildSampleLog(t require.TestingT) (*vfs.Memory, []Record) {
 	}
 	syncAll(t, log)
 	require.NoError(t, log.Preallocate())
-	return fs, records
+	return records
 }
 
 // findAffectedRecords returns the indexes in records of those with payload bytes in the sector.
@@ -116,38 +80,37 @@ func findAffectedRecords(records []Record, header sectorHeader, kind fileKind) (
 	return indexes
 }
 
-// corruptionModes maps a mode to a function that returns the new content of a sector, or nil for EIO.
-var corruptionModes = map[string]func(t *testing.T, fs vfs.FS, address sectorAddress) []byte{
-	"unreadable": func(*testing.T, vfs.FS, sectorAddress) []byte { return nil },
-	"zeroed":     func(*testing.T, vfs.FS, sectorAddress) []byte { return make([]byte, vfs.SectorSize) },
-	"bit_flip": func(t *testing.T, fs vfs.FS, address sectorAddress) []byte {
-		sector := readSector(t, fs, address)
-		sector[(address.index*address.index*37)%vfs.SectorSize] ^= 0x10
-		return sector
-	},
-	"other_offset": func(t *testing.T, fs vfs.FS, address sectorAddress) []byte {
-		return readSector(t, fs, sectorAddress{address.name, max(1-address.index, 0)})
-	},
-	"other_file_or_earlier_use": func(t *testing.T, fs vfs.FS, address sectorAddress) []byte {
-		sector := readSector(t, fs, address)
-		binary.LittleEndian.PutUint64(sector[16:], address.name.number-1)
-		binary.LittleEndian.PutUint64(sector, xxh3.Hash(sector[8:]))
-		return sector
-	},
-}
+// modeOtherFile replaces a sector with the one at the same index of another file, or of an earlier use
+// of the same file.
+const modeOtherFile = "other_file"
 
-func corruptSectors(t *testing.T, fs *unreadableFS, mode string, addresses ...sectorAddress) {
+func corruptSectors(t *testing.T, fs vfs.FS, mode string, addresses ...sectorAddress) {
 	for _, address := range addresses {
-		if sector := corruptionModes[mode](t, fs.FS, address); sector != nil {
+		sector := readSector(t, fs, address)
+		if mode == modeOtherFile || slices.Max(sector) == 0 {
+			// fault.DamageSector accepts only sectors that hold data.
+			binary.LittleEndian.PutUint64(sector[16:], address.name.number+1000)
+			binary.LittleEndian.PutUint64(sector, xxh3.Hash(sector[8:]))
 			writeSector(t, fs, address, sector)
-		} else {
-			fs.sectors = append(fs.sectors, address)
+		}
+		if mode != modeOtherFile {
+			target := fault.Sector{File: address.name.getPath(), Offset: convertToBytes(address.index)}
+			require.NoError(t, fault.DamageSector(fs, target, mode, uint64(address.index)))
 		}
 	}
 }
 
+func restoreImage(image fault.Image) vfs.FS {
+	disk := newDisk()
+	disk.Restore(image)
+	return disk.FS()
+}
+
 func TestOneBadSectorDamagesOnlyItsPayloads(t *testing.T) {
-	original, records := buildSampleLog(t)
+	disk := newDisk()
+	original := disk.FS()
+	records := buildSampleLog(t, original)
+	image := disk.Snapshot()
 	lastLSN := records[len(records)-1].LSN
 	for _, name := range append(listTestFiles(t, original, kindSide), listTestFiles(t, original, kindSegment)...) {
 		for index := range name.sectorCount {
@@ -162,17 +125,16 @@ func TestOneBadSectorDamagesOnlyItsPayloads(t *testing.T) {
 			}
 			// A missing copy of the last frame is also what a torn write leaves, and Open rewrites it.
 			isLastCopy := header.frame.getLast() == lastLSN && index >= header.frame.copyStart
-			for mode := range corruptionModes {
+			for _, mode := range append([]string{modeOtherFile}, fault.Modes...) {
 				t.Run(fmt.Sprintf("file=%d/sector=%d/%s", name.number, index, mode), func(t *testing.T) {
-					checkBadSector(t, original, mode, address, expected, isUsed && !isLastCopy)
+					checkBadSector(t, restoreImage(image), mode, address, expected, isUsed && !isLastCopy)
 				})
 			}
 		}
 	}
 }
 
-func checkBadSector(t *testing.T, original *vfs.Memory, mode string, address sectorAddress, expected []Record, isDamage bool) {
-	fs := &unreadableFS{FS: original.Clone()}
+func checkBadSector(t *testing.T, fs vfs.FS, mode string, address sectorAddress, expected []Record, isDamage bool) {
 	corruptSectors(t, fs, mode, address)
 	log, records, replay := openLog(t, fs, smallOptions)
 	requireRecords(t, expected, records)
@@ -194,8 +156,8 @@ func checkBadSector(t *testing.T, original *vfs.Memory, mode string, address sec
 
 // buildSingleRecordFrames returns a log of one segment in which frame i is sector i, and its copy is
 // sector i from the end. The last frame has no copy yet.
-func buildSingleRecordFrames(t *testing.T, frameCount int) (fs *unreadableFS, records []Record, frames, copies []sectorAddress) {
-	fs = &unreadableFS{FS: vfs.NewMemory()}
+func buildSingleRecordFrames(t *testing.T, frameCount int) (fs vfs.FS, records []Record, frames, copies []sectorAddress) {
+	fs = newDisk().FS()
 	log, _, _ := openLog(t, fs, Options{})
 	for i := range frameCount {
 		records = append(records, appendRecord(log, 60, 100))
@@ -225,10 +187,10 @@ func TestRecoveryDecisionTable(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			fs, original, frames, copies := buildSingleRecordFrames(t, 4)
 			for _, number := range test.badFrames {
-				corruptSectors(t, fs, "zeroed", frames[number-1])
+				corruptSectors(t, fs, fault.ModeZero, frames[number-1])
 			}
 			for _, number := range test.badCopies {
-				corruptSectors(t, fs, "bit_flip", copies[number-1])
+				corruptSectors(t, fs, fault.ModeFlip, copies[number-1])
 			}
 			var expected []Record
 			for _, lsn := range test.visited {
@@ -252,32 +214,42 @@ func TestRecoveryDecisionTable(t *testing.T) {
 func TestOpenStoresTheMissingCopy(t *testing.T) {
 	fs, records, frames, _ := buildSingleRecordFrames(t, 2)
 	openLog(t, fs, Options{})
-	corruptSectors(t, fs, "zeroed", frames[1])
+	corruptSectors(t, fs, fault.ModeZero, frames[1])
 	_, visited, _ := openLog(t, fs, Options{})
 	requireRecords(t, []Record{records[0], {LSN: 2, Header: records[1].Header, Damaged: true}}, visited)
 }
 
 func TestUnreadableTailAndCopyAreALoss(t *testing.T) {
 	fs, records, frames, copies := buildSingleRecordFrames(t, 2)
-	corruptSectors(t, fs, "unreadable", frames[1], copies[1])
+	corruptSectors(t, fs, fault.ModeEIO, frames[1], copies[1])
 	_, visited, replay := openLog(t, fs, Options{})
 	requireRecords(t, records[:1], visited)
 	require.True(t, replay.UnidentifiedLoss)
 }
 
+// unreadableFS fails every read with EIO and accepts every write.
+type unreadableFS struct{ vfs.FS }
+
+type unreadableFile struct{ vfs.File }
+
+func (u unreadableFS) Open(path string) (vfs.File, error) {
+	file, err := u.FS.Open(path)
+	return unreadableFile{file}, err
+}
+
+func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
 func TestUnreadableDiskFailsOpenAndErasesNothing(t *testing.T) {
-	fs, records, frames, _ := buildSingleRecordFrames(t, 3)
-	for index := range frames[0].name.sectorCount {
-		corruptSectors(t, fs, "unreadable", sectorAddress{frames[0].name, index})
-	}
-	_, _, err := Open(fs, Options{}, ignoreRecord)
+	fs, records, _, _ := buildSingleRecordFrames(t, 3)
+	_, _, err := Open(unreadableFS{fs}, Options{}, ignoreRecord)
 	require.ErrorIs(t, err, syscall.EIO)
-	_, visited, _ := openLog(t, fs.FS, Options{})
+	_, visited, _ := openLog(t, fs, Options{})
 	requireRecords(t, records, visited)
 }
 
 func TestMissingFileIsALoss(t *testing.T) {
-	original, _ := buildSampleLog(t)
+	original := vfs.NewMemory()
+	buildSampleLog(t, original)
 	for _, kind := range []fileKind{kindSide, kindSegment} {
 		fs := original.Clone()
 		name := listTestFiles(t, fs, kind)[0]

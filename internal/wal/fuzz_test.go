@@ -16,7 +16,8 @@ import (
 // the parser; flag 2 truncates the file at the edit.
 func FuzzReplay(f *testing.F) {
 	const editLength, allocationLimit = 6, 8 << 20
-	original, _ := buildSampleLog(f)
+	original := vfs.NewMemory()
+	buildSampleLog(f, original)
 	names, err := listFiles(original)
 	require.NoError(f, err)
 	f.Add([]byte{})
