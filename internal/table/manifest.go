@@ -1,0 +1,135 @@
+package table
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// layer is one file or one gap of a manifest. The newest layer that covers a key decides its value.
+type layer struct {
+	file *proto.TableFile
+	gap  *proto.Gap
+}
+
+// iterateLayers yields a manifest's files and gaps, newest first.
+func iterateLayers(manifest *proto.Manifest) iter.Seq[layer] {
+	return func(yield func(layer) bool) {
+		fileIndex, gapIndex := 0, 0
+		for fileIndex < len(manifest.Files) || gapIndex < len(manifest.Gaps) {
+			var next layer
+			if gapIndex < len(manifest.Gaps) && (manifest.Gaps[gapIndex].Depth <= fileIndex || fileIndex == len(manifest.Files)) {
+				next.gap = &manifest.Gaps[gapIndex]
+				gapIndex++
+			} else {
+				next.file = &manifest.Files[fileIndex]
+				fileIndex++
+			}
+			if !yield(next) {
+				return
+			}
+		}
+	}
+}
+
+// replaceLayers returns a manifest with the position of base and the given layers. It drops accepted gaps
+// that have nothing left to hide.
+func replaceLayers(base *proto.Manifest, layers []layer) *proto.Manifest {
+	for last := len(layers) - 1; last >= 0 && layers[last].gap != nil && layers[last].gap.Accepted; last-- {
+		layers = layers[:last]
+	}
+	result := &proto.Manifest{Position: base.Position, Time: base.Time}
+	for _, layer := range layers {
+		if layer.file != nil {
+			result.Files = append(result.Files, *layer.file)
+		} else {
+			result.Gaps = append(result.Gaps, proto.Gap{Lost: layer.gap.Lost, Depth: len(result.Files), Accepted: layer.gap.Accepted})
+		}
+	}
+	return result
+}
+
+// ContainsBlock reports whether blocks names the same file and block as lost.
+func ContainsBlock(blocks []proto.LostBlock, lost proto.LostBlock) bool {
+	return slices.ContainsFunc(blocks, func(other proto.LostBlock) bool {
+		return other.File == lost.File && other.Block == lost.Block
+	})
+}
+
+// AcceptGaps returns a copy of manifest in which the gaps of the accepted blocks read as absent.
+func AcceptGaps(manifest *proto.Manifest, accepted []proto.LostBlock) *proto.Manifest {
+	layers := slices.Collect(iterateLayers(manifest))
+	for index, layer := range layers {
+		if layer.gap != nil && ContainsBlock(accepted, layer.gap.Lost) {
+			layers[index].gap = &proto.Gap{Lost: layer.gap.Lost, Accepted: true}
+		}
+	}
+	return replaceLayers(manifest, layers)
+}
+
+// Compaction is the result of a merge. The zero Compaction applies to no manifest.
+type Compaction struct {
+	Output []proto.TableFile
+	inputs []proto.TableFile
+	// gaps holds the ranges that could not be read from inputs.
+	gaps []proto.Gap
+	// isFlush is set when Output holds log entries, which are newer than every layer.
+	isFlush bool
+}
+
+// findInputs returns the range of layers that the compaction replaces.
+func (c Compaction) findInputs(layers []layer) (start, end int, ok bool) {
+	if !c.isFlush {
+		start = slices.IndexFunc(layers, func(l layer) bool {
+			return l.file != nil && len(c.inputs) > 0 && *l.file == c.inputs[0]
+		})
+		if start < 0 {
+			return 0, 0, false
+		}
+	}
+	end = start
+	for remaining := c.inputs; len(remaining) > 0; end++ {
+		if end == len(layers) || layers[end].file != nil && *layers[end].file != remaining[0] {
+			return 0, 0, false
+		}
+		if layers[end].file != nil {
+			remaining = remaining[1:]
+		}
+	}
+	return start, end, true
+}
+
+// Apply returns manifest with the compaction's inputs replaced by its output. If any input is gone, it
+// returns manifest and false.
+func (c Compaction) Apply(manifest *proto.Manifest) (*proto.Manifest, bool) {
+	layers := slices.Collect(iterateLayers(manifest))
+	start, end, ok := c.findInputs(layers)
+	if !ok {
+		return manifest, false
+	}
+	var replacement []layer
+	for index := range c.Output {
+		replacement = append(replacement, layer{file: &c.Output[index]})
+	}
+	for _, input := range c.insertGaps(layers[start:end]) {
+		if input.gap != nil {
+			replacement = append(replacement, input)
+		}
+	}
+	return replaceLayers(manifest, slices.Replace(layers, start, end, replacement...)), true
+}
+
+// insertGaps returns layers with each of the compaction's gaps directly above the file that lost it.
+func (c Compaction) insertGaps(layers []layer) []layer {
+	var result []layer
+	for _, input := range layers {
+		for index := range c.gaps {
+			if input.file != nil && input.file.ID == c.gaps[index].Lost.File {
+				result = append(result, layer{gap: &c.gaps[index]})
+			}
+		}
+		result = append(result, input)
+	}
+	return result
+}

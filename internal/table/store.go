@@ -1,0 +1,143 @@
+package table
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+const (
+	defaultCacheSize = 64 << 20
+	// maxIdleFileCount bounds the files that stay open between calls.
+	maxIdleFileCount = 1024
+	minPageCount     = 64
+	// targetFileSize is the payload size at which a merge starts another file. It bounds the memory of a
+	// writer, the size of a filter, and the work to resume a copy or to rewrite a damaged file.
+	targetFileSize = 128 << 20
+)
+
+// Options configures a Store.
+type Options struct {
+	// CacheSize is the capacity in bytes of the cache of sstable blocks and digest pages. 0 means 64 MiB.
+	CacheSize int64
+	// BlockSize is the block size of new files, a multiple of 16 from 64 to 262144. 0 means one sector.
+	BlockSize int
+}
+
+// Store holds the tables of all of a node's partitions.
+type Store struct {
+	disk           disk
+	blockSize      int64
+	targetFileSize uint64
+	readerOptions  sstable.ReaderOptions
+	pages          *lru.Cache[pageKey, []byte]
+
+	// gate is held for reading during every call that performs I/O, and for writing by Close.
+	gate   sync.RWMutex
+	closed bool
+	// nameLocks serializes the opens, creates, renames and removes of one file. It precedes mutex.
+	nameLocks [64]sync.Mutex
+
+	// mutex guards the fields below and the catalog's entries. The event loop takes it.
+	mutex         sync.Mutex
+	catalog       map[proto.PartitionID]map[FileKey]*catalogEntry
+	handles       *simplelru.LRU[FileKey, *handle]
+	writers       map[*writer]struct{}
+	entryCount    uint64
+	completeBytes int64
+}
+
+// Open lists the tables in fileSystem, which may be read-only. It reads none of them.
+func Open(fileSystem vfs.FS, options Options) (*Store, error) {
+	s := &Store{
+		disk:           disk{fs: fileSystem},
+		blockSize:      int64(cmp.Or(options.BlockSize, vfs.SectorSize)),
+		targetFileSize: targetFileSize,
+		catalog:        map[proto.PartitionID]map[FileKey]*catalogEntry{},
+		writers:        map[*writer]struct{}{},
+	}
+	if err := checkBlockSize(s.blockSize); err != nil {
+		return nil, err
+	}
+	if options.CacheSize < 0 {
+		return nil, fmt.Errorf("cache size %d is negative", options.CacheSize)
+	}
+	if err := s.loadCatalog(); err != nil {
+		return nil, fmt.Errorf("list tables: %w", err)
+	}
+	cacheSize := cmp.Or(options.CacheSize, defaultCacheSize)
+	pageBytes := cacheSize / 8
+	// Both constructors fail only for a capacity below 1.
+	s.pages, _ = lru.New[pageKey, []byte](int(max(pageBytes/s.blockSize, minPageCount)))
+	s.handles, _ = simplelru.NewLRU(maxIdleFileCount, func(_ FileKey, evicted *handle) { evicted.release() })
+	cache := pebble.NewCache(cacheSize - pageBytes)
+	defer cache.Unref()
+	s.readerOptions = sstable.ReaderOptions{
+		Comparer: comparer,
+		Filters:  map[string]sstable.FilterPolicy{filterPolicy.Name(): filterPolicy},
+	}
+	s.readerOptions.CacheOpts.CacheHandle = cache.NewHandle()
+	return s, nil
+}
+
+func (s *Store) loadCatalog() error {
+	names, err := s.disk.fs.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	// A killed process may have left a rename that is visible and not durable.
+	if err := s.disk.fs.SyncDirectory(directory); err != nil && !errors.Is(err, syscall.EROFS) {
+		return err
+	}
+	for _, name := range names {
+		// The names are sorted, so a complete file supersedes a partial one with the same key.
+		if key, complete, ok := parseName(name); ok && complete {
+			s.setState(key, stateComplete)
+		} else if ok {
+			s.setState(key, statePartial)
+		}
+	}
+	return nil
+}
+
+// Close waits for running calls and releases every file. Later calls that need I/O fail.
+func (s *Store) Close() error {
+	s.gate.Lock()
+	defer s.gate.Unlock()
+	if s.closed {
+		return nil
+	}
+	s.closed = true
+	for unfinished := range s.writers {
+		unfinished.close()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.handles.Purge()
+	s.readerOptions.CacheOpts.CacheHandle.Close()
+	return nil
+}
+
+// runOpen runs call unless the store is closed. Calls to it must not nest.
+func (s *Store) runOpen(call func() error) error {
+	s.gate.RLock()
+	defer s.gate.RUnlock()
+	if s.closed {
+		return errClosed
+	}
+	return call()
+}

@@ -1,0 +1,87 @@
+package transfer
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+// trafficClass separates the windows of urgent requests from those of background requests.
+type trafficClass uint8
+
+const (
+	backgroundClass trafficClass = iota
+	urgentClass
+	classCount
+)
+
+const (
+	maxRequestSize = 512 << 10
+	// nodeWindow bounds the bytes of one class that are requested and not yet written.
+	nodeWindow = 32 << 20
+	// A peer's window bounds the same bytes per peer. It grows while replies arrive within targetLatency,
+	// and halves otherwise, so that probes and urgent replies do not wait long on the connection.
+	minPeerWindow = 2 * maxRequestSize
+	maxPeerWindow = 16 << 20
+	targetLatency = 250 * time.Millisecond
+
+	minRequestTimeout = time.Second
+	maxRequestTimeout = 16 * time.Second
+)
+
+// peer is what this node has observed of another as a holder.
+type peer struct {
+	admittedBytes [classCount]int64
+	window        int64
+	timeout       time.Duration
+	lastReplyTime time.Duration
+	// suspected is set from a timeout until the next reply.
+	suspected bool
+}
+
+func (m *Manager) getPeer(node proto.NodeID) *peer {
+	p := m.peers[node]
+	if p == nil {
+		p = &peer{window: minPeerWindow, timeout: minRequestTimeout}
+		m.peers[node] = p
+	}
+	return p
+}
+
+// admission is the window space that one request holds.
+type admission struct {
+	peer  *peer
+	class trafficClass
+	size  int64
+}
+
+// admitRequest reserves window space to request size bytes from a peer, or reports false.
+func (m *Manager) admitRequest(from *peer, urgency Urgency, size int64) (admission, bool) {
+	// The minimum size bounds the number of requests.
+	a := admission{peer: from, class: urgency.getClass(), size: max(size, vfs.SectorSize)}
+	if m.admittedBytes[a.class]+a.size > nodeWindow || from.admittedBytes[a.class]+a.size > from.window {
+		return admission{}, false
+	}
+	m.admittedBytes[a.class] += a.size
+	from.admittedBytes[a.class] += a.size
+	return a, true
+}
+
+func (m *Manager) releaseAdmission(a admission) {
+	m.admittedBytes[a.class] -= a.size
+	a.peer.admittedBytes[a.class] -= a.size
+}
+
+func (p *peer) recordLatency(latency time.Duration, size int64) {
+	p.timeout = min(max(4*latency, minRequestTimeout), maxRequestTimeout)
+	if latency <= targetLatency {
+		p.window = min(p.window+size, maxPeerWindow)
+	} else {
+		p.window = max(p.window/2, minPeerWindow)
+	}
+}
+
+func (p *peer) recordTimeout(expired time.Duration) {
+	p.suspected, p.window, p.timeout = true, minPeerWindow, min(2*expired, maxRequestTimeout)
+}

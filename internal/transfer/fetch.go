@@ -1,0 +1,239 @@
+package transfer
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/table"
+)
+
+// Urgency is the purpose of a fetch.
+type Urgency uint8
+
+// Urgencies.
+const (
+	// Checkpoint ships the files that a primary has just built.
+	Checkpoint Urgency = iota
+	// CatchUp brings a learner up to date.
+	CatchUp
+	// Recovery makes a partition available. It has its own windows and workers.
+	Recovery
+)
+
+func (u Urgency) getClass() trafficClass {
+	if u == Recovery {
+		return urgentClass
+	}
+	return backgroundClass
+}
+
+const (
+	// maxRunningFetchCount bounds the files of one partition that are copied at once in the background.
+	maxRunningFetchCount = 8
+	// maxPassCount exceeds the height of any digest tree. A pass obtains at least one level, so only a disk
+	// that does not return what was written needs more.
+	maxPassCount = 32
+)
+
+// fetch is one call of Fetch.
+type fetch struct {
+	// files holds the files that are not yet complete.
+	files []*fileFetch
+	ended bool
+	unpin func()
+	done  func(error)
+}
+
+// fileFetch copies one file for every fetch that needs it. Each pass finds the blocks that the local file
+// lacks, and pulls them.
+type fileFetch struct {
+	key     table.FileKey
+	file    proto.TableFile
+	layout  table.Layout
+	source  proto.NodeID
+	urgency Urgency
+	waiters []*fetch
+	unpin   func()
+
+	running   bool
+	passCount int
+	pull      *pull
+	missing   []missingBlock
+}
+
+// Fetch copies the blocks of manifest that this node lacks, from source first and then from any holder. It
+// retries until it is done or cancelled, and fails only if the local disk does. It leaves a block missing
+// only if a holder of the complete file reports that block as damaged and no reachable holder supplies it;
+// GetLostBlocks then lists the block. After cancel, done is not called.
+func (m *Manager) Fetch(partition proto.PartitionID, manifest *proto.Manifest, source proto.NodeID, urgency Urgency, done func(error)) (cancel func()) {
+	manifest = replaceNil(manifest)
+	p := m.getPartition(partition)
+	call := &fetch{unpin: m.pinManifest(partition, manifest)}
+	call.done = func(err error) {
+		if !call.ended {
+			p.keepFiles(manifest)
+			m.endFetch(call)
+			done(err)
+		}
+	}
+	var err error
+	for index := 0; index < len(manifest.Files) && err == nil; index++ {
+		err = m.addFile(call, p, manifest.Files[index], source, urgency)
+	}
+	if err != nil || len(call.files) == 0 {
+		m.runLater(func() { call.done(err) })
+	} else {
+		m.startQueuedFetches(p)
+	}
+	return func() { m.endFetch(call) }
+}
+
+func (m *Manager) addFile(call *fetch, p *partitionState, file proto.TableFile, source proto.NodeID, urgency Urgency) error {
+	key := table.GetKey(p.id, &file)
+	f := m.fileFetches[key]
+	if f == nil {
+		if m.store.GetPresence(key) == proto.FileComplete {
+			return nil
+		}
+		layout, err := table.NewLayout(&file)
+		if err != nil {
+			return err
+		}
+		f = &fileFetch{key: key, file: file, layout: layout, unpin: m.pinFiles(p.id, file)}
+		m.fileFetches[key] = f
+		p.queuedFetches = append(p.queuedFetches, f)
+	}
+	if len(f.waiters) == 0 || urgency > f.urgency {
+		f.urgency = urgency
+	}
+	f.source = source
+	if f.pull != nil {
+		f.pull.urgency = f.urgency
+		m.assumeSource(f.pull, source)
+	}
+	f.waiters, call.files = append(f.waiters, call), append(call.files, f)
+	return nil
+}
+
+// endFetch stops copying the files that only call needs.
+func (m *Manager) endFetch(call *fetch) {
+	if call.ended {
+		return
+	}
+	call.ended = true
+	for _, f := range call.files {
+		f.waiters = slices.DeleteFunc(f.waiters, func(other *fetch) bool { return other == call })
+		if len(f.waiters) > 0 {
+			continue
+		}
+		if f.pull != nil {
+			m.stopPull(f.pull, nil)
+		} else if !f.running {
+			p := m.partitions[f.key.Partition]
+			p.queuedFetches = slices.DeleteFunc(p.queuedFetches, func(other *fileFetch) bool { return other == f })
+			delete(m.fileFetches, f.key)
+			f.unpin()
+		}
+	}
+	call.unpin()
+}
+
+func (m *Manager) startQueuedFetches(p *partitionState) {
+	p.queuedFetches = slices.DeleteFunc(p.queuedFetches, func(f *fileFetch) bool {
+		if p.runningFetchCount >= maxRunningFetchCount && f.urgency != Recovery {
+			return false
+		}
+		p.runningFetchCount++
+		f.running = true
+		if m.store.GetPresence(f.key) == proto.FileAbsent {
+			m.pullSpans(f, []table.Span{{Count: f.layout.BlockCount}}, false)
+		} else {
+			m.startPass(f)
+		}
+		return true
+	})
+}
+
+func (m *Manager) startPass(f *fileFetch) {
+	var bad []int64
+	m.getTransferPool(f.urgency == Recovery).submit(func() (err error) {
+		bad, _, err = m.store.VerifyBlocks(f.key.Partition, &f.file, table.Span{Count: f.layout.BlockCount})
+		return err
+	}, func(err error) {
+		missing := map[int64]bool{}
+		for _, entry := range f.missing {
+			missing[entry.block] = true
+		}
+		bad = slices.DeleteFunc(bad, func(block int64) bool { return missing[block] })
+		if f.passCount++; err == nil && f.passCount > maxPassCount {
+			err = fmt.Errorf("table %s has %d bad blocks after %d copies", f.key, len(bad), maxPassCount)
+		}
+		if err != nil || len(f.waiters) == 0 {
+			m.finishFileFetch(f, err)
+			return
+		}
+		// The blocks below a bad page have not been checked.
+		m.pullSpans(f, groupBlocks(bad), slices.ContainsFunc(bad, f.layout.IsPage))
+	})
+}
+
+func (m *Manager) pullSpans(f *fileFetch, spans []table.Span, needsAnotherPass bool) {
+	p := &pull{partition: f.key.Partition, file: f.file, layout: f.layout, urgency: f.urgency, persistent: true}
+	p.done = func(result pullResult) {
+		f.pull, f.missing = nil, append(f.missing, result.missing...)
+		if p.stopped {
+			f.passCount, f.missing = 0, nil
+		}
+		switch {
+		case result.err != nil || len(f.waiters) == 0:
+			m.finishFileFetch(f, result.err)
+		case needsAnotherPass || result.incomplete:
+			m.startPass(f)
+		default:
+			m.completeFile(f)
+		}
+	}
+	f.pull = p
+	m.assumeSource(p, f.source)
+	m.startPull(p, spans)
+}
+
+func (m *Manager) completeFile(f *fileFetch) {
+	m.getTransferPool(f.urgency == Recovery).submit(func() error {
+		return m.store.CompleteFile(f.key.Partition, &f.file)
+	}, func(err error) {
+		if err != nil {
+			m.finishFileFetch(f, err)
+			return
+		}
+		m.forgetLostFile(f.key)
+		m.recordMissingBlocks(f.key.Partition, f.file, f.layout, f.missing, func() { m.finishFileFetch(f, nil) })
+	})
+}
+
+func (m *Manager) finishFileFetch(f *fileFetch, err error) {
+	p := m.partitions[f.key.Partition]
+	delete(m.fileFetches, f.key)
+	p.runningFetchCount--
+	for _, call := range f.waiters {
+		call.files = slices.DeleteFunc(call.files, func(other *fileFetch) bool { return other == f })
+	}
+	for _, call := range f.waiters {
+		if err != nil || len(call.files) == 0 {
+			call.done(err)
+		}
+	}
+	f.unpin()
+	m.startQueuedFetches(p)
+}
+
+func (f *fileFetch) getRemainingBytes() int64 {
+	if f.pull != nil {
+		return f.pull.remainingBytes
+	}
+	if f.running || len(f.waiters) == 0 {
+		return 0
+	}
+	return f.layout.BlockCount * f.layout.BlockSize
+}

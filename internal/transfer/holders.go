@@ -1,0 +1,128 @@
+package transfer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+const (
+	// A holder is unreachable once it has ignored probes, and sent no other reply, for this long.
+	urgentSilenceTimeout     = time.Second
+	backgroundSilenceTimeout = 3 * time.Second
+
+	// Probes are repeated at fastProbeInterval during the first slowProbeInterval.
+	fastProbeInterval = 200 * time.Millisecond
+	slowProbeInterval = time.Second
+
+	// maxRepairTimeoutCount is the number of timeouts after which a repair stops using a holder.
+	maxRepairTimeoutCount = 2
+)
+
+// holder is what one pull knows of one node. Blocks are requested only from a holder that has answered,
+// so a dead node holds no window space.
+type holder struct {
+	node proto.NodeID
+	peer *peer
+	// presence is valid if answered is set. A timeout clears answered.
+	answered     bool
+	presence     proto.Presence
+	timeoutCount int
+
+	probing        bool
+	firstProbeTime time.Duration
+	nextProbeTime  time.Duration
+}
+
+func (p *pull) findHolder(node proto.NodeID) *holder {
+	for _, h := range p.holders {
+		if h.node == node {
+			return h
+		}
+	}
+	return nil
+}
+
+func (m *Manager) addHolder(p *pull, node proto.NodeID) *holder {
+	h := p.findHolder(node)
+	if h == nil {
+		h = &holder{node: node, peer: m.getPeer(node)}
+		p.holders = append(p.holders, h)
+	}
+	return h
+}
+
+// assumeSource saves the round trip of a probe for a node that should have the complete file.
+func (m *Manager) assumeSource(p *pull, node proto.NodeID) {
+	if h := m.addHolder(p, node); !h.peer.suspected && !h.answered {
+		h.answered, h.presence = true, proto.FileComplete
+	}
+}
+
+func (p *pull) hasAbandoned(h *holder) bool {
+	return !p.persistent && h.timeoutCount >= maxRepairTimeoutCount
+}
+
+// probeHolders asks for the file's presence on the holders that have not answered, and on those that
+// lacked the file if includeAbsent is set.
+func (m *Manager) probeHolders(p *pull, now time.Duration, includeAbsent bool) {
+	if now >= p.nextListingTime {
+		p.nextListingTime = now + fastProbeInterval
+		for _, node := range m.host.GetHolders(p.partition) {
+			m.addHolder(p, node)
+		}
+	}
+	for _, h := range p.holders {
+		if h.answered && (h.presence != proto.FileAbsent || !includeAbsent) || now < h.nextProbeTime || p.hasAbandoned(h) {
+			continue
+		}
+		if !h.probing {
+			h.probing, h.firstProbeTime = true, now
+		}
+		h.nextProbeTime = now + fastProbeInterval
+		if now-h.firstProbeTime >= slowProbeInterval {
+			h.nextProbeTime = now + slowProbeInterval
+		}
+		m.host.SendBulk(h.node, &proto.BlockRequest{ID: p.id, Partition: p.partition, File: p.file})
+	}
+}
+
+// selectHolder returns the best holder that may have span: one with the complete file, and then the one
+// with the most window space. It returns nil if there is none.
+func (p *pull) selectHolder(span *pendingSpan) *holder {
+	class := p.urgency.getClass()
+	var best *holder
+	for _, h := range p.holders {
+		if !h.answered || h.presence == proto.FileAbsent || p.hasAbandoned(h) || slices.Contains(span.triedNodes, h.node) {
+			continue
+		}
+		if best == nil || cmp.Or(
+			cmp.Compare(h.presence, best.presence),
+			cmp.Compare(h.peer.window-h.peer.admittedBytes[class], best.peer.window-best.peer.admittedBytes[class]),
+		) > 0 {
+			best = h
+		}
+	}
+	return best
+}
+
+// checkSilence reports whether every holder has answered or is unreachable, and whether any is unreachable.
+func (p *pull) checkSilence(now time.Duration) (settled, someUnreachable bool) {
+	timeout := backgroundSilenceTimeout
+	if p.urgency == Recovery {
+		timeout = urgentSilenceTimeout
+	}
+	for _, h := range p.holders {
+		switch {
+		case p.hasAbandoned(h):
+		case h.answered:
+			continue
+		case !h.probing || now-max(h.firstProbeTime, h.peer.lastReplyTime) < timeout:
+			return false, false
+		}
+		someUnreachable = true
+	}
+	return true, someUnreachable
+}
