@@ -16,6 +16,9 @@ const (
 	OperationScan
 )
 
+// IsWrite reports whether the operation changes its key.
+func (o Operation) IsWrite() bool { return o == OperationSet || o == OperationDelete }
+
 // MaxScanLimit is the highest Limit of a scan request.
 const MaxScanLimit = 1000
 

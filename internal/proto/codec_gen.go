@@ -165,10 +165,11 @@ func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint64(o, z.After)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Revision.Term)
 	o = msgp.AppendUint64(o, z.Revision.Index)
+	o = msgp.AppendUint64(o, z.Revision.Stamp)
 	o = msgp.AppendUint64(o, z.Renewal)
 	o = msgp.AppendBool(o, z.Probe)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
@@ -241,6 +242,14 @@ func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Revision.Index, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Revision", "Index")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Revision.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revision", "Stamp")
 				return
 			}
 			if zb0003--; zb0003 == 0 {
@@ -340,7 +349,7 @@ func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Assignment) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Nodes {
 		s += z.Nodes[za0001].Msgsize()
 	}
@@ -774,11 +783,12 @@ func (z *ChangeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendUint8(o, uint8(z.Role))
 	o = msgp.AppendUint64(o, uint64(z.Run))
+	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendUint64(o, uint64(z.Since))
 	return
 }
@@ -829,13 +839,25 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = Generation(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Since")
 				return
 			}
-			z.Since = Epoch(zb0005)
+			z.Since = Epoch(zb0006)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -854,7 +876,7 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Copy) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -2166,14 +2188,17 @@ func (z Generation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
+	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint64(o, z.Sequence)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Applied.Term)
 	o = msgp.AppendUint64(o, z.Applied.Index)
+	o = msgp.AppendUint64(o, z.Applied.Stamp)
+	o = msgp.AppendBool(o, z.Resume)
 	o = msgp.AppendBool(o, z.Leaving)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
 	for za0001 := range z.Changes {
@@ -2209,13 +2234,25 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	for zb0001 > 0 {
 		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Run")
 				return
 			}
-			z.Run = RunID(zb0002)
+			z.Run = RunID(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2228,19 +2265,19 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Applied")
 			return
 		}
-		for zb0003 > 0 {
+		for zb0004 > 0 {
 			z.Applied.Term, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Applied", "Term")
 				return
 			}
-			if zb0003--; zb0003 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
 			z.Applied.Index, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2248,16 +2285,32 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Applied", "Index")
 				return
 			}
-			if zb0003--; zb0003 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
-			for ; zb0003 > 0; zb0003-- {
+			z.Applied.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Applied", "Stamp")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
 					return
 				}
 			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Resume, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resume")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2270,16 +2323,16 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Changes")
 			return
 		}
-		if cap(z.Changes) >= int(zb0004) {
-			z.Changes = (z.Changes)[:zb0004]
+		if cap(z.Changes) >= int(zb0005) {
+			z.Changes = (z.Changes)[:zb0005]
 		} else {
-			z.Changes = make([]ChangeRequest, zb0004)
+			z.Changes = make([]ChangeRequest, zb0005)
 		}
 		for za0001 := range z.Changes {
 			bts, err = z.Changes[za0001].UnmarshalMsg(bts)
@@ -2291,16 +2344,16 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Progress")
 			return
 		}
-		if cap(z.Progress) >= int(zb0005) {
-			z.Progress = (z.Progress)[:zb0005]
+		if cap(z.Progress) >= int(zb0006) {
+			z.Progress = (z.Progress)[:zb0006]
 		} else {
-			z.Progress = make([]Progress, zb0005)
+			z.Progress = make([]Progress, zb0006)
 		}
 		for za0002 := range z.Progress {
 			bts, err = z.Progress[za0002].UnmarshalMsg(bts)
@@ -2334,7 +2387,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Changes {
 		s += z.Changes[za0001].Msgsize()
 	}
@@ -2612,11 +2665,15 @@ func (z *KnownKey) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z LeaseHolder) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *LeaseHolder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendUint32(o, uint32(z.Node))
+	o, err = z.Member.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Member")
+		return
+	}
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendBool(o, z.Unfenced)
 	return
@@ -2631,26 +2688,22 @@ func (z *LeaseHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Node")
-				return
-			}
-			z.Node = NodeID(zb0002)
+		bts, err = z.Member.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Member")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Run")
 				return
 			}
-			z.Run = RunID(zb0003)
+			z.Run = RunID(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2676,8 +2729,8 @@ func (z *LeaseHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z LeaseHolder) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize
+func (z *LeaseHolder) Msgsize() (s int) {
+	s = 1 + z.Member.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -3129,13 +3182,14 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeAddress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendString(o, z.Rack)
 	o = msgp.AppendString(o, z.Address)
 	o = msgp.AppendString(o, z.ClientAddress)
+	o = msgp.AppendUint64(o, uint64(z.Run))
 	return
 }
 
@@ -3192,6 +3246,18 @@ func (z *NodeAddress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Run")
+				return
+			}
+			z.Run = RunID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3206,7 +3272,7 @@ func (z *NodeAddress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeAddress) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Rack) + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.ClientAddress)
+	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Rack) + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.ClientAddress) + msgp.Uint64Size
 	return
 }
 
@@ -4119,10 +4185,11 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x9c)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Revision.Term)
 	o = msgp.AppendUint64(o, z.Revision.Index)
+	o = msgp.AppendUint64(o, z.Revision.Stamp)
 	o = msgp.AppendUint64(o, uint64(z.Ballot))
 	o = msgp.AppendBool(o, z.Sealed)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Seals)))
@@ -4221,6 +4288,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Revision.Index, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Revision", "Index")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Revision.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revision", "Stamp")
 				return
 			}
 			if zb0004--; zb0004 == 0 {
@@ -4400,7 +4475,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Seals {
 		s += z.Seals[za0001].Msgsize()
 	}
@@ -4470,20 +4545,20 @@ func (z Redirect) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.LastRun))
-	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendBool(o, z.Stored)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Newest.Term)
 	o = msgp.AppendUint64(o, z.Newest.Index)
+	o = msgp.AppendUint64(o, z.Newest.Stamp)
 	return
 }
 
@@ -4516,18 +4591,6 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Run")
-				return
-			}
-			z.Run = RunID(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.Stored, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Stored")
@@ -4536,19 +4599,19 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Newest")
 			return
 		}
-		for zb0004 > 0 {
+		for zb0003 > 0 {
 			z.Newest.Term, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Newest", "Term")
 				return
 			}
-			if zb0004--; zb0004 == 0 {
+			if zb0003--; zb0003 == 0 {
 				break
 			}
 			z.Newest.Index, bts, err = msgp.ReadUint64Bytes(bts)
@@ -4556,10 +4619,18 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Newest", "Index")
 				return
 			}
-			if zb0004--; zb0004 == 0 {
+			if zb0003--; zb0003 == 0 {
 				break
 			}
-			for ; zb0004 > 0; zb0004-- {
+			z.Newest.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Newest", "Stamp")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -4584,7 +4655,7 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Register) Msgsize() (s int) {
-	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -5326,10 +5397,11 @@ func (z *ResponseBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Revision) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendUint64(o, z.Stamp)
 	return
 }
 
@@ -5358,6 +5430,14 @@ func (z *Revision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5372,7 +5452,7 @@ func (z *Revision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Revision) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -56,6 +56,8 @@ type Position struct {
 type Revision struct {
 	Term  uint64
 	Index uint64
+	// Stamp is random for each leadership, so a log that was rolled back cannot repeat a Revision.
+	Stamp uint64
 }
 
 // Member names one continuous disk of one node.

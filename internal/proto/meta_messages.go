@@ -5,9 +5,9 @@ package proto
 
 // Register is a node's idempotent compare-and-swap of its run (I5).
 type Register struct {
+	// Address has the new run.
 	Address NodeAddress
 	LastRun RunID
-	Run     RunID
 	// Stored marks the completion of a registration that an earlier run stored. It never starts a
 	// generation.
 	Stored bool
@@ -83,11 +83,14 @@ type ChangeRequest struct {
 
 // Heartbeat is a node's report to the metadata leader.
 type Heartbeat struct {
-	Run RunID
+	Node NodeID
+	Run  RunID
 	// Sequence identifies the lease renewal that the node asks for. Zero asks for none.
 	Sequence uint64
 	// Applied is the revision of the newest Assignment that the node has applied.
 	Applied Revision
+	// Resume asks for every change after Applied, because an Assignment may have been lost.
+	Resume bool
 	// Leaving gives up the lease: the run will never serve again.
 	Leaving  bool
 	Changes  []ChangeRequest

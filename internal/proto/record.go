@@ -24,16 +24,20 @@ const (
 type Copy struct {
 	Node NodeID
 	Role Role
-	// Run is the only run of Node that holds Role.
-	Run RunID
+	// Run is the only run of Node that holds Role, and Generation is that run's.
+	Run        RunID
+	Generation Generation
 	// Since is the epoch of the grant. A learner keeps it when it joins the write set.
 	Since Epoch
 }
 
+// GetMember returns the disk that was granted the role.
+func (c *Copy) GetMember() Member { return Member{Node: c.Node, Generation: c.Generation} }
+
 // LeaseHolder is a former primary or lone reader that may still serve reads under its lease.
 type LeaseHolder struct {
-	Node NodeID
-	Run  RunID
+	Member Member
+	Run    RunID
 	// Unfenced is set when no member of its write set was fenced, so it may serve until its isolation timeout.
 	Unfenced bool
 }
@@ -45,7 +49,7 @@ type Seal struct {
 	Fence    Ballot
 	// Time is the metadata leader's wall clock at the decision, in Unix nanoseconds.
 	Time int64
-	// Approved is set when an operator accepted a loss.
+	// Approved is set when an operator accepted a loss, in this seal or in one that it subsumes.
 	Approved bool
 }
 
@@ -124,4 +128,6 @@ type NodeAddress struct {
 	Address string
 	// ClientAddress serves RESP.
 	ClientAddress string
+	// Run is the node's registered run. Connections to an earlier run are dead.
+	Run RunID
 }
