@@ -1,0 +1,90 @@
+package resp
+
+import (
+	"fmt"
+	"path"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/pinecrest-freight/salvor/internal/router"
+	"github.com/pinecrest-freight/salvor/internal/router/routertest"
+)
+
+func TestScanReturnsEachMatchingKeyOnce(t *testing.T) {
+	for _, partitionCount := range []int{1, 7, 3000} {
+		client, ctx := startServer(t, routertest.Start(t, partitionCount), defaultLimits).newRedisClient(), t.Context()
+		var expected []string
+		for index := range 200 {
+			require.NoError(t, client.Set(ctx, fmt.Sprint("key", index), "", 0).Err())
+			if index%10 >= 7 {
+				expected = append(expected, fmt.Sprint("key", index))
+			}
+		}
+		for _, count := range []int64{0, 1, 50, 1 << 40} {
+			var actual []string
+			iterator := client.Scan(ctx, 0, "key*[7-9]", count).Iterator()
+			for iterator.Next(ctx) {
+				actual = append(actual, iterator.Val())
+			}
+			require.NoError(t, iterator.Err())
+			require.ElementsMatch(t, expected, actual)
+		}
+	}
+}
+
+func TestScanSeesEarlierWritesAndCrossesEmptyPartitions(t *testing.T) {
+	client := startServer(t, routertest.Start(t, 2000), defaultLimits).dialServer()
+	client.sendInput("SET key value\nSCAN 0\nDEL key\nSCAN 0\n")
+	client.requireLines(`\+OK`, `\*2`, `\$1`, "0", `\*1`, `\$3`, "key", ":1", `\*2`, `\$1`, "0", `\*0`)
+}
+
+func TestScanRefusesInvalidArguments(t *testing.T) {
+	client := startFixture(t).dialServer()
+	for _, arguments := range []string{
+		"x", "-1", fmt.Sprint(6 << handleBits), "0 COUNT 0", "0 COUNT", "0 TYPE string", "0 MATCH " + strings.Repeat("?", maxPatternSize+1),
+	} {
+		client.sendInput("SCAN %s\n", arguments)
+		client.requireLines("-ERR .*")
+	}
+}
+
+func TestEvictedCursorRestartsItsPartition(t *testing.T) {
+	var table cursorTable
+	cursor := router.Cursor{Partition: 5, Key: []byte("key")}
+	encoded := table.encodeCursor(cursor)
+	require.Equal(t, cursor, table.decodeCursor(encoded))
+	for range maxCursorCount {
+		table.encodeCursor(cursor)
+	}
+	require.Len(t, table.keys, maxCursorCount)
+	require.Equal(t, router.Cursor{Partition: 5}, table.decodeCursor(encoded))
+}
+
+func TestGlobAgreesWithPathMatch(t *testing.T) {
+	elements := rapid.SampledFrom([]string{"*", "?", "a", "b", `\*`, "[ab]", "[^a]", "[a-c]", `[\]b]`})
+	rapid.Check(t, func(t *rapid.T) {
+		pattern := strings.Join(rapid.SliceOfN(elements, 0, 5).Draw(t, "pattern"), "")
+		for _, key := range rapid.SliceOfN(rapid.StringMatching(`[abc*\]]{0,6}`), 20, 20).Draw(t, "keys") {
+			expected, err := path.Match(pattern, key)
+			require.NoError(t, err)
+			require.Equal(t, expected, matchGlob([]byte(pattern), []byte(key)), "key %q", key)
+		}
+	})
+}
+
+func FuzzMatchGlob(f *testing.F) {
+	f.Add([]byte(`a*[^b-\]]?\`), []byte("a\xffcd\\"))
+	f.Fuzz(func(t *testing.T, pattern, key []byte) {
+		if matchGlob(pattern, key) {
+			require.True(t, matchGlob(append([]byte("*"), pattern...), append([]byte("prefix"), key...)))
+		}
+		var escaped []byte
+		for _, value := range key {
+			escaped = append(escaped, '\\', value)
+		}
+		require.True(t, matchGlob(escaped, key))
+	})
+}

@@ -1,0 +1,86 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// Each write has its own key, so the nodes can count how often it was applied.
+func TestOutcomesMatchAppliedWritesUnderRandomFaults(t *testing.T) {
+	cluster, router := startRouter(t)
+	var mutex sync.Mutex
+	random := rand.New(rand.NewPCG(1, 2))
+	applyCounts, outcomes := map[string]int{}, map[string][]error{}
+	for _, node := range cluster.Nodes {
+		node.Intercept(func(request *proto.Request) *proto.Response {
+			mutex.Lock()
+			defer mutex.Unlock()
+			draw := random.IntN(100)
+			if draw < 30 {
+				return &proto.Response{Status: proto.StatusTryAgain}
+			}
+			if applyCounts[string(request.Key)]++; draw < 32 {
+				return nil
+			}
+			return &proto.Response{}
+		})
+	}
+	faults := rand.New(rand.NewPCG(3, 4))
+	const roundCount, roundSize = 200, 50
+	for round := range roundCount {
+		var ended sync.WaitGroup
+		for index := range roundSize {
+			request := newSet(fmt.Append(nil, round, "/", index))
+			request.Timeout = time.Duration(1+faults.IntN(10)) * time.Millisecond
+			record := func(_ *proto.Response, err error) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				outcomes[string(request.Key)] = append(outcomes[string(request.Key)], err)
+				ended.Done()
+			}
+			ended.Add(1)
+			if _, err := router.Submit(request, record); err != nil {
+				record(nil, err)
+			}
+			switch node := proto.NodeID(faults.IntN(3)); faults.IntN(40) {
+			case 0:
+				cluster.Nodes[node].Stop()
+				cluster.Nodes[node].Start()
+			case 1:
+				cluster.SetRoute(proto.PartitionID(faults.IntN(6)), proto.RouteState(faults.IntN(3)), node)
+			case 2, 3, 4, 5:
+				cluster.SetRoute(proto.PartitionID(faults.IntN(6)), proto.RouteWritable, node)
+			}
+		}
+		ended.Wait()
+	}
+	requireNoPendingCalls(t, router)
+
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.Len(t, outcomes, roundCount*roundSize)
+	var successCount, unknownCount, refusedCount int
+	for key, errs := range outcomes {
+		require.Len(t, errs, 1)
+		switch err := errs[0]; {
+		case err == nil:
+			successCount++
+			require.Equal(t, 1, applyCounts[key])
+		case errors.Is(err, ErrUnknown):
+			unknownCount++
+			require.LessOrEqual(t, applyCounts[key], 1)
+		default:
+			refusedCount++
+			require.Zero(t, applyCounts[key], "%v", err)
+		}
+	}
+	require.Positive(t, min(successCount, unknownCount, refusedCount))
+}

@@ -1,0 +1,109 @@
+package routertest
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/transport"
+)
+
+// Ballot is the ballot of every receipt.
+const Ballot = 7
+
+// Interceptor replaces Cluster.ApplyRequest on one node. A nil result sends no response.
+type Interceptor func(request *proto.Request) *proto.Response
+
+// Node is a fake storage node.
+type Node struct {
+	*process
+	// RequestCount counts the requests received.
+	RequestCount atomic.Int64
+	interceptor  atomic.Pointer[Interceptor]
+}
+
+func startNode(cluster *Cluster, name string) *Node {
+	node := &Node{}
+	node.Intercept(cluster.ApplyRequest)
+	node.process = startProcess(cluster, name, node.serveClient)
+	return node
+}
+
+// Intercept makes interceptor answer the node's requests.
+func (n *Node) Intercept(interceptor Interceptor) { n.interceptor.Store(&interceptor) }
+
+// IgnoreRequests makes the node receive requests and never answer them.
+func (n *Node) IgnoreRequests() { n.Intercept(func(*proto.Request) *proto.Response { return nil }) }
+
+// WaitForRequests waits until the node has received count requests in all.
+func (n *Node) WaitForRequests(count int64) {
+	WaitUntil(n.cluster.t, func() bool { return n.RequestCount.Load() >= count })
+}
+
+func (n *Node) serveClient(conn *transport.Conn) {
+	var batch proto.ResponseBatch
+	for {
+		message, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		requests := message.(*proto.RequestBatch).Requests
+		interceptor := *n.interceptor.Load()
+		n.RequestCount.Add(int64(len(requests)))
+		batch.Responses = batch.Responses[:0]
+		// A node may apply a batch in any order, and the reverse order exposes a client that assumes otherwise.
+		for index := range slices.Backward(requests) {
+			if response := interceptor(&requests[index]); response != nil {
+				response.ID = requests[index].ID
+				batch.Responses = append(batch.Responses, *response)
+			}
+		}
+		if len(batch.Responses) > 0 {
+			conn.Send(&batch)
+		}
+	}
+}
+
+// ApplyRequest runs request on the shared store.
+func (c *Cluster) ApplyRequest(request *proto.Request) *proto.Response {
+	if request.Operation != proto.OperationScan && request.Partition != proto.PartitionForKey(request.Key, len(c.store)) {
+		return &proto.Response{Status: proto.StatusInvalid, Detail: "key is not in the partition"}
+	}
+	c.storeMutex.Lock()
+	defer c.storeMutex.Unlock()
+	partition := c.store[request.Partition]
+	value, isFound := partition[string(request.Key)]
+	switch request.Operation {
+	case proto.OperationGet:
+		return &proto.Response{Found: isFound, Value: value}
+	case proto.OperationExists:
+		return &proto.Response{Found: isFound}
+	case proto.OperationScan:
+		return scanPartition(partition, request)
+	case proto.OperationSet:
+		partition[string(request.Key)], isFound = bytes.Clone(request.Value), false
+	case proto.OperationDelete:
+		delete(partition, string(request.Key))
+	}
+	c.lastDecree++
+	return &proto.Response{Found: isFound, Ballot: Ballot, Decree: c.lastDecree}
+}
+
+func scanPartition(partition map[string][]byte, request *proto.Request) *proto.Response {
+	if request.Limit < 1 || request.Limit > proto.MaxScanLimit {
+		return &proto.Response{Status: proto.StatusInvalid, Detail: "limit is out of range"}
+	}
+	response := &proto.Response{}
+	keys := slices.Sorted(maps.Keys(partition))
+	first, _ := slices.BinarySearch(keys, string(request.Key))
+	for _, key := range keys[first:] {
+		if len(response.Keys) == request.Limit {
+			response.Found, response.Value = true, []byte(key)
+			break
+		}
+		response.Keys = append(response.Keys, []byte(key))
+	}
+	return response
+}
