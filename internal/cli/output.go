@@ -64,8 +64,9 @@ func replaceNilSlices(value reflect.Value) {
 			value.SetMapIndex(key, replaceInCopy(element))
 		}
 	case reflect.Struct:
-		for index := range value.NumField() {
-			if field := value.Field(index); field.CanSet() {
+		for description, field := range value.Fields() {
+			isOmitted := field.IsZero() && strings.Contains(description.Tag.Get("json"), ",omitzero")
+			if field.CanSet() && !isOmitted {
 				replaceNilSlices(field)
 			}
 		}

@@ -81,7 +81,7 @@ func TestProcessLifecycle(t *testing.T) {
 func TestReusedPIDAndZombieAreNotRunning(t *testing.T) {
 	cluster := createTestCluster(t, Options{})
 	require.NoError(t, os.MkdirAll(cluster.DataDirectory("n0"), 0o755))
-	bystander := exec.CommandContext(t.Context(), "sleep", "600")
+	bystander := exec.Command("sleep", "60")
 	require.NoError(t, bystander.Start())
 	require.NoError(t, cluster.writePIDFile("n0", bystander.Process.Pid))
 	requireRunning(t, cluster, "n0")
@@ -98,8 +98,8 @@ func TestReusedPIDAndZombieAreNotRunning(t *testing.T) {
 	require.NoError(t, os.WriteFile(cluster.pidFile("n0"), genuine, 0o644))
 	requireRunning(t, cluster, "n0")
 	require.NoError(t, cluster.Kill("n0"))
-	requireRunning(t, cluster) // The process is a zombie until Wait.
-	require.ErrorContains(t, bystander.Wait(), "killed")
+	requireRunning(t, cluster)
+	require.NoDirExists(t, "/proc/"+fields[0], "the zombie was not reaped")
 }
 
 func TestForegroundProcessesDieWithTheLauncher(t *testing.T) {

@@ -6,16 +6,32 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 )
 
 // Start launches the targets that are not running, and returns without waiting for them to serve.
 func (c *Cluster) Start(targets ...string) error {
 	return c.applyToTargets(targets, func(names []string) error {
+		defer suspendGarbageCollection()()
 		return runInParallel(names, c.launchIfExited)
 	})
+}
+
+var collectorMutex sync.Mutex
+
+// suspendGarbageCollection turns the collector off until resume is called. A thread in vfork cannot be
+// preempted, so each collection would stop all launches until the slowest one ends (journal/local-launcher.md).
+func suspendGarbageCollection() (resume func()) {
+	collectorMutex.Lock()
+	percent := debug.SetGCPercent(-1)
+	return func() {
+		debug.SetGCPercent(percent)
+		collectorMutex.Unlock()
+	}
 }
 
 func (c *Cluster) launchIfExited(name string) error {
@@ -26,34 +42,35 @@ func (c *Cluster) launchIfExited(name string) error {
 		return err
 	}
 	launched := make(chan error)
-	go func() {
-		// The kernel sends the parent-death signal when the parent thread exits, so that thread is kept.
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		pid, err := c.launchProcess(name)
-		if err != nil {
-			launched <- err
-			return
-		}
-		if err = c.writePIDFile(name, pid); err != nil {
-			err = errors.Join(err, syscall.Kill(pid, syscall.SIGKILL))
-		}
-		launched <- err
-		_, _ = syscall.Wait4(pid, nil, 0, nil) // Reaps the zombie. The exit status is in the process's log.
-	}()
+	getLaunchQueue() <- func() { launched <- c.launchProcess(name) }
 	return <-launched
 }
 
-// launchProcess uses syscall.ForkExec, because os/exec keeps one descriptor per child, which every later fork copies.
-func (c *Cluster) launchProcess(name string) (pid int, err error) {
+// getLaunchQueue returns a channel whose functions run on threads that never exit. The kernel sends the
+// parent-death signal when the thread that forked exits, and not only when its process does.
+var getLaunchQueue = sync.OnceValue(func() chan<- func() {
+	queue := make(chan func())
+	for range runtime.GOMAXPROCS(0) {
+		go func() {
+			runtime.LockOSThread()
+			for launch := range queue {
+				launch()
+			}
+		}()
+	}
+	return queue
+})
+
+// launchProcess keeps neither a descriptor nor a thread for the child, as os/exec would: readState reaps it.
+func (c *Cluster) launchProcess(name string) error {
 	input, err := os.Open(os.DevNull)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer input.Close()
 	log, err := os.OpenFile(c.LogFile(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer log.Close()
 	arguments, environment := c.buildCommand(name)
@@ -61,15 +78,18 @@ func (c *Cluster) launchProcess(name string) (pid int, err error) {
 	if c.foreground {
 		attributes.Pdeathsig = syscall.SIGKILL
 	}
-	pid, err = syscall.ForkExec(c.executable, arguments, &syscall.ProcAttr{
+	pid, err := syscall.ForkExec(c.executable, arguments, &syscall.ProcAttr{
 		Env:   environment,
 		Files: []uintptr{input.Fd(), log.Fd(), log.Fd()},
 		Sys:   attributes,
 	})
 	if err != nil {
-		return 0, fmt.Errorf("launch %s: %w", c.executable, err)
+		return fmt.Errorf("launch %s: %w", c.executable, err)
 	}
-	return pid, nil
+	if err := c.writePIDFile(name, pid); err != nil {
+		return errors.Join(err, syscall.Kill(pid, syscall.SIGKILL))
+	}
+	return nil
 }
 
 func (c *Cluster) buildCommand(name string) (arguments, environment []string) {

@@ -59,10 +59,14 @@ func readProcessStatus(pid int) (state processState, startTime string, err error
 	return stateRunning, fields[startTimeIndex], nil
 }
 
+// readState returns the state of the process, and reaps it if it is an exited child of this one.
 func (p process) readState() (processState, error) {
 	state, startTime, err := readProcessStatus(p.pid)
 	if startTime != p.startTime {
 		return stateExited, err
+	}
+	if state == stateExited {
+		_, _ = syscall.Wait4(p.pid, nil, syscall.WNOHANG, nil) // Fails if another process is the parent.
 	}
 	return state, err
 }
