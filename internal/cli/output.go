@@ -64,8 +64,10 @@ func replaceNilSlices(value reflect.Value) {
 			value.SetMapIndex(key, replaceInCopy(element))
 		}
 	case reflect.Struct:
-		for description, field := range value.Fields() {
-			isOmitted := field.IsZero() && strings.Contains(description.Tag.Get("json"), ",omitzero")
+		for index := range value.NumField() {
+			field := value.Field(index)
+			isOmitted := field.Kind() == reflect.Slice && field.IsNil() &&
+				strings.Contains(value.Type().Field(index).Tag.Get("json"), ",omitzero")
 			if field.CanSet() && !isOmitted {
 				replaceNilSlices(field)
 			}
