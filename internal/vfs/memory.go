@@ -13,6 +13,13 @@ type Memory struct {
 	mutex sync.Mutex // also guards every inode and handle
 	// directories maps each directory's clean name to its entries. A nil entry is a subdirectory.
 	directories map[string]map[string]*memoryInode
+	lastInode   uint64
+}
+
+// FileInfo identifies a file independently of its names.
+type FileInfo struct {
+	Inode uint64
+	Size  int64
 }
 
 // NewMemory returns an empty FS.
@@ -24,14 +31,15 @@ func NewMemory() *Memory {
 func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	clone := &Memory{directories: make(map[string]map[string]*memoryInode, len(m.directories))}
+	clone := &Memory{directories: make(map[string]map[string]*memoryInode, len(m.directories)), lastInode: m.lastInode}
+	clonedInodes := map[*memoryInode]*memoryInode{}
 	for directory, entries := range m.directories {
 		clonedEntries := make(map[string]*memoryInode, len(entries))
 		for base, inode := range entries {
-			if inode != nil {
-				inode = inode.clone()
+			if inode != nil && clonedInodes[inode] == nil {
+				clonedInodes[inode] = inode.clone()
 			}
-			clonedEntries[base] = inode
+			clonedEntries[base] = clonedInodes[inode]
 		}
 		clone.directories[directory] = clonedEntries
 	}
@@ -61,7 +69,8 @@ func (m *Memory) Create(name string) (File, error) {
 		return nil, err
 	}
 	if entries[base] == nil {
-		entries[base] = &memoryInode{}
+		m.lastInode++
+		entries[base] = &memoryInode{number: m.lastInode}
 	}
 	entries[base].resize(0)
 	return &memoryFile{mutex: &m.mutex, name: name, inode: entries[base]}, nil
@@ -103,6 +112,36 @@ func (m *Memory) Rename(oldName, newName string) error {
 	delete(oldEntries, oldBase)
 	newEntries[newBase] = inode
 	return nil
+}
+
+// Link gives the file oldName a second name, newName, which must not exist.
+func (m *Memory) Link(oldName, newName string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	oldEntries, oldBase, err := m.findEntry("link", oldName, true)
+	if err != nil {
+		return err
+	}
+	newEntries, newBase, err := m.findEntry("link", newName, false)
+	if err != nil {
+		return err
+	}
+	if newEntries[newBase] != nil {
+		return &fs.PathError{Op: "link", Path: newName, Err: syscall.EEXIST}
+	}
+	newEntries[newBase] = oldEntries[oldBase]
+	return nil
+}
+
+// Stat returns a file's inode number, which is never zero, and its size.
+func (m *Memory) Stat(name string) (FileInfo, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	entries, base, err := m.findEntry("stat", name, true)
+	if err != nil {
+		return FileInfo{}, err
+	}
+	return FileInfo{Inode: entries[base].number, Size: entries[base].size}, nil
 }
 
 // MakeDirectory implements FS.

@@ -41,6 +41,7 @@ func (s *memorySector) write(data []byte, offset int) {
 
 // memoryInode is a file's content. Sectors beyond len(sectors) are zero.
 type memoryInode struct {
+	number  uint64
 	size    int64
 	sectors []memorySector
 }
@@ -49,7 +50,7 @@ func (n *memoryInode) clone() *memoryInode {
 	for index := range n.sectors {
 		n.sectors[index].shared = true
 	}
-	return &memoryInode{size: n.size, sectors: slices.Clone(n.sectors)}
+	return &memoryInode{number: n.number, size: n.size, sectors: slices.Clone(n.sectors)}
 }
 
 func (n *memoryInode) resize(size int64) {

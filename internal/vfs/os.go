@@ -45,7 +45,14 @@ func LockDirectory(directory string) (io.Closer, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("lock directory %s: %w", directory, err), file.Close())
 	}
-	return file, nil
+	return directoryLock{file}, nil
+}
+
+type directoryLock struct{ file *os.File }
+
+// Close unlocks explicitly, because a child between fork and exec shares the descriptor.
+func (l directoryLock) Close() error {
+	return errors.Join(unix.Flock(int(l.file.Fd()), unix.LOCK_UN), l.file.Close())
 }
 
 func (o *osFS) getPath(name string) string { return filepath.Join(o.root, name) }
