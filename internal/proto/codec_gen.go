@@ -2402,14 +2402,15 @@ func (z *Heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt(o, z.Version)
 	o = msgp.AppendString(o, z.ClusterID)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, uint64(z.LastRun))
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendBool(o, z.Registered)
+	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendBool(o, z.TrustFsync)
 	o = msgp.AppendUint64(o, z.TailEpoch)
 	o = msgp.AppendUint64(o, z.UnboundedEpoch)
@@ -2483,6 +2484,18 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = Generation(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.TrustFsync, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "TrustFsync")
@@ -2537,7 +2550,7 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Identity) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.StringPrefixSize + len(z.ClusterID) + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.IntSize + msgp.StringPrefixSize + len(z.ClusterID) + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -4501,9 +4514,10 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Redirect) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Leader)
+	o = msgp.AppendUint64(o, z.Term)
 	return
 }
 
@@ -4524,6 +4538,14 @@ func (z *Redirect) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4538,7 +4560,7 @@ func (z *Redirect) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Redirect) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Leader)
+	s = 1 + msgp.StringPrefixSize + len(z.Leader) + msgp.Uint64Size
 	return
 }
 

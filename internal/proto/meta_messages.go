@@ -23,10 +23,13 @@ type Registered struct {
 	Refusal string
 }
 
-// Redirect is the answer of a metadata member that is not the leader.
+// Redirect tells who leads the metadata service. A member sends it to each node when that connects, and
+// whenever the member gains or loses the leadership.
 type Redirect struct {
 	// Leader is the leader's name, or empty when it is unknown.
 	Leader string
+	// Term is nonzero when the sender is the leader.
+	Term uint64
 }
 
 // Progress is a primary's committed point, which the metadata service saves lazily.

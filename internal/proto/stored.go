@@ -60,6 +60,8 @@ type Identity struct {
 	Run     RunID
 	// Registered is set once the metadata service is known to have stored Run.
 	Registered bool
+	// Generation is the node's generation as of the last registration that it knows to be stored.
+	Generation Generation
 	// TrustFsync is the node's setting in Run.
 	TrustFsync bool
 	// TailEpoch counts the starts at which the end of the log could not be verified, from 1.

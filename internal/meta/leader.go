@@ -1,0 +1,241 @@
+package meta
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/placement"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+const (
+	// settleTimeout is how long a new leader waits to hear from every node before it decides anything, so
+	// that a reachable node can reveal a rollback first.
+	settleTimeout = 300 * time.Millisecond
+	// bootstrapTimeout is how long a new cluster waits for every node before it creates the partitions.
+	bootstrapTimeout = 10 * time.Second
+)
+
+// Leader is the volatile state of one leadership. Everything in it can be lost: nodes repeat their requests,
+// and a decision takes effect only once it is in the record.
+type Leader struct {
+	*Service
+	term, stamp uint64
+	// now is the time of the current event.
+	now, startedAt, tickedAt time.Duration
+	// settled is set once the leader may decide. halted is set when it has evidence of a rollback.
+	settled, halted bool
+	bootstrapped    bool
+
+	sessions   []*session
+	partitions []partitionState
+	// dirty lists the partitions to plan at the next flush, and timers those to plan later.
+	dirty  []proto.PartitionID
+	timers timerHeap
+	// command is the next Raft entry.
+	command Command
+	// outgoing lists the sessions that have something to send.
+	outgoing []*session
+
+	renewals   renewalState
+	operations operationState
+	// progress holds the committed points to save at nextProgressAt.
+	progress       []proto.Progress
+	nextProgressAt time.Duration
+	// retiredBytesCopied is the bytes copied by runs that have ended.
+	retiredBytesCopied int64
+}
+
+// partitionState is the leader's volatile knowledge of one partition.
+type partitionState struct {
+	dirty bool
+	// proposed is set while a change is in flight. There is at most one.
+	proposed bool
+	// advancing is set while the partition lacks a primary and can progress with the live nodes.
+	advancing bool
+	// awaited is set while a recover request follows the partition.
+	awaited bool
+	// wakeAt is the earliest timer, or 0.
+	wakeAt time.Duration
+	// changedAt is when the current epoch was applied, or when the leadership began.
+	changedAt time.Duration
+	// lastBallot is the highest ballot that this leadership has issued.
+	lastBallot proto.Ballot
+
+	// requests holds the replicas' requests that the record does not reflect yet.
+	requests []receivedRequest
+	// round collects the evidence of the current epoch.
+	round *evidenceRound
+	// provenBy lists the runs that together hold the sealed position, if proven is set.
+	provenBy []proto.Copy
+	proven   bool
+	// avoidPrimary is the run that asked to drop all its backups, so the fault may be its own.
+	avoidPrimary proto.RunID
+	// lostBlocksUntil is when the last report of lost blocks expires.
+	lostBlocksUntil time.Duration
+	approval        *approval
+}
+
+func newLeader(service *Service, term, stamp uint64) *Leader {
+	now := service.driver.Now()
+	l := &Leader{Service: service, term: term, stamp: stamp, now: now, startedAt: now, tickedAt: now}
+	l.halted, l.bootstrapped = service.state.Rollback != "", len(service.state.Partitions) > 0
+	for node := range max(len(service.cluster.Nodes), len(service.state.Nodes)) {
+		l.getSession(proto.NodeID(node))
+	}
+	for _, partition := range service.state.Partitions {
+		l.handleRecordChanged(partition.Record)
+	}
+	return l
+}
+
+func (l *Leader) getRecord(partition proto.PartitionID) *proto.Record {
+	return l.state.Partitions[partition].Record
+}
+
+func (l *Leader) markDirty(partition proto.PartitionID) {
+	if state := &l.partitions[partition]; !state.dirty {
+		state.dirty, l.dirty = true, append(l.dirty, partition)
+	}
+}
+
+// hasPassed reports whether deadline has passed. If not, it has partition planned again then.
+func (l *Leader) hasPassed(partition proto.PartitionID, deadline time.Duration) bool {
+	if l.now >= deadline {
+		return true
+	}
+	if state := &l.partitions[partition]; state.wakeAt == 0 || deadline < state.wakeAt {
+		state.wakeAt = deadline
+		heap.Push(&l.timers, timer{deadline, partition})
+	}
+	return false
+}
+
+// handleApplied follows a command that the state has just executed.
+func (l *Leader) handleApplied(command *Command) {
+	l.now = l.driver.Now()
+	for index := range command.Registrations {
+		l.finishRegistration(&command.Registrations[index])
+	}
+	for _, node := range command.Decommissions {
+		l.markNodeDirty(l.getSession(node))
+	}
+	for _, change := range command.Changes {
+		l.handleRecordChanged(l.getRecord(change.Record.Partition))
+	}
+	for _, change := range command.Limits {
+		record := l.getRecord(change.Partition)
+		l.partitions[change.Partition].proposed = false
+		l.markDirty(change.Partition)
+		if server := record.FindServer(); server != nil {
+			l.scheduleAssignment(l.getSession(server.Node))
+		}
+	}
+}
+
+// handleRecordChanged starts a new epoch: evidence of the old one is void.
+func (l *Leader) handleRecordChanged(record *proto.Record) {
+	if int(record.Partition) == len(l.partitions) {
+		l.partitions = append(l.partitions, partitionState{})
+	}
+	state := &l.partitions[record.Partition]
+	state.proposed, state.round, state.changedAt = false, nil, l.now
+	l.markDirty(record.Partition)
+	for _, holder := range record.Copies {
+		session := l.getSession(holder.Node)
+		if index, found := slices.BinarySearch(session.partitions, record.Partition); !found {
+			session.partitions = slices.Insert(session.partitions, index, record.Partition)
+		}
+		l.scheduleAssignment(session)
+	}
+}
+
+func (l *Leader) tick() {
+	l.now = l.driver.Now()
+	l.expireSessions()
+	l.tickedAt = l.now
+	for len(l.timers) > 0 && l.timers[0].deadline <= l.now {
+		expired := heap.Pop(&l.timers).(timer)
+		if state := &l.partitions[expired.partition]; state.wakeAt == expired.deadline {
+			state.wakeAt = 0
+			l.markDirty(expired.partition)
+		}
+	}
+	if l.now >= l.nextProgressAt && !l.halted {
+		l.command.Progress, l.progress = l.progress, nil
+		l.nextProgressAt = l.now + l.cluster.Settings.ProgressInterval/5
+	}
+}
+
+func (l *Leader) flush() {
+	l.now = l.driver.Now()
+	if !l.settled {
+		waited := l.now - l.startedAt
+		l.settled = waited >= bootstrapTimeout || l.bootstrapped && waited >= settleTimeout ||
+			!slices.ContainsFunc(l.sessions, func(s *session) bool { return !s.live })
+	}
+	if l.settled && !l.halted {
+		if !l.bootstrapped {
+			l.createPartitions()
+		}
+		for _, partition := range l.dirty {
+			l.partitions[partition].dirty = false
+			l.plan(partition)
+			l.routes.markChanged(partition)
+		}
+		l.dirty = l.dirty[:0]
+	}
+	if command := &l.command; command.Rollback != "" ||
+		len(command.Registrations)+len(command.Decommissions)+len(command.Changes)+len(command.Limits)+len(command.Progress) > 0 {
+		command.Stamp = l.stamp
+		l.driver.Propose(l.term, encodeVersioned(command))
+		*command = Command{}
+	}
+	l.advanceOperations()
+	l.startRenewals()
+	for _, session := range l.outgoing {
+		l.flushSession(session)
+	}
+	l.outgoing = l.outgoing[:0]
+}
+
+// createPartitions proposes each partition as sealed at the empty history, from where it opens like any other.
+func (l *Leader) createPartitions() {
+	l.bootstrapped = true
+	racks := make([]string, len(l.cluster.Nodes))
+	for index, node := range l.cluster.Nodes {
+		racks[index] = node.Rack
+	}
+	ballot := proto.Ballot(l.term * proto.BallotsPerTerm)
+	for partition, nodes := range placement.Place(racks, l.cluster.Partitions) {
+		record := &proto.Record{
+			Partition: proto.PartitionID(partition), Epoch: 1, Ballot: ballot, Sealed: true,
+			Seals: []proto.Seal{{Fence: ballot, Time: l.driver.GetWallTime()}},
+		}
+		for _, node := range nodes {
+			record.Copies = append(record.Copies, proto.Copy{Node: node})
+		}
+		l.grantRole(record, proto.RoleAssembler)
+		l.command.Changes = append(l.command.Changes, Change{Record: record})
+	}
+}
+
+type timer struct {
+	deadline  time.Duration
+	partition proto.PartitionID
+}
+
+// timerHeap implements heap.Interface.
+type timerHeap []timer
+
+func (h timerHeap) Len() int           { return len(h) }
+func (h timerHeap) Less(a, b int) bool { return h[a].deadline < h[b].deadline }
+func (h timerHeap) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
+func (h *timerHeap) Push(element any)  { *h = append(*h, element.(timer)) }
+
+func (h *timerHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}

@@ -1,0 +1,125 @@
+package meta
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// ErrNotLeader ends an operation whose leadership has ended. The operation may be repeated on the next leader.
+var ErrNotLeader = errors.New("the metadata member is not the leader")
+
+// operation is an operator's request that waits for nodes or for the Raft log.
+type operation struct {
+	deadline time.Duration
+	// isComplete, if not nil, ends the operation before its deadline.
+	isComplete func() bool
+	// finish is called once, with nil or ErrNotLeader.
+	finish func(err error)
+
+	// replyID identifies the replies that the operation collects from the nodes in awaiting.
+	replyID  uint64
+	awaiting []proto.NodeID
+	collect  func(node proto.NodeID, reply proto.Message)
+
+	// recovers is set for a recover request, which permits the recovery of partition, or of all if that is nil.
+	recovers  bool
+	partition *proto.PartitionID
+}
+
+type operationState struct {
+	running []*operation
+	lastID  uint64
+}
+
+func (s *operationState) permits(partition proto.PartitionID) bool {
+	return slices.ContainsFunc(s.running, func(running *operation) bool {
+		return running.recovers && (running.partition == nil || *running.partition == partition)
+	})
+}
+
+func (l *Leader) startOperation(timeout time.Duration, started *operation) {
+	started.deadline = l.driver.Now() + timeout
+	l.operations.running = append(l.operations.running, started)
+}
+
+// newReplyID returns an identifier that no earlier leader has used.
+func (l *Leader) newReplyID() uint64 {
+	l.operations.lastID++
+	return l.stamp + l.operations.lastID
+}
+
+// askNodes sends each node its message, and calls finish with the nodes that have not answered by timeout.
+func (l *Leader) askNodes(replyID uint64, nodes []proto.NodeID, getMessage func(proto.NodeID) proto.Message, timeout time.Duration,
+	collect func(proto.NodeID, proto.Message), finish func(silent []proto.NodeID, err error),
+) {
+	started := &operation{replyID: replyID, awaiting: slices.Clone(nodes), collect: collect}
+	started.isComplete = func() bool { return len(started.awaiting) == 0 }
+	started.finish = func(err error) { finish(started.awaiting, err) }
+	l.startOperation(timeout, started)
+	for _, node := range nodes {
+		l.driver.SendNode(node, getMessage(node))
+	}
+}
+
+func (l *Leader) collectReply(replyID uint64, node proto.NodeID, reply proto.Message) {
+	for _, running := range l.operations.running {
+		if index := slices.Index(running.awaiting, node); running.replyID == replyID && index >= 0 {
+			running.awaiting = slices.Delete(running.awaiting, index, index+1)
+			running.collect(node, reply)
+		}
+	}
+}
+
+func (l *Leader) advanceOperations() {
+	var finished []*operation
+	l.operations.running = slices.DeleteFunc(l.operations.running, func(running *operation) bool {
+		done := l.now >= running.deadline || running.isComplete != nil && running.isComplete()
+		if done {
+			finished = append(finished, running)
+		}
+		return done
+	})
+	for _, running := range finished {
+		running.finish(nil)
+	}
+}
+
+func (l *Leader) abortOperations() {
+	for _, running := range l.operations.running {
+		running.finish(ErrNotLeader)
+	}
+}
+
+// CheckReady returns why the leader cannot answer about partition (any, if nil) now, or nil. ErrNotLeader
+// means that it soon can.
+func (l *Leader) CheckReady(partition *proto.PartitionID) error {
+	switch {
+	case l.state.Rollback != "":
+		return fmt.Errorf("the metadata service was rolled back and decides nothing: %s; run `salvor meta rebuild`", l.state.Rollback)
+	case partition != nil && int(*partition) >= l.cluster.Partitions:
+		return fmt.Errorf("partition %d does not exist: the cluster has partitions 0 to %d", *partition, l.cluster.Partitions-1)
+	case l.halted || !l.settled || len(l.partitions) == 0:
+		return ErrNotLeader
+	default:
+		return nil
+	}
+}
+
+func (l *Leader) getNodeNames(nodes []proto.NodeID) []string {
+	names := make([]string, len(nodes))
+	for index, node := range nodes {
+		names[index] = l.getNodeName(node)
+	}
+	return names
+}
+
+func (l *Leader) findNode(name string) (*session, error) {
+	if index := slices.IndexFunc(l.sessions, func(s *session) bool { return l.getNodeName(s.node) == name }); index >= 0 {
+		return l.sessions[index], nil
+	}
+	return nil, fmt.Errorf("the cluster has no node %q", name)
+}

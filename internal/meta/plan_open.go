@@ -1,0 +1,181 @@
+package meta
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+const (
+	// dropDelay is how long after a backup's failure the other members must still be alive for it to be
+	// dropped. Members that fail together all stay witnesses.
+	dropDelay = 25 * time.Millisecond
+	// handoffDelay is how long a healthy partition keeps a primary that is not its preferred one. Handoffs
+	// spread over as long again.
+	handoffDelay = 30 * time.Second
+)
+
+// planOpen keeps a partition with a primary at three members, or starts its recovery.
+func (l *Leader) planOpen(record *proto.Record) {
+	state, primary := &l.partitions[record.Partition], record.FindServer()
+	var failed, healthy []*proto.Copy
+	var failedAt time.Duration
+	var reason string
+	for index := range record.Copies {
+		holder := &record.Copies[index]
+		if holder.Role != proto.RoleBackup {
+			continue
+		}
+		if cause, since := l.findFailure(state, holder); cause != "" {
+			failed, failedAt, reason = append(failed, holder), max(failedAt, since), cause
+		} else {
+			healthy = append(healthy, holder)
+		}
+	}
+	cause, _ := l.findFailure(state, primary)
+	switch {
+	case cause != "":
+		l.planRecovery(record, "the primary "+cause)
+	case state.round != nil:
+		l.planRecovery(record, state.round.reason)
+	case slices.ContainsFunc(state.requests, func(request receivedRequest) bool { return request.Kind == proto.ChangeNoRole }):
+		l.planRecovery(record, "a replica was fenced by a recovery that did not finish")
+	case len(healthy) == 0:
+		if slices.ContainsFunc(failed, l.holdsRole) {
+			state.avoidPrimary = primary.Run
+		}
+		l.planRecovery(record, "the last backup "+reason)
+	case len(failed) > 0:
+		if l.haveOutlived(record.Partition, append(healthy, primary), failedAt) {
+			l.dropBackups(record, failed, "the backup "+reason)
+		}
+	case l.planLearners(record), l.planLimit(record, primary):
+	case l.needsHandoff(record, primary):
+		l.planRecovery(record, "planned handoff to the preferred primary")
+	}
+}
+
+// findFailure returns why a member of the write set must leave it, and since when, or "".
+func (l *Leader) findFailure(state *partitionState, member *proto.Copy) (string, time.Duration) {
+	session := l.getSession(member.Node)
+	switch request := state.findRequest(proto.ChangeDrop, member); {
+	case request != nil:
+		return "stopped answering the primary", request.receivedAt
+	case member.Run != l.getRun(member.Node):
+		return "restarted", session.unavailableSince
+	case session.left:
+		return "stopped", session.unavailableSince
+	case !l.holdsRole(member):
+		return "is down", session.unavailableSince
+	case session.stats.DiskFull:
+		return "has a full disk", session.unavailableSince
+	default:
+		return "", 0
+	}
+}
+
+// haveOutlived reports whether each member has been heard from since dropDelay after failedAt, and probes
+// those that have not.
+func (l *Leader) haveOutlived(partition proto.PartitionID, members []*proto.Copy, failedAt time.Duration) bool {
+	if !l.hasPassed(partition, failedAt+dropDelay) {
+		return false
+	}
+	outlived := true
+	for _, member := range members {
+		if session := l.getSession(member.Node); session.heardAt < failedAt+dropDelay {
+			outlived, session.probe = false, true
+			l.scheduleAssignment(session)
+			l.awaitHeartbeat(session, partition)
+		}
+	}
+	return outlived
+}
+
+func (l *Leader) dropBackups(record *proto.Record, backups []*proto.Copy, reason string) {
+	next := newEpoch(record)
+	for _, backup := range backups {
+		*next.FindCopy(backup.Node) = proto.Copy{Node: backup.Node}
+	}
+	setWriteSet(next)
+	l.propose(next, &Event{Kind: EventDrop, Reason: reason})
+}
+
+// planLearners promotes, removes or appoints learners, and retires surplus copies. It reports whether it
+// proposed a change.
+func (l *Leader) planLearners(record *proto.Record) bool {
+	state := &l.partitions[record.Partition]
+	memberCount := 0
+	var leaving []*proto.Copy
+	for index := range record.Copies {
+		switch holder := &record.Copies[index]; {
+		case holder.Role != proto.RolePrimary && holder.Role != proto.RoleBackup:
+		case !l.state.getNode(holder.Node).Decommissioned:
+			memberCount++
+		case holder.Role == proto.RoleBackup:
+			leaving = append(leaving, holder)
+		}
+	}
+	if memberCount >= proto.ReplicaCount && len(leaving) > 0 {
+		l.dropBackups(record, leaving, "the backup was decommissioned")
+		return true
+	}
+	if memberCount == len(record.Copies) && memberCount == proto.ReplicaCount {
+		return false
+	}
+
+	next, changed := newEpoch(record), false
+	var event *Event
+	for index := range next.Copies {
+		holder := &next.Copies[index]
+		if holder.Role != proto.RoleLearner {
+			continue
+		}
+		if cause, _ := l.findFailure(state, holder); cause != "" || memberCount >= proto.ReplicaCount {
+			*holder, changed = proto.Copy{Node: holder.Node}, true
+		} else if state.findRequest(proto.ChangePromote, holder) != nil {
+			holder.Role, changed = proto.RoleBackup, true
+			memberCount++
+			setWriteSet(next)
+			event = &Event{Kind: EventAdd, Reason: "a learner holds every committed write"}
+		}
+	}
+	changed = l.removeCopies(next) || changed
+	if memberCount < proto.ReplicaCount {
+		changed = l.addReplacements(next) || changed
+		changed = l.grantRole(next, proto.RoleLearner) || changed
+	} else if event == nil && l.hasPassed(record.Partition, state.lostBlocksUntil) {
+		changed = l.grantRole(next, proto.RoleRetired) || changed
+	}
+	if changed {
+		l.propose(next, event)
+	}
+	return changed
+}
+
+// planLimit raises the decree limit as the primary asks, and reports whether it did.
+func (l *Leader) planLimit(record *proto.Record, primary *proto.Copy) bool {
+	state := &l.partitions[record.Partition]
+	request := state.findRequest(proto.ChangeLimit, primary)
+	if request == nil || request.Decree <= record.DecreeLimit {
+		return false
+	}
+	state.proposed = true
+	l.command.Limits = append(l.command.Limits, LimitChange{record.Partition, record.Epoch, request.Decree})
+	return true
+}
+
+// needsHandoff reports whether a healthy partition's primary should give way to a preferred backup.
+func (l *Leader) needsHandoff(record *proto.Record, primary *proto.Copy) bool {
+	preferred := slices.IndexFunc(record.Copies, func(holder proto.Copy) bool {
+		return (holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup) && !l.state.getNode(holder.Node).Decommissioned
+	})
+	if preferred < 0 || record.Copies[preferred].Node == primary.Node || len(record.WriteSet) < proto.ReplicaCount {
+		return false
+	}
+	if l.state.getNode(primary.Node).Decommissioned {
+		return len(record.WriteSet) > proto.ReplicaCount
+	}
+	spread := handoffDelay * time.Duration(record.Partition) / time.Duration(len(l.partitions))
+	return l.hasPassed(record.Partition, l.partitions[record.Partition].changedAt+handoffDelay+spread)
+}

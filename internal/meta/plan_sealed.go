@@ -1,0 +1,146 @@
+package meta
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/recovery"
+)
+
+const (
+	// openDelay is how long two complete replicas wait for a third that is assembling, which saves it the
+	// learner's path. firstOpenDelay replaces it for a new partition.
+	openDelay      = 50 * time.Millisecond
+	firstOpenDelay = 2 * time.Second
+	// readerDelay is how long one complete replica waits for a second before it becomes the lone reader.
+	readerDelay = 200 * time.Millisecond
+)
+
+// planSealed has a sealed partition assembled, and then serves it from one replica or opens it with two.
+func (l *Leader) planSealed(record *proto.Record) {
+	state := &l.partitions[record.Partition]
+	// complete lists the replicas at the seal, the best primary first. writable is those with disk space.
+	var complete, writable []*proto.Copy
+	var completedAt time.Duration
+	assemblingCount := 0
+	for index := range record.Copies {
+		holder := &record.Copies[index]
+		switch request := state.findRequest(proto.ChangeAssembled, holder); {
+		case !l.holdsRole(holder):
+		case holder.Role == proto.RoleReader:
+			complete = append(complete, holder)
+		case request != nil:
+			complete, completedAt = append(complete, holder), max(completedAt, request.receivedAt)
+		case l.canStoreEntries(holder.Node):
+			assemblingCount++
+		}
+	}
+	if len(complete) == 0 && !l.isSealReachable(record) {
+		return
+	}
+	slices.SortStableFunc(complete, func(a, b *proto.Copy) int { return l.rankPrimary(state, a) - l.rankPrimary(state, b) })
+	for _, holder := range complete {
+		if l.canStoreEntries(holder.Node) {
+			writable = append(writable, holder)
+		}
+	}
+
+	state.advancing = true
+	var successor *proto.Copy
+	if len(writable) >= 2 {
+		successor = writable[0]
+	} else if len(complete) > 0 {
+		successor = complete[0]
+	}
+	reader, next := record.FindServer(), newEpoch(record)
+	// A reader that is replaced must first be recorded as a lease holder.
+	replaced := reader != nil && successor != nil && successor != reader
+	if replaced {
+		next.FindCopy(reader.Node).Role = proto.RoleAssembler
+	}
+	switch {
+	case replaced:
+		l.grantRole(next, proto.RoleAssembler)
+		l.propose(next, nil)
+	case len(writable) >= 2:
+		delay := openDelay
+		if len(record.WriteSet) == 0 {
+			delay = firstOpenDelay
+		}
+		if (assemblingCount == 0 || len(writable) >= proto.ReplicaCount || l.hasPassed(record.Partition, completedAt+delay)) && l.areLeasesOver(record, successor.Run) {
+			l.proposeOpen(record, writable)
+		}
+	case l.addAssemblers(next, len(complete) > 0 || record.LastSeal().Position.Decree == 0):
+		l.propose(next, nil)
+	case successor == nil || successor == reader:
+		state.advancing = assemblingCount > 0
+	case (assemblingCount == 0 || l.hasPassed(record.Partition, completedAt+readerDelay)) && l.areLeasesOver(record, successor.Run):
+		next.FindCopy(successor.Node).Role, next.LeaseHolders = proto.RoleReader, nil
+		l.propose(next, &Event{Kind: EventReader, Reason: "one replica holds the sealed position"})
+	}
+}
+
+// rankPrimary orders the candidates for the primary role: lower is better, and ties keep the order of the
+// record. The lone reader comes first, because then no lease has to end.
+func (l *Leader) rankPrimary(state *partitionState, holder *proto.Copy) int {
+	switch {
+	case holder.Run == state.avoidPrimary && holder.Role != proto.RoleReader || l.state.getNode(holder.Node).Decommissioned:
+		return 2
+	case holder.Role == proto.RoleReader:
+		return 0
+	default:
+		return 1
+	}
+}
+
+// addAssemblers gives the role to live copies that lack it, and to new nodes when a complete replica can
+// supply them. It reports whether it changed next.
+func (l *Leader) addAssemblers(next *proto.Record, hasSource bool) bool {
+	added := hasSource && l.addReplacements(next)
+	return l.grantRole(next, proto.RoleAssembler) || added
+}
+
+// isSealReachable reports whether the live nodes are proven to hold the sealed position between them, and
+// may be used. Until then no role is granted, so the epoch, and with it a loss report's token, stays the same.
+func (l *Leader) isSealReachable(record *proto.Record) bool {
+	state := &l.partitions[record.Partition]
+	if state.proven && !slices.ContainsFunc(state.provenBy, func(survivor proto.Copy) bool { return !l.holdsRole(&survivor) }) {
+		return true
+	}
+	state.proven = false
+	if len(record.WriteSet) == 0 {
+		return true // The partition has never been open, so it is empty.
+	}
+	if !l.mayRecover(record.Partition) {
+		return false
+	}
+	decision, _, incomplete := l.collectEvidence(record, "")
+	if state.advancing = incomplete; decision.Problem != recovery.ProblemNone {
+		return false
+	}
+	l.markProven(record.Partition, &decision)
+	return true
+}
+
+// proposeOpen records the write set, of which the first member is the primary. Other live copies become learners.
+func (l *Leader) proposeOpen(record *proto.Record, writable []*proto.Copy) {
+	state, next := &l.partitions[record.Partition], newEpoch(record)
+	for index, holder := range next.Copies {
+		next.Copies[index] = proto.Copy{Node: holder.Node}
+	}
+	for index, member := range writable[:min(len(writable), proto.ReplicaCount)] {
+		role := proto.RoleBackup
+		if index == 0 {
+			role = proto.RolePrimary
+		}
+		l.grant(next, next.FindCopy(member.Node), role)
+	}
+	if setWriteSet(next); len(next.WriteSet) < proto.ReplicaCount {
+		l.grantRole(next, proto.RoleLearner)
+	}
+	next.Sealed, next.Ballot, next.LeaseHolders = false, l.issueBallot(record), nil
+	next.DecreeLimit = max(record.LastSeal().Position.Decree, record.LostThrough) + proto.MinDecreeLead
+	state.proven, state.provenBy, state.avoidPrimary = false, nil, 0
+	l.propose(next, &Event{Kind: EventOpen, Reason: "the write set holds the sealed position"})
+}

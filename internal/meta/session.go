@@ -1,0 +1,291 @@
+package meta
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+const (
+	// maxNodeCount bounds the node IDs that may register.
+	maxNodeCount = 1 << 16
+	// disconnectTimeout is how long a node may be without a connection before it counts as dead.
+	disconnectTimeout = 50 * time.Millisecond
+	// stallThreshold is a gap between ticks that shows the leader itself to have been stalled.
+	stallThreshold = 200 * time.Millisecond
+)
+
+// session is the leader's view of one node's registered run.
+type session struct {
+	node proto.NodeID
+	// partitions lists, in order, the partitions that have or had a copy on the node.
+	partitions []proto.PartitionID
+
+	// live is set from the run's first message until expiresAt. presumed is set instead for a run that the
+	// leader has not heard from yet, until the lease that an earlier leader may have granted has passed.
+	live, presumed bool
+	// left is set when the run has given up its lease for good.
+	left               bool
+	heardAt, expiresAt time.Duration
+	// unavailableSince is when the node last died or filled its disk.
+	unavailableSince time.Duration
+	// renewedAt is at or after the start of the run's lease, and formerRenewedAt of every earlier run's.
+	renewedAt, formerRenewedAt time.Duration
+	stats                      proto.NodeStats
+
+	// applied is the revision index that the run has reported, and sent the one that it has been sent.
+	applied, sent uint64
+	// waiters lists the partitions to plan when the run is next heard from.
+	waiters []proto.PartitionID
+	// registering is the run whose registration is in flight.
+	registering proto.RunID
+	// requestedRenewal is the newest heartbeat that awaits a leadership confirmation.
+	requestedRenewal uint64
+
+	// The next flush sends these, if queued is set.
+	queued        bool
+	assignmentDue bool
+	renewal       uint64
+	probe         bool
+	fences        []proto.FenceItem
+	// formerRecords lists partitions whose records no longer name the node, which must learn that.
+	formerRecords []proto.PartitionID
+}
+
+func (l *Leader) getSession(node proto.NodeID) *session {
+	for int(node) >= len(l.sessions) {
+		created := &session{node: proto.NodeID(len(l.sessions)), unavailableSince: l.now, renewedAt: l.startedAt, formerRenewedAt: l.startedAt}
+		created.presumed, created.expiresAt = l.state.getNode(created.node).Address.Run != 0, l.addDrift(l.startedAt, l.cluster.Settings.Lease)
+		l.sessions = append(l.sessions, created)
+	}
+	return l.sessions[node]
+}
+
+func (l *Leader) getNodeName(node proto.NodeID) string {
+	if int(node) < len(l.cluster.Nodes) {
+		return l.cluster.Nodes[node].Name
+	}
+	return l.state.getNode(node).Address.Name
+}
+
+func (l *Leader) getRack(node proto.NodeID) string {
+	if int(node) < len(l.cluster.Nodes) {
+		return l.cluster.Nodes[node].Rack
+	}
+	return l.state.getNode(node).Address.Rack
+}
+
+func (l *Leader) getRun(node proto.NodeID) proto.RunID { return l.state.getNode(node).Address.Run }
+
+func (l *Leader) markNodeDirty(session *session) {
+	for _, partition := range session.partitions {
+		l.markDirty(partition)
+	}
+}
+
+// HandleNodeMessage handles a message from node.
+func (l *Leader) HandleNodeMessage(node proto.NodeID, message proto.Message) {
+	l.now = l.driver.Now()
+	if node >= maxNodeCount {
+		return
+	}
+	session := l.getSession(node)
+	switch message := message.(type) {
+	case *proto.Register:
+		l.handleRegister(session, message)
+	case *proto.Heartbeat:
+		l.handleHeartbeat(session, message)
+	case *proto.FenceReply:
+		if message.Run != l.getRun(node) {
+			return
+		}
+		if message.Survey != 0 {
+			l.collectReply(message.Survey, node, message)
+		} else {
+			l.handleEvidence(session, message)
+		}
+	case *proto.TaskReply:
+		l.collectReply(message.ID, node, message)
+	}
+}
+
+// HandleDisconnect reports that node's connection has closed.
+func (l *Leader) HandleDisconnect(node proto.NodeID) {
+	if int(node) < len(l.sessions) && l.sessions[node].live {
+		l.sessions[node].expiresAt = min(l.sessions[node].expiresAt, l.driver.Now()+disconnectTimeout)
+	}
+}
+
+// checkRollback halts the leader if its log lacks a revision that a node has seen. A deposed leader also
+// lacks some, but cannot commit the finding.
+func (l *Leader) checkRollback(node proto.NodeID, seen proto.Revision) {
+	if !l.halted && !l.state.contains(seen) {
+		l.halted = true
+		l.command = Command{Rollback: fmt.Sprintf("node %s has seen entry %d of term %d, which the metadata log lacks", l.getNodeName(node), seen.Index, seen.Term)}
+		l.logger.Error("the metadata service was rolled back, or this leader is deposed", "evidence", l.command.Rollback)
+	}
+}
+
+func (l *Leader) handleRegister(session *session, request *proto.Register) {
+	if name := l.getNodeName(session.node); name != "" && name != request.Address.Name || request.Address.Node != session.node || request.Address.Run == 0 {
+		l.driver.SendNode(session.node, &proto.Registered{
+			Run: request.Address.Run, Refusal: fmt.Sprintf("node %d of the cluster is %s, not %s", session.node, name, request.Address.Name),
+		})
+		return
+	}
+	l.checkRollback(session.node, request.Newest)
+	switch {
+	case l.halted || session.registering != 0:
+	case request.Address.Run == l.getRun(session.node):
+		l.answerRegistration(request)
+	default:
+		session.registering = request.Address.Run
+		l.command.Registrations = append(l.command.Registrations, *request)
+	}
+}
+
+// finishRegistration follows an applied registration.
+func (l *Leader) finishRegistration(request *proto.Register) {
+	session := l.getSession(request.Address.Node)
+	session.registering = 0
+	if l.state.getNode(session.node).Index == l.state.Applied.Index {
+		l.retiredBytesCopied += session.stats.BytesCopied
+		session.formerRenewedAt, session.stats = session.renewedAt, proto.NodeStats{}
+		session.applied, session.sent, session.requestedRenewal, session.renewal, session.fences = 0, 0, 0, 0, nil
+		l.markDead(session)
+		session.left = false
+	}
+	l.answerRegistration(request)
+}
+
+func (l *Leader) answerRegistration(request *proto.Register) {
+	node := l.state.getNode(request.Address.Node)
+	reply := &proto.Registered{Run: request.Address.Run, Generation: node.Generation}
+	if node.Address.Run != reply.Run {
+		reply.Refusal = "another run of the node has registered since"
+	}
+	l.driver.SendNode(request.Address.Node, reply)
+	if reply.Refusal == "" && !request.Stored {
+		l.markHeard(l.getSession(request.Address.Node))
+	}
+}
+
+func (l *Leader) markHeard(session *session) {
+	if session.left {
+		return
+	}
+	session.heardAt, session.expiresAt = l.now, l.addDrift(l.now, l.cluster.Settings.Lease)
+	if !session.live {
+		session.live, session.presumed = true, false
+		l.markNodeDirty(session)
+		l.scheduleAssignment(session)
+	}
+	for _, partition := range session.waiters {
+		l.markDirty(partition)
+	}
+	session.waiters = session.waiters[:0]
+}
+
+func (l *Leader) markDead(session *session) {
+	if session.live || session.presumed {
+		session.live, session.presumed, session.unavailableSince = false, false, l.now
+	}
+	l.markNodeDirty(session)
+}
+
+func (l *Leader) expireSessions() {
+	stall := l.now - l.tickedAt
+	for _, session := range l.sessions {
+		switch {
+		case !session.live && !session.presumed:
+		case stall > stallThreshold:
+			session.expiresAt += stall // The node's heartbeats may be waiting in a queue.
+		case l.now >= session.expiresAt:
+			l.logger.Info("node is down", "node", l.getNodeName(session.node))
+			l.markDead(session)
+		}
+	}
+}
+
+func (l *Leader) handleHeartbeat(session *session, heartbeat *proto.Heartbeat) {
+	if l.checkRollback(session.node, heartbeat.Applied); l.halted {
+		return
+	}
+	if heartbeat.Run != l.getRun(session.node) {
+		l.answerRegistration(&proto.Register{Address: proto.NodeAddress{Node: session.node, Run: heartbeat.Run}})
+		return
+	}
+	l.markHeard(session)
+	session.applied = max(session.applied, heartbeat.Applied.Index)
+	if session.sent = max(session.sent, session.applied); heartbeat.Resume {
+		session.sent = session.applied
+		l.scheduleAssignment(session)
+	}
+	if heartbeat.Stats.DiskFull != session.stats.DiskFull {
+		session.unavailableSince = l.now
+		l.markNodeDirty(session)
+	}
+	session.stats = heartbeat.Stats
+	if heartbeat.Leaving {
+		session.left = true
+		l.markDead(session)
+		return
+	}
+	if heartbeat.Sequence != 0 {
+		l.requestRenewal(session, heartbeat.Sequence)
+	}
+	for _, change := range heartbeat.Changes {
+		if int(change.Partition) < len(l.partitions) {
+			l.handleChangeRequest(session, change)
+		}
+	}
+	for _, progress := range heartbeat.Progress {
+		if int(progress.Partition) < len(l.partitions) && progress.Committed > l.state.Partitions[progress.Partition].Committed {
+			l.progress = append(l.progress, progress)
+		}
+	}
+}
+
+func (l *Leader) queueSession(session *session) {
+	if !session.queued {
+		session.queued, l.outgoing = true, append(l.outgoing, session)
+	}
+}
+
+func (l *Leader) scheduleAssignment(session *session) {
+	session.assignmentDue = true
+	l.queueSession(session)
+}
+
+// flushSession sends a node its changed records, and then its fences.
+func (l *Leader) flushSession(session *session) {
+	run := l.getRun(session.node)
+	if session.live && !l.halted && session.assignmentDue {
+		assignment := &proto.Assignment{
+			Run: run, After: session.sent, Revision: l.state.Applied, Renewal: session.renewal, Probe: session.probe,
+		}
+		if session.sent < l.state.Applied.Index {
+			assignment.Nodes = l.state.listAddresses(session.sent)
+			session.partitions = slices.DeleteFunc(session.partitions, func(partition proto.PartitionID) bool {
+				record := l.getRecord(partition)
+				if record.Revision.Index <= session.sent {
+					return false
+				}
+				assignment.Records = append(assignment.Records, record)
+				return record.FindCopy(session.node) == nil
+			})
+		}
+		for _, partition := range session.formerRecords {
+			assignment.Records = append(assignment.Records, l.getRecord(partition))
+		}
+		session.sent = l.state.Applied.Index
+		l.driver.SendNode(session.node, assignment)
+	}
+	if session.live && !l.halted && len(session.fences) > 0 {
+		l.driver.SendNode(session.node, &proto.Fence{Run: run, Items: session.fences})
+	}
+	session.queued, session.assignmentDue, session.renewal, session.probe = false, false, 0, false
+	session.fences, session.formerRecords = nil, nil
+}

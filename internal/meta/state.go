@@ -1,0 +1,118 @@
+package meta
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// maxHistoryLength is the number of events that a partition keeps. Approvals are kept beyond it.
+const maxHistoryLength = 128
+
+func encodeVersioned(value msgp.MarshalSizer) []byte {
+	return proto.Append(append(make([]byte, 0, value.Msgsize()+1), formatVersion), value)
+}
+
+func decodeVersioned(data []byte, value msgp.Unmarshaler) error {
+	if len(data) == 0 || data[0] != formatVersion {
+		return fmt.Errorf("stored %T does not have format version %d", value, formatVersion)
+	}
+	return proto.Decode(data[1:], value)
+}
+
+// clone returns a copy that later commands do not change.
+func (s *State) clone() *State {
+	clone := *s
+	clone.Nodes, clone.Partitions = slices.Clone(s.Nodes), slices.Clone(s.Partitions)
+	return &clone
+}
+
+// contains reports whether revision is an entry of this log.
+func (s *State) contains(revision proto.Revision) bool {
+	count, _ := slices.BinarySearchFunc(s.Leaderships, revision.Index+1, func(first proto.Revision, index uint64) int { return cmp.Compare(first.Index, index) })
+	return revision.Index == 0 || revision.Index <= s.Applied.Index && count > 0 && s.Leaderships[count-1].Stamp == revision.Stamp
+}
+
+// getNode returns node's record, or the zero record when it has never registered.
+func (s *State) getNode(node proto.NodeID) *NodeRecord {
+	if int(node) < len(s.Nodes) {
+		return &s.Nodes[node]
+	}
+	return &NodeRecord{}
+}
+
+func (s *State) getOrCreateNode(node proto.NodeID) *NodeRecord {
+	if missing := int(node) + 1 - len(s.Nodes); missing > 0 {
+		s.Nodes = append(s.Nodes, make([]NodeRecord, missing)...)
+	}
+	return &s.Nodes[node]
+}
+
+// apply executes the command at revision.
+func (s *State) apply(revision proto.Revision, command *Command) {
+	if revision.Stamp = command.Stamp; len(s.Leaderships) == 0 || s.Applied.Stamp != revision.Stamp {
+		s.Leaderships = append(s.Leaderships, revision)
+	}
+	s.Applied, s.Rollback = revision, cmp.Or(s.Rollback, command.Rollback)
+	for index := range command.Registrations {
+		s.register(&command.Registrations[index])
+	}
+	for _, node := range command.Decommissions {
+		s.getOrCreateNode(node).Decommissioned = true
+	}
+	for _, change := range command.Changes {
+		s.applyChange(change)
+	}
+	for _, change := range command.Limits {
+		if partition := &s.Partitions[change.Partition]; partition.Record.Epoch == change.Epoch && change.Limit > partition.Record.DecreeLimit {
+			record := *partition.Record
+			record.DecreeLimit, record.Revision = change.Limit, revision
+			partition.Record = &record
+		}
+	}
+	for _, progress := range command.Progress {
+		if partition := &s.Partitions[progress.Partition]; !partition.Record.Sealed && partition.Record.Ballot == progress.Ballot {
+			partition.Committed = max(partition.Committed, progress.Committed)
+		}
+	}
+}
+
+// register is the compare-and-swap of I5: a record that matches either run ID proves continuity.
+func (s *State) register(request *proto.Register) {
+	node := s.getOrCreateNode(request.Address.Node)
+	continuous := node.Address.Run != 0 && node.Address.Run == request.LastRun
+	if node.Address.Run == request.Address.Run || node.PreviousRun == request.Address.Run || request.Stored && !continuous {
+		return
+	}
+	if !continuous {
+		node.Generation++
+	}
+	node.PreviousRun, node.Address, node.Index = node.Address.Run, request.Address, s.Applied.Index
+}
+
+func (s *State) applyChange(change Change) {
+	record := change.Record
+	if record.Epoch == 1 && int(record.Partition) == len(s.Partitions) {
+		s.Partitions = append(s.Partitions, Partition{})
+	} else if s.Partitions[record.Partition].Record.Epoch+1 != record.Epoch {
+		return
+	}
+	partition := &s.Partitions[record.Partition]
+	record.Revision, partition.Record = s.Applied, record
+	if record.Sealed {
+		partition.Committed = record.LastSeal().Position.Decree // An approval lowers it.
+	}
+	if change.Event == nil {
+		return
+	}
+	if len(partition.History) >= 2*maxHistoryLength {
+		old := len(partition.History) - maxHistoryLength
+		approvals := slices.DeleteFunc(slices.Clone(partition.History[:old]), func(event Event) bool { return event.Kind != EventApproval })
+		partition.History = slices.Concat(approvals, partition.History[old:])
+	}
+	partition.History = append(partition.History, *change.Event)
+}

@@ -1,0 +1,153 @@
+package meta
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// GetPartitionState returns a partition's availability.
+func (l *Leader) GetPartitionState(partition proto.PartitionID) proto.PartitionState {
+	record := l.getRecord(partition)
+	switch {
+	case l.getActiveServer(partition) == nil:
+		return proto.StateDead
+	case record.Sealed:
+		return proto.StateReadOnly
+	}
+	memberCount := 0
+	for index := range record.Copies {
+		if holder := &record.Copies[index]; (holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup) && l.holdsRole(holder) {
+			memberCount++
+		}
+	}
+	if memberCount < proto.ReplicaCount {
+		return proto.StateDegraded
+	}
+	return proto.StateHealthy
+}
+
+// GetStatus summarizes the cluster. It asks no node.
+func (l *Leader) GetStatus() admin.Status {
+	status := admin.Status{Nodes: []admin.NodeStatus{}, Alarms: []string{}}
+	status.Rebuild.BytesCopied = l.retiredBytesCopied
+	if l.state.Rollback != "" {
+		status.Alarms = append(status.Alarms, l.CheckReady(nil).Error())
+	}
+	for _, session := range l.sessions {
+		node, name := l.state.getNode(session.node), l.getNodeName(session.node)
+		if name == "" {
+			continue
+		}
+		address := node.Address.ClientAddress
+		if address == "" {
+			address = l.cluster.Nodes[session.node].ClientAddress
+		}
+		status.Nodes = append(status.Nodes, admin.NodeStatus{
+			Name: name, Rack: l.getRack(session.node), Alive: session.live, ClientAddress: address,
+			Generation: node.Generation, Decommissioned: node.Decommissioned, TableBytes: session.stats.TableBytes,
+		})
+		status.Rebuild.BytesCopied += session.stats.BytesCopied
+		if session.live {
+			status.Rebuild.BytesRemaining += session.stats.BytesRemaining
+		}
+		for _, alarm := range session.stats.Alarms {
+			status.Alarms = append(status.Alarms, name+": "+alarm)
+		}
+	}
+	counts := [...]int{proto.StateDead: l.cluster.Partitions - len(l.partitions), proto.StateHealthy: 0}
+	for partition := range l.partitions {
+		counts[l.GetPartitionState(proto.PartitionID(partition))]++
+	}
+	status.Partitions = admin.PartitionCounts{
+		Healthy: counts[proto.StateHealthy], Degraded: counts[proto.StateDegraded], ReadOnly: counts[proto.StateReadOnly], Dead: counts[proto.StateDead],
+	}
+	return status
+}
+
+// ListPartitions describes every partition.
+func (l *Leader) ListPartitions() admin.PartitionList {
+	list := admin.PartitionList{Partitions: make([]admin.Partition, len(l.partitions))}
+	for index := range list.Partitions {
+		id := proto.PartitionID(index)
+		record, server := l.getRecord(id), l.getActiveServer(id)
+		partition := admin.Partition{ID: id, State: l.GetPartitionState(id).String(), Replicas: []string{}}
+		if server != nil {
+			name := l.getNodeName(server.Node)
+			partition.Primary, partition.Replicas = &name, []string{name}
+		}
+		for _, member := range record.WriteSet {
+			if server == nil || !record.Sealed && member.Node != server.Node {
+				partition.Replicas = append(partition.Replicas, l.getNodeName(member.Node))
+			}
+		}
+		for _, holder := range record.Copies {
+			partition.Copies = append(partition.Copies, l.getNodeName(holder.Node))
+		}
+		list.Partitions[index] = partition
+	}
+	return list
+}
+
+// GetHistory returns a partition's stored events.
+func (l *Leader) GetHistory(partition proto.PartitionID) admin.History {
+	history := admin.History{Partition: partition, Events: []admin.Event{}, Seals: []admin.Event{}, Approvals: []admin.Event{}, DropHistory: l.getDropHistory(partition, 0)}
+	for index := range l.state.Partitions[partition].History {
+		stored := &l.state.Partitions[partition].History[index]
+		event := l.describeEvent(stored)
+		history.Events = append(history.Events, event)
+		if event.RecoveryPoint != nil {
+			history.Seals = append(history.Seals, event)
+		}
+		if stored.Kind == EventApproval {
+			history.Approvals = append(history.Approvals, event)
+		}
+	}
+	return history
+}
+
+// getDropHistory returns the changes of a partition's write set: the newest limit, or all if that is 0.
+func (l *Leader) getDropHistory(partition proto.PartitionID, limit int) []admin.Event {
+	var changes []*Event
+	history := l.state.Partitions[partition].History
+	for index := range history {
+		if kind := history[index].Kind; kind == EventOpen || kind == EventDrop || kind == EventAdd {
+			changes = append(changes, &history[index])
+		}
+	}
+	if limit > 0 {
+		changes = changes[max(0, len(changes)-limit):]
+	}
+	events := make([]admin.Event, len(changes))
+	for index, change := range changes {
+		events[index] = l.describeEvent(change)
+	}
+	return events
+}
+
+var eventKindNames = [...]string{
+	EventOpen: "open", EventDrop: "drop", EventAdd: "add", EventSeal: "seal", EventReader: "reader", EventApproval: "approval",
+}
+
+func (l *Leader) describeEvent(stored *Event) admin.Event {
+	event := admin.Event{
+		Epoch: stored.Epoch, Ballot: stored.Ballot, Time: toTime(stored.Time), Kind: eventKindNames[stored.Kind], Reason: stored.Reason,
+		Dropped: l.getNodeNames(stored.Dropped), WriteSet: l.getNodeNames(stored.WriteSet), Operator: stored.Operator,
+	}
+	if stored.Kind != EventSeal && stored.Kind != EventApproval {
+		event.Primary = l.getNodeName(stored.Server)
+		return event
+	}
+	event.Evidence = l.describeSurvivors(stored.Evidence)
+	if event.Loss = describeLoss(stored.Loss, stored.Point); stored.Loss == nil || stored.Loss.First != 0 {
+		event.RecoveryPoint = new(toPoint(stored.Point))
+	}
+	return event
+}
+
+func toTime(unixNanoseconds int64) time.Time { return time.Unix(0, unixNanoseconds).UTC() }
+
+func toPoint(position proto.Position) admin.Point {
+	return admin.Point{Ballot: position.Ballot, Decree: position.Decree}
+}

@@ -1,0 +1,127 @@
+package meta
+
+import "github.com/pinecrest-freight/salvor/internal/proto"
+
+//go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false
+
+//msgp:vartuple NodeRecord SurvivorSummary StoredLoss Event Partition State Change LimitChange Command
+//msgp:replace proto.NodeID with:uint32
+//msgp:replace proto.PartitionID with:uint32
+//msgp:replace proto.Generation with:uint32
+//msgp:replace proto.RunID with:uint64
+//msgp:replace proto.Epoch with:uint64
+//msgp:replace proto.Ballot with:uint64
+//msgp:replace proto.Decree with:uint64
+
+// formatVersion is the first byte of every Raft command and snapshot. The types in this file are encoded as
+// arrays in field order: append new fields, and never reorder or remove one.
+const formatVersion = 1
+
+// NodeRecord is a node's registration. Address.Run is 0 until the node has registered.
+type NodeRecord struct {
+	Address proto.NodeAddress
+	// PreviousRun identifies a delayed repeat of the previous registration.
+	PreviousRun    proto.RunID
+	Generation     proto.Generation
+	Decommissioned bool
+	// Index is the Raft entry that last changed Address.
+	Index uint64
+}
+
+// SurvivorSummary is the part of a survivor's clipped evidence that the history keeps.
+type SurvivorSummary struct {
+	Node           proto.NodeID
+	Ballot         proto.Ballot
+	Committed      proto.Decree
+	Prepared       proto.Decree
+	Witness        bool
+	TailVerified   bool
+	DamagedEntries int
+}
+
+// StoredLoss is an approved loss report.
+type StoredLoss struct {
+	First, Last      proto.Decree
+	Source           string
+	CommittedThrough proto.Decree
+	FromTime, ToTime int64
+	Keys             [][]byte
+	Blocks           []proto.LostBlock
+	Token            string
+}
+
+// EventKind is the kind of an Event.
+type EventKind uint8
+
+// Event kinds.
+const (
+	EventOpen EventKind = iota
+	EventDrop
+	EventAdd
+	EventSeal
+	EventReader
+	EventApproval
+)
+
+// Event is one element of a partition's history.
+type Event struct {
+	Kind     EventKind
+	Epoch    proto.Epoch
+	Ballot   proto.Ballot
+	Time     int64
+	Reason   string
+	Dropped  []proto.NodeID
+	WriteSet []proto.NodeID
+	// Server is the primary or lone reader, except after a seal.
+	Server proto.NodeID
+	// Point and Evidence belong to a seal or an approval.
+	Point    proto.Position
+	Evidence []SurvivorSummary
+	Operator string
+	Loss     *StoredLoss
+}
+
+// Partition is everything that the service stores about one partition.
+type Partition struct {
+	Record *proto.Record
+	// Committed is the lazily saved committed point: a lower bound.
+	Committed proto.Decree
+	// History is append-only, so a snapshot can share it.
+	History []Event
+}
+
+// State is the replicated state of the metadata service.
+type State struct {
+	Applied proto.Revision
+	// Leaderships holds the first revision of each leadership, in order.
+	Leaderships []proto.Revision
+	// Rollback, when not empty, is the evidence that the log has lost entries. The service then decides nothing.
+	Rollback   string
+	Nodes      []NodeRecord
+	Partitions []Partition
+}
+
+// Change replaces the record whose epoch precedes Record's.
+type Change struct {
+	Record *proto.Record
+	Event  *Event
+}
+
+// LimitChange raises a decree limit within one epoch.
+type LimitChange struct {
+	Partition proto.PartitionID
+	Epoch     proto.Epoch
+	Limit     proto.Decree
+}
+
+// Command is one Raft entry.
+type Command struct {
+	Stamp         uint64
+	Rollback      string
+	Registrations []proto.Register
+	Decommissions []proto.NodeID
+	// Changes of epoch 1 create the partitions, in order.
+	Changes  []Change
+	Limits   []LimitChange
+	Progress []proto.Progress
+}

@@ -1,0 +1,127 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/replica"
+)
+
+const (
+	// maxPendingBytes bounds the requests that a node has accepted and not answered.
+	maxPendingBytes = 32 << 20
+	// requestOverhead approximates the memory of a pending request besides its key and value.
+	requestOverhead = 256
+)
+
+// responseBatch is the next message to one client connection.
+type responseBatch struct {
+	connection uint64
+	message    proto.ResponseBatch
+	size       int
+}
+
+type clientState struct {
+	pendingBytes int
+	// replicaSizeLimit is nonzero while checkpoints lag. A replica with more entry bytes then refuses writes.
+	replicaSizeLimit int64
+	// batches is reused: its first batchCount elements have content, and indexes maps connections to them.
+	batches    []responseBatch
+	batchCount int
+	indexes    map[uint64]int
+}
+
+// HandleRequests starts the requests of one client connection. Each gets exactly one response.
+func (n *Node) HandleRequests(connection uint64, batch *proto.RequestBatch) {
+	isolated := replicaHost{n}.IsIsolated()
+	for index := range batch.Requests {
+		request := &batch.Requests[index]
+		caller := replica.Caller{Connection: connection, ID: request.ID, Size: len(request.Key) + len(request.Value) + requestOverhead}
+		n.clients.pendingBytes += caller.Size
+		r := n.byPartition[request.Partition]
+		if status, detail := n.admitRequest(r, request, isolated); status == proto.StatusOK {
+			r.HandleRequest(caller, request)
+		} else {
+			replicaHost{n}.Respond(caller, proto.Response{Status: status, Detail: detail})
+		}
+	}
+}
+
+// admitRequest returns the reason to refuse request, or StatusOK.
+func (n *Node) admitRequest(r *replica.Replica, request *proto.Request, isolated bool) (proto.Status, string) {
+	if err := validateRequest(request, n.options.PartitionCount); err != nil {
+		return proto.StatusInvalid, err.Error()
+	}
+	isWrite := request.Operation.IsWrite()
+	switch limit := n.clients.replicaSizeLimit; {
+	case r == nil || !n.isActive() || n.stopDeadline != 0:
+		return proto.StatusWrongNode, "the node does not serve the partition"
+	case isolated:
+		return proto.StatusTryAgain, "the node is isolated from the metadata service"
+	case n.clients.pendingBytes > maxPendingBytes:
+		return proto.StatusTryAgain, "the node is overloaded: too many pending requests"
+	case isWrite && limit != 0 && r.GetMemorySize() >= limit:
+		return proto.StatusTryAgain, "the node is overloaded: checkpoints lag behind the writes"
+	case isWrite && r.GetRole() == proto.RolePrimary && !n.log.HasSpace():
+		return proto.StatusTryAgain, "the primary's disk is full"
+	default:
+		return proto.StatusOK, ""
+	}
+}
+
+func validateRequest(request *proto.Request, partitionCount int) error {
+	isScan := request.Operation == proto.OperationScan
+	switch {
+	case request.Operation < proto.OperationGet || request.Operation > proto.OperationScan:
+		return fmt.Errorf("operation %d is unknown", request.Operation)
+	case isScan && (request.Limit < 1 || request.Limit > proto.MaxScanLimit):
+		return fmt.Errorf("scan limit %d is outside 1 to %d", request.Limit, proto.MaxScanLimit)
+	case isScan:
+		return nil
+	case len(request.Key) > proto.MaxKeySize:
+		return fmt.Errorf("key of %d bytes exceeds the limit of %d", len(request.Key), proto.MaxKeySize)
+	case len(request.Value) > proto.MaxValueSize:
+		return fmt.Errorf("value of %d bytes exceeds the limit of %d", len(request.Value), proto.MaxValueSize)
+	case proto.PartitionForKey(request.Key, partitionCount) != request.Partition:
+		return fmt.Errorf("the key does not belong to partition %d of %d", request.Partition, partitionCount)
+	default:
+		return nil
+	}
+}
+
+func (h replicaHost) Respond(caller replica.Caller, response proto.Response) {
+	clients := &h.clients
+	clients.pendingBytes -= caller.Size
+	index, found := clients.indexes[caller.Connection]
+	if !found {
+		if clients.indexes == nil {
+			clients.indexes = make(map[uint64]int)
+		}
+		if index = clients.batchCount; index == len(clients.batches) {
+			clients.batches = append(clients.batches, responseBatch{})
+		}
+		clients.batchCount++
+		clients.indexes[caller.Connection], clients.batches[index].connection = index, caller.Connection
+	}
+	batch := &clients.batches[index]
+	if batch.size >= maxBatchSize {
+		h.sendResponses(batch)
+	}
+	response.ID = caller.ID
+	batch.message.Responses = append(batch.message.Responses, response)
+	batch.size += len(response.Value) + len(response.Keys)*proto.MaxKeySize + len(response.Detail) + 32
+}
+
+func (n *Node) sendResponses(batch *responseBatch) {
+	n.driver.SendClient(batch.connection, &batch.message)
+	batch.message.Responses, batch.size = resetSlice(batch.message.Responses), 0
+}
+
+func (n *Node) flushResponses() {
+	clients := &n.clients
+	for index := range clients.batchCount {
+		n.sendResponses(&clients.batches[index])
+		delete(clients.indexes, clients.batches[index].connection)
+	}
+	clients.batchCount = 0
+}

@@ -1,0 +1,193 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/replica"
+)
+
+// heartbeatsPerLease is the number of renewals that a node asks for within one lease.
+const heartbeatsPerLease = 5
+
+// leaseState is a node's session with the metadata leader.
+type leaseState struct {
+	// applied is the revision of the newest Assignment that the run has applied.
+	applied proto.Revision
+	// sequence is the last renewal requested. sentAt holds the send times of the newest ones, by sequence.
+	sequence uint64
+	sentAt   [64]time.Duration
+	// renewedAt is the send time of the newest renewed heartbeat, if renewed is set.
+	renewedAt time.Duration
+	renewed   bool
+
+	nextHeartbeatAt, nextProgressAt time.Duration
+	// reportDue is set when the leader awaits a heartbeat.
+	reportDue bool
+	// resume is set when an Assignment may have been lost.
+	resume   bool
+	diskFull bool
+	// savedProgress holds the last progress reported for each partition.
+	savedProgress map[proto.PartitionID]proto.Progress
+}
+
+func (h replicaHost) HasLease() bool {
+	return h.lease.renewed && h.driver.Now()-h.lease.renewedAt < h.options.Settings.Lease
+}
+
+func (h replicaHost) IsIsolated() bool {
+	return !h.lease.renewed || h.driver.Now()-h.lease.renewedAt >= h.options.Settings.IsolationTimeout
+}
+
+// HandleMetaConnected reports a new connection to a metadata member.
+func (n *Node) HandleMetaConnected() {
+	n.sendRegistration()
+	if n.isActive() {
+		clear(n.lease.savedProgress)
+		n.lease.resume = true
+		n.sendHeartbeat(n.driver.Now())
+	}
+}
+
+// HandleMetaMessage handles a message from the metadata leader.
+func (n *Node) HandleMetaMessage(message proto.Message) {
+	if reply, isRegistered := message.(*proto.Registered); isRegistered && !n.exited {
+		n.handleRegistered(reply)
+	}
+	if !n.isActive() {
+		return
+	}
+	switch message := message.(type) {
+	case *proto.Assignment:
+		n.handleAssignment(message)
+	case *proto.Fence:
+		n.handleFence(message)
+	case *proto.Task:
+		n.handleTask(message)
+	}
+}
+
+func (n *Node) handleAssignment(assignment *proto.Assignment) {
+	lease := &n.lease
+	if assignment.Run != n.identity.current.Run {
+		return
+	}
+	lease.reportDue = lease.reportDue || assignment.Probe
+	if assignment.After > lease.applied.Index {
+		lease.reportDue, lease.resume = true, true
+		return
+	}
+	if assignment.Revision.Index >= lease.applied.Index {
+		for _, address := range assignment.Nodes {
+			n.driver.SetPeer(address)
+		}
+		for _, record := range assignment.Records {
+			n.applyRecord(record)
+		}
+		lease.applied = assignment.Revision
+	}
+	// The run has applied the renewal's revision, so the renewal counts, from the heartbeat's send time.
+	if sequence := assignment.Renewal; sequence != 0 && lease.sequence-sequence < uint64(len(lease.sentAt)) {
+		lease.renewed, lease.renewedAt = true, max(lease.renewedAt, lease.sentAt[sequence%uint64(len(lease.sentAt))])
+	}
+}
+
+func (n *Node) applyRecord(record *proto.Record) {
+	if record == nil || len(record.Seals) == 0 {
+		return
+	}
+	r := n.getOrCreateReplica(record.Partition)
+	previousRole := r.GetRole()
+	r.ApplyRecord(record)
+	switch role := r.GetRole(); {
+	case record.FindCopy(n.env.Node) == nil && previousRole == proto.RoleRetired:
+		delete(n.byPartition, record.Partition)
+		n.replicas = slices.DeleteFunc(n.replicas, func(other *replica.Replica) bool { return other == r })
+	case role != previousRole && (role == proto.RoleAssembler || role == proto.RoleLearner):
+		n.scheduleScrub(r)
+	}
+	// The leader need not wait out this run's lease once it knows that the run has applied the record.
+	lease := &n.lease
+	lease.reportDue = lease.reportDue || slices.ContainsFunc(record.LeaseHolders, func(holder proto.LeaseHolder) bool { return holder.Run == n.identity.current.Run })
+}
+
+func (n *Node) handleFence(fence *proto.Fence) {
+	if fence.Run != n.identity.current.Run {
+		return
+	}
+	reply := &proto.FenceReply{Run: fence.Run, Survey: fence.Survey, Evidence: make([]proto.Evidence, 0, len(fence.Items))}
+	member := proto.Member{Node: n.env.Node, Generation: n.identity.current.Generation}
+	for _, item := range fence.Items {
+		if item.Ballot != 0 {
+			n.getOrCreateReplica(item.Partition).Fence(item.Ballot)
+		}
+		reply.Evidence = append(reply.Evidence, n.getOrEmptyReplica(item.Partition).GetEvidence(item.Epoch, member))
+	}
+	n.runWhenDurable(func() { n.driver.SendMeta(reply) })
+}
+
+func (n *Node) tickHeartbeat(now time.Duration) {
+	if now >= n.lease.nextHeartbeatAt {
+		n.sendHeartbeat(now)
+	} else if n.lease.diskFull == n.log.HasSpace() {
+		n.lease.reportDue = true
+	}
+}
+
+// sendHeartbeat asks for a renewal, and repeats every open change request.
+func (n *Node) sendHeartbeat(now time.Duration) {
+	lease := &n.lease
+	lease.sequence++
+	lease.sentAt[lease.sequence%uint64(len(lease.sentAt))] = now
+	lease.nextHeartbeatAt = now + n.options.Settings.Lease/heartbeatsPerLease - TickInterval/2
+	heartbeat := n.newHeartbeat(n.replicas)
+	heartbeat.Sequence = lease.sequence
+	if now >= lease.nextProgressAt {
+		lease.nextProgressAt = now + n.options.Settings.ProgressInterval
+		heartbeat.Progress = n.collectProgress()
+	}
+	n.driver.SendMeta(heartbeat)
+}
+
+func (n *Node) newHeartbeat(replicas []*replica.Replica) *proto.Heartbeat {
+	heartbeat := &proto.Heartbeat{Node: n.env.Node, Run: n.identity.current.Run, Applied: n.lease.applied, Resume: n.lease.resume, Stats: n.getStats()}
+	for _, r := range replicas {
+		heartbeat.Changes = r.AppendChanges(heartbeat.Changes)
+	}
+	n.lease.diskFull, n.lease.resume = heartbeat.Stats.DiskFull, false
+	return heartbeat
+}
+
+// collectProgress returns the primaries' committed points that changed since they were last reported.
+func (n *Node) collectProgress() (changed []proto.Progress) {
+	if n.lease.savedProgress == nil {
+		n.lease.savedProgress = make(map[proto.PartitionID]proto.Progress)
+	}
+	for _, r := range n.replicas {
+		if progress := r.GetProgress(); r.GetRole() == proto.RolePrimary && n.lease.savedProgress[progress.Partition] != progress {
+			n.lease.savedProgress[progress.Partition] = progress
+			changed = append(changed, progress)
+		}
+	}
+	return changed
+}
+
+// flushChanges sends the change requests that the last batch of events produced.
+func (n *Node) flushChanges() {
+	if n.isActive() && (n.lease.reportDue || len(n.changeQueue) > 0) {
+		n.driver.SendMeta(n.newHeartbeat(n.changeQueue))
+	}
+	for _, r := range n.changeQueue {
+		r.Marks &^= markChanges
+	}
+	n.changeQueue, n.lease.reportDue = n.changeQueue[:0], false
+}
+
+func (n *Node) getStats() proto.NodeStats {
+	tables := n.env.Tables.GetStats()
+	return proto.NodeStats{
+		BytesCopied: n.entryBytesCopied + tables.BytesCopied, BytesRemaining: tables.BytesRemaining, TableBytes: tables.TableBytes,
+		DiskFull: !n.log.HasSpace(), Alarms: n.alarms,
+	}
+}

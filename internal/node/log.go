@@ -1,0 +1,177 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/replica"
+	"github.com/pinecrest-freight/salvor/internal/wal"
+)
+
+// logRetryInterval is the pause after a reclamation or preallocation that failed.
+const logRetryInterval = time.Second
+
+// syncWaiter is a callback that awaits a log record.
+type syncWaiter struct {
+	lsn      wal.LSN
+	callback func()
+}
+
+// logState is the shared log and what waits for it.
+type logState struct {
+	*wal.Log
+	// appended is the last record, requested the last that the driver was told of, and durable the last
+	// that is prepared.
+	appended, requested, durable wal.LSN
+	// awaiting lists the replicas with markAwaitsSync.
+	awaiting []*replica.Replica
+	// waiters is in LSN order.
+	waiters []syncWaiter
+	// damaged is set while the log's files have a bad sector. Rewriting them from memory repairs it.
+	damaged bool
+
+	reclaiming, preallocating bool
+	reclaimAt, preallocateAt  time.Duration
+	headerBuffer              []byte
+}
+
+func (h replicaHost) Append(r *replica.Replica, header *proto.LogHeader, payload []byte) wal.LSN {
+	log := &h.log
+	log.headerBuffer = proto.Append(log.headerBuffer[:0], header)
+	log.appended = log.Append(log.headerBuffer, payload)
+	enqueue(&log.awaiting, r, markAwaitsSync)
+	return log.appended
+}
+
+func (h replicaHost) HasSpace() bool { return h.log.HasSpace() }
+
+func (n *Node) requestSync() {
+	if n.log.requested < n.log.appended {
+		n.log.requested = n.log.appended
+		n.driver.RequestSync()
+	}
+}
+
+// SyncLog runs one group commit, off the event loop. It returns the last prepared record, and whether
+// another call has work.
+func (n *Node) SyncLog() (prepared wal.LSN, more bool, err error) {
+	prepared, err = n.log.Sync()
+	return prepared, err == nil && n.log.HasPending(), err
+}
+
+// HandleSynced takes a result of SyncLog.
+func (n *Node) HandleSynced(prepared wal.LSN, err error) {
+	log := &n.log
+	if err != nil {
+		n.fail(fmt.Errorf("the log failed, so the disk is out of service: %w", err))
+	}
+	if n.exited || prepared <= log.durable {
+		return
+	}
+	// The mark precedes every acknowledgement of these records.
+	n.options.Mark.Store(n.identity.current.Run, prepared)
+	log.durable = prepared
+	awaiting := log.awaiting
+	log.awaiting = make([]*replica.Replica, 0, len(awaiting))
+	for _, r := range awaiting {
+		r.Marks &^= markAwaitsSync
+		if r.HandleDurable(prepared) {
+			enqueue(&log.awaiting, r, markAwaitsSync)
+		}
+	}
+	for len(log.waiters) > 0 && log.waiters[0].lsn <= prepared {
+		callback := log.waiters[0].callback
+		log.waiters = log.waiters[1:]
+		callback()
+	}
+	if n.isActive() {
+		n.maintainLog(n.driver.Now())
+	}
+}
+
+// runWhenDurable calls callback, at once or later, when every record appended so far is prepared.
+func (n *Node) runWhenDurable(callback func()) {
+	if n.log.appended <= n.log.durable {
+		callback()
+	} else {
+		n.log.waiters = append(n.log.waiters, syncWaiter{n.log.appended, callback})
+	}
+}
+
+// maintainLog starts a preallocation or a reclamation when the log needs one.
+func (n *Node) maintainLog(now time.Duration) {
+	log := &n.log
+	if !log.preallocating && now >= log.preallocateAt && log.NeedsPreallocation() {
+		log.preallocating = true
+		var err error
+		n.driver.Go(func() { err = log.Preallocate() }, func() {
+			log.preallocating = false
+			n.delayAfterFailure(&log.preallocateAt, "preallocate the log", err)
+		})
+	}
+	// A quarantine item that is not stored yet exists only in the records that a reclamation deletes.
+	if log.reclaiming || now < log.reclaimAt || len(n.quarantine.queue) > 0 {
+		return
+	}
+	if log.damaged {
+		log.damaged = false
+		n.reclaimLog(log.Rotate(), true)
+	} else if cut, needed := log.GetReclaimCut(); needed {
+		n.reclaimLog(cut, false)
+	}
+}
+
+// reclaimLog moves what the replicas still need from below cut to a side file. It needs no primary, so a
+// dead or idle partition never pins the log.
+func (n *Node) reclaimLog(cut wal.LSN, isRepair bool) {
+	log := &n.log
+	log.reclaiming = true
+	var live []wal.Record
+	for _, r := range n.replicas {
+		live = r.AppendLiveRecords(live, cut)
+	}
+	n.runWhenDurable(func() {
+		var err error
+		n.driver.Go(func() { err = log.Reclaim(cut, live) }, func() {
+			log.reclaiming, log.damaged = false, log.damaged || isRepair && err != nil
+			n.delayAfterFailure(&log.reclaimAt, "reclaim the log", err)
+		})
+	})
+}
+
+func (n *Node) delayAfterFailure(retryAt *time.Duration, description string, err error) {
+	if err != nil {
+		*retryAt = n.driver.Now() + logRetryInterval
+		n.options.Logger.Warn("failed to "+description, "error", err)
+	}
+}
+
+// limitMemory asks the largest replicas for checkpoints while the entries exceed the memory table size.
+func (n *Node) limitMemory() {
+	var total int64
+	for _, r := range n.replicas {
+		total += r.GetMemorySize()
+	}
+	limit := int64(n.options.Settings.MemoryTableSize)
+	n.clients.replicaSizeLimit = 0
+	if total <= limit {
+		return
+	}
+	if total > 2*limit {
+		n.clients.replicaSizeLimit = total / int64(len(n.replicas))
+	}
+	largest := slices.DeleteFunc(slices.Clone(n.replicas), func(r *replica.Replica) bool {
+		return r.GetRole() != proto.RolePrimary && r.GetRole() != proto.RoleBackup
+	})
+	slices.SortStableFunc(largest, func(a, b *replica.Replica) int { return cmp.Compare(b.GetMemorySize(), a.GetMemorySize()) })
+	for _, r := range largest {
+		if total <= limit {
+			break
+		}
+		total -= r.GetMemorySize()
+		r.RequestCheckpoint()
+	}
+}

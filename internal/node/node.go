@@ -1,0 +1,281 @@
+// Package node is the state machine of a storage node: its replicas, their shared log, its identity and
+// its lease.
+//
+// It has no goroutine or clock of its own. A driver (a real process, or the simulation) calls its methods
+// from one event loop, and calls Flush after each batch of events.
+package node
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/replica"
+	"github.com/pinecrest-freight/salvor/internal/table"
+	"github.com/pinecrest-freight/salvor/internal/transfer"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+	"github.com/pinecrest-freight/salvor/internal/wal"
+)
+
+// TickInterval is the period at which a driver calls Tick.
+const TickInterval = 100 * time.Millisecond
+
+// Driver is a node's access to time, threads and the network. No method blocks or calls back into the node.
+// A Send method may lose its message, and has encoded it when it returns.
+type Driver interface {
+	// Now returns monotonic time.
+	Now() time.Duration
+	// GetWallTime returns Unix nanoseconds.
+	GetWallTime() int64
+	// Go runs work on another goroutine, and then done on the event loop.
+	Go(work, done func())
+	// RequestSync makes the driver call SyncLog until it reports no more work, and HandleSynced with each result.
+	RequestSync()
+
+	// SetPeer announces a node's address.
+	SetPeer(address proto.NodeAddress)
+	SendLive(to proto.NodeID, message proto.Message)
+	SendBulk(to proto.NodeID, message proto.Message)
+	SendMeta(message proto.Message)
+	SendClient(connection uint64, message proto.Message)
+
+	// Exit ends the run: err is nil after Stop, and otherwise the failure that takes the node out of service.
+	Exit(err error)
+}
+
+// Options configures one run of a node.
+type Options struct {
+	ClusterID      string
+	PartitionCount int
+	Settings       config.Settings
+	Address        proto.NodeAddress
+	FS             vfs.FS
+	Mark           Mark
+	// NewRun is the random identifier of this run.
+	NewRun proto.RunID
+	// TrustFsync declares that the disk never loses a synced write.
+	TrustFsync bool
+	// TableBlockSize is 0 for the default.
+	TableBlockSize int
+	Logger         *slog.Logger
+}
+
+// Node is one run of a storage node.
+type Node struct {
+	driver  Driver
+	options Options
+	env     replica.Environment
+	store   *table.Store
+
+	// replicas is sorted by partition.
+	replicas    []*replica.Replica
+	byPartition map[proto.PartitionID]*replica.Replica
+	// flushQueue and changeQueue list the replicas with markFlush and markChanges.
+	flushQueue, changeQueue []*replica.Replica
+
+	log        logState
+	identity   identityState
+	lease      leaseState
+	outboxes   outboxSet
+	clients    clientState
+	quarantine quarantineState
+	tasks      taskState
+
+	// entryBytesCopied counts the entries received for assembly and catch-up.
+	entryBytesCopied int64
+	alarms           []string
+	// stopDeadline is nonzero once Stop has been called.
+	stopDeadline time.Duration
+	exited       bool
+}
+
+// Bits of replica.Replica.Marks.
+const (
+	markFlush = 1 << iota
+	markChanges
+	markAwaitsSync
+	markScrub
+)
+
+// Start replays the node's log and begins its registration. It blocks until the log has been read.
+func Start(driver Driver, options Options) (*Node, error) {
+	n, err := load(driver, options, func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error) {
+		return wal.Open(options.FS, wal.Options{MaxSize: int64(options.Settings.LogSize)}, visit)
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.beginRegistration()
+	return n, nil
+}
+
+// Close releases the node's files. The driver calls it after Exit, once no work is running.
+func (n *Node) Close() error {
+	return cmp.Or(n.log.Close(), n.store.Close())
+}
+
+// GetReplica returns the node's copy of partition, or nil.
+func (n *Node) GetReplica(partition proto.PartitionID) *replica.Replica {
+	return n.byPartition[partition]
+}
+
+func (n *Node) getOrCreateReplica(partition proto.PartitionID) *replica.Replica {
+	found := n.byPartition[partition]
+	if found == nil {
+		found = replica.New(&n.env, partition)
+		index, _ := slices.BinarySearchFunc(n.replicas, partition, func(r *replica.Replica, target proto.PartitionID) int {
+			return cmp.Compare(r.GetPartition(), target)
+		})
+		n.replicas, n.byPartition[partition] = slices.Insert(n.replicas, index, found), found
+	}
+	return found
+}
+
+// HandlePeerMessage handles a message from another node.
+func (n *Node) HandlePeerMessage(from proto.NodeID, message proto.Message) {
+	if !n.isActive() {
+		return
+	}
+	if batch, isReplication := message.(*proto.Replication); isReplication {
+		n.handleReplication(from, batch)
+	} else {
+		n.env.Tables.HandleMessage(from, message)
+	}
+}
+
+func (n *Node) handleReplication(from proto.NodeID, batch *proto.Replication) {
+	for index := range batch.Prepares {
+		if r := n.byPartition[batch.Prepares[index].Partition]; r != nil {
+			r.HandlePrepare(from, batch.Run, &batch.Prepares[index])
+		}
+	}
+	for index := range batch.Acks {
+		if r := n.byPartition[batch.Acks[index].Partition]; r != nil {
+			r.HandleAck(from, batch.Run, &batch.Acks[index])
+		}
+	}
+	for index := range batch.EntryRequests {
+		request := &batch.EntryRequests[index]
+		n.getOrEmptyReplica(request.Partition).HandleEntryRequest(from, request)
+	}
+	for index := range batch.EntryReplies {
+		if r := n.byPartition[batch.EntryReplies[index].Partition]; r != nil {
+			r.HandleEntryReply(from, &batch.EntryReplies[index])
+		}
+	}
+}
+
+// getOrEmptyReplica returns the node's copy of partition, or an empty one that the node does not keep.
+func (n *Node) getOrEmptyReplica(partition proto.PartitionID) *replica.Replica {
+	if found := n.byPartition[partition]; found != nil {
+		return found
+	}
+	return replica.New(&n.env, partition)
+}
+
+// HandlePeerFailure reports that the live connection to peer broke.
+func (n *Node) HandlePeerFailure(peer proto.NodeID) {
+	for _, r := range n.replicas {
+		r.HandlePeerFailure(peer)
+	}
+}
+
+// isActive reports whether the run is registered and has not left the cluster.
+func (n *Node) isActive() bool { return n.identity.phase == phaseRegistered && !n.exited }
+
+// Tick drives every timeout.
+func (n *Node) Tick() {
+	now := n.driver.Now()
+	n.sendRegistration()
+	if n.isActive() {
+		for _, r := range n.replicas {
+			r.Tick(now)
+		}
+		n.env.Tables.Tick()
+		n.tickHeartbeat(now)
+		n.limitMemory()
+		n.maintainLog(now)
+		n.writeQuarantine()
+		n.tickTasks(now)
+	}
+}
+
+// Flush sends what the last batch of events produced, one message for each peer and client.
+func (n *Node) Flush() {
+	if n.exited {
+		return
+	}
+	n.advanceStop()
+	for _, r := range n.flushQueue {
+		r.Marks &^= markFlush
+		r.Flush()
+	}
+	n.flushQueue = n.flushQueue[:0]
+	n.requestSync()
+	n.flushOutboxes()
+	n.flushResponses()
+	n.flushChanges()
+}
+
+// fail takes the node out of service.
+func (n *Node) fail(err error) {
+	if !n.exited {
+		n.exited = true
+		n.driver.Exit(err)
+	}
+}
+
+// replicaHost implements replica.Host and transfer.Host.
+type replicaHost struct{ *Node }
+
+func (h replicaHost) Now() time.Duration      { return h.driver.Now() }
+func (h replicaHost) GetWallTime() int64      { return h.driver.GetWallTime() }
+func (h replicaHost) Go(work, done func())    { h.driver.Go(work, done) }
+func (h replicaHost) CountCopied(bytes int64) { h.entryBytesCopied += bytes }
+
+func (h replicaHost) SendBulk(to proto.NodeID, message proto.Message) { h.driver.SendBulk(to, message) }
+
+func (h replicaHost) ScheduleFlush(r *replica.Replica) { enqueue(&h.flushQueue, r, markFlush) }
+
+func (h replicaHost) ScheduleChanges(r *replica.Replica) { enqueue(&h.changeQueue, r, markChanges) }
+
+// enqueue adds r to queue, unless mark shows that it is there.
+func enqueue(queue *[]*replica.Replica, r *replica.Replica, mark uint8) {
+	if r.Marks&mark == 0 {
+		r.Marks |= mark
+		*queue = append(*queue, r)
+	}
+}
+
+func (h replicaHost) GetHolders(partition proto.PartitionID) (holders []proto.NodeID) {
+	if r := h.byPartition[partition]; r != nil && r.GetRecord() != nil {
+		for _, holder := range r.GetRecord().Copies {
+			if holder.Node != h.env.Node {
+				holders = append(holders, holder.Node)
+			}
+		}
+	}
+	return holders
+}
+
+// maxAlarmCount bounds the alarms in a heartbeat. The process log has them all.
+const maxAlarmCount = 16
+
+func (h replicaHost) RaiseAlarm(text string) {
+	h.options.Logger.Error("alarm", "text", text)
+	if len(h.alarms) < maxAlarmCount {
+		h.alarms = append(h.alarms, text)
+	}
+}
+
+func (h replicaHost) ReportError(partition proto.PartitionID, err error) {
+	h.options.Logger.Warn("replica operation failed", "partition", partition, "error", err)
+}
+
+var (
+	_ replica.Host  = replicaHost{}
+	_ transfer.Host = replicaHost{}
+)

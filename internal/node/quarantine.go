@@ -1,0 +1,174 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/quarantine"
+	"github.com/pinecrest-freight/salvor/internal/table"
+	"github.com/pinecrest-freight/salvor/internal/wal"
+)
+
+// Bounds of one page of an export.
+const (
+	exportPageSize     = 4 << 20
+	exportPageKeyCount = 32
+)
+
+// The first byte of an export cursor tells whether a key of the tables or an entry index follows.
+const (
+	cursorTables  = 't'
+	cursorEntries = 'e'
+)
+
+type quarantineItem struct {
+	name string
+	data *proto.Quarantined
+}
+
+// quarantineState stores discarded data in the background. Until then the log holds it, and a replay
+// queues it again.
+type quarantineState struct {
+	// storedAtStart is the sorted names that the run found on disk.
+	storedAtStart []string
+	queue         []quarantineItem
+	writing       bool
+	retryAt       time.Duration
+	// manifests holds the discarded checkpoints, whose tables are never deleted.
+	manifests map[proto.PartitionID][]*proto.Manifest
+}
+
+func (n *Node) loadQuarantine() (err error) {
+	state := &n.quarantine
+	state.manifests = make(map[proto.PartitionID][]*proto.Manifest)
+	if state.storedAtStart, err = quarantine.List(n.options.FS); err != nil {
+		return err
+	}
+	for _, name := range state.storedAtStart {
+		if !quarantine.HasTables(name) {
+			continue
+		}
+		if data, _, err := quarantine.Read(n.options.FS, name); err != nil {
+			n.options.Logger.Error("a quarantine item is unreadable", "error", err)
+		} else {
+			state.keepManifest(&data.Truncation)
+		}
+	}
+	return nil
+}
+
+func (s *quarantineState) keepManifest(truncation *proto.Truncation) {
+	if truncation.Manifest != nil {
+		s.manifests[truncation.Partition] = append(s.manifests[truncation.Partition], truncation.Manifest)
+	}
+}
+
+func (h replicaHost) Quarantine(lsn wal.LSN, data *proto.Quarantined) {
+	state := &h.quarantine
+	name := quarantine.GetName(uint64(lsn), &data.Truncation)
+	if _, stored := slices.BinarySearch(state.storedAtStart, name); !stored {
+		state.queue = append(state.queue, quarantineItem{name, data})
+		state.keepManifest(&data.Truncation)
+	}
+}
+
+func (h replicaHost) RetainTables(partition proto.PartitionID, keep []*proto.Manifest) {
+	h.env.Tables.Retain(partition, append(keep, h.quarantine.manifests[partition]...))
+}
+
+// writeQuarantine stores the queued items, one at a time.
+func (n *Node) writeQuarantine() {
+	state := &n.quarantine
+	if state.writing || len(state.queue) == 0 || n.driver.Now() < state.retryAt || !n.isActive() {
+		return
+	}
+	state.writing = true
+	item := state.queue[0]
+	var err error
+	n.driver.Go(func() { err = quarantine.Write(n.options.FS, item.name, item.data) }, func() {
+		if state.writing = false; err == nil {
+			state.queue = state.queue[1:]
+		}
+		n.delayAfterFailure(&state.retryAt, "store a quarantine item", err)
+		n.writeQuarantine()
+	})
+}
+
+// readQuarantineItem returns a stored item, or one of queued. It runs off the event loop.
+func (n *Node) readQuarantineItem(queued []quarantineItem, name string) (*proto.Quarantined, error) {
+	if index := slices.IndexFunc(queued, func(item quarantineItem) bool { return item.name == name }); index >= 0 {
+		return queued[index].data, nil
+	}
+	data, _, err := quarantine.Read(n.options.FS, name)
+	return data, err
+}
+
+func (n *Node) listQuarantine(done func(proto.TaskReply, error)) {
+	queued := slices.Clone(n.quarantine.queue)
+	var reply proto.TaskReply
+	var err error
+	n.driver.Go(func() {
+		var names []string
+		names, err = quarantine.List(n.options.FS)
+		for _, item := range queued {
+			names = append(names, item.name)
+		}
+		slices.Sort(names)
+		for _, name := range slices.Compact(names) {
+			if data, readErr := n.readQuarantineItem(queued, name); readErr != nil {
+				err = errors.Join(err, readErr)
+			} else {
+				reply.Items = append(reply.Items, quarantine.Summarize(name, data))
+			}
+		}
+	}, func() { done(reply, err) })
+}
+
+// exportQuarantine reads one page of an item: the keys of its checkpoint first, and then its entries.
+func (n *Node) exportQuarantine(name string, cursor []byte, done func(proto.TaskReply, error)) {
+	queued := slices.Clone(n.quarantine.queue)
+	var data *proto.Quarantined
+	var err error
+	n.driver.Go(func() { data, err = n.readQuarantineItem(queued, name) }, func() {
+		switch {
+		case err != nil:
+			done(proto.TaskReply{}, err)
+		case data.Truncation.Manifest != nil && (len(cursor) == 0 || cursor[0] == cursorTables):
+			n.exportTables(&data.Truncation, cursor[min(1, len(cursor)):], done)
+		default:
+			first, _ := binary.Uvarint(cursor[min(1, len(cursor)):])
+			done(exportEntries(data.Entries, first), nil)
+		}
+	})
+}
+
+func (n *Node) exportTables(truncation *proto.Truncation, start []byte, done func(proto.TaskReply, error)) {
+	n.env.Tables.Scan(truncation.Partition, truncation.Manifest, start, exportPageKeyCount, true, func(pairs []table.Pair, err error) {
+		reply := proto.TaskReply{Cursor: []byte{cursorEntries}}
+		for _, pair := range pairs {
+			reply.Entries = append(reply.Entries, proto.Entry{Kind: proto.EntrySet, Time: truncation.Manifest.Time, Key: pair.Key, Value: pair.Value})
+		}
+		if len(pairs) == exportPageKeyCount {
+			reply.Cursor = slices.Concat([]byte{cursorTables}, pairs[len(pairs)-1].Key, []byte{0})
+		}
+		done(reply, err)
+	})
+}
+
+func exportEntries(entries []proto.Entry, first uint64) (reply proto.TaskReply) {
+	size := 0
+	for index := first; index < uint64(len(entries)); index++ {
+		if size >= exportPageSize {
+			reply.Cursor = binary.AppendUvarint([]byte{cursorEntries}, index)
+			break
+		}
+		if entry := entries[index]; entry.Kind != proto.EntryInstall {
+			reply.Entries = append(reply.Entries, entry)
+			size += len(entry.Key) + len(entry.Value) + requestOverhead
+		}
+	}
+	return reply
+}

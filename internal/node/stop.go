@@ -1,0 +1,40 @@
+package node
+
+import "time"
+
+// drainTimeout bounds how long a stopping node waits for its pending requests.
+const drainTimeout = 250 * time.Millisecond
+
+// Stop begins a clean shutdown, which ends with Driver.Exit. The node refuses new requests, answers the
+// pending ones, gives up its lease, and stores a marker that verifies the end of its log.
+func (n *Node) Stop() {
+	if n.stopDeadline == 0 {
+		n.stopDeadline = n.driver.Now() + drainTimeout
+	}
+}
+
+func (n *Node) advanceStop() {
+	state := &n.identity
+	switch {
+	case n.stopDeadline == 0 || state.phase == phaseLeft || state.writing:
+		return
+	case state.phase < phaseRegistering:
+		n.fail(nil) // This run has changed nothing, so the earlier run's marker still holds.
+		return
+	case n.clients.pendingBytes > 0 && n.driver.Now() < n.stopDeadline:
+		return
+	}
+	for _, r := range n.replicas {
+		r.Resign()
+	}
+	if state.phase == phaseRegistered {
+		heartbeat := n.newHeartbeat(nil)
+		heartbeat.Leaving = true
+		n.driver.SendMeta(heartbeat)
+	}
+	state.phase = phaseLeft
+	n.runWhenDurable(func() {
+		state.current.Stopped, state.current.LastLSN = true, uint64(n.log.durable)
+		n.writeIdentity(func() { n.fail(nil) })
+	})
+}

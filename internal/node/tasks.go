@@ -1,0 +1,117 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/replica"
+)
+
+const (
+	// maxTaskCount bounds the tasks that a node remembers.
+	maxTaskCount = 64
+	// taskRetention is how long a node remembers a task that nobody asks about.
+	taskRetention = time.Minute
+)
+
+// task is an operator's request that takes time.
+type task struct {
+	reply    proto.TaskReply
+	polledAt time.Duration
+	// poll, if not nil, advances the task and updates reply.
+	poll func()
+}
+
+type taskState struct {
+	tasks []*task
+	scrub backgroundScrub
+}
+
+func (n *Node) handleTask(request *proto.Task) {
+	state := &n.tasks
+	index := slices.IndexFunc(state.tasks, func(known *task) bool { return known.reply.ID == request.ID })
+	if index < 0 {
+		if len(state.tasks) == maxTaskCount {
+			state.tasks = state.tasks[1:]
+		}
+		index, state.tasks = len(state.tasks), append(state.tasks, n.startTask(request))
+	}
+	current := state.tasks[index]
+	current.polledAt = n.driver.Now()
+	if current.poll != nil {
+		current.poll()
+	}
+	if current.reply.Scrub.Unrepairable > 0 {
+		n.sendHeartbeat(current.polledAt) // The leader learns of the lost blocks before the operator does.
+	}
+	if current.reply.Done || request.Kind == proto.TaskCheckpoint || request.Kind == proto.TaskScrub {
+		n.driver.SendMeta(&current.reply)
+	}
+}
+
+func (n *Node) startTask(request *proto.Task) *task {
+	started := &task{reply: proto.TaskReply{ID: request.ID}}
+	// A result is sent once and not retained, because it may be large and can be read again.
+	sendResult := func(reply proto.TaskReply, err error) {
+		if reply.ID, reply.Done = request.ID, true; err != nil {
+			reply.Error = err.Error()
+		}
+		n.tasks.tasks = slices.DeleteFunc(n.tasks.tasks, func(other *task) bool { return other == started })
+		n.driver.SendMeta(&reply)
+	}
+	switch request.Kind {
+	case proto.TaskCheckpoint:
+		n.startCheckpoint(started)
+	case proto.TaskScrub:
+		n.startScrub(started)
+	case proto.TaskListQuarantine:
+		n.listQuarantine(sendResult)
+	case proto.TaskExportQuarantine:
+		n.exportQuarantine(request.Name, request.Cursor, sendResult)
+	default:
+		started.finish(fmt.Errorf("task kind %d is unknown", request.Kind))
+	}
+	return started
+}
+
+func (t *task) finish(err error) {
+	if t.reply.Done, t.poll = true, nil; err != nil {
+		t.reply.Error = err.Error()
+	}
+}
+
+// startCheckpoint flushes the writes that the node's primaries and backups hold now.
+func (n *Node) startCheckpoint(started *task) {
+	targets := make(map[*replica.Replica]proto.Decree, len(n.replicas))
+	for _, r := range n.replicas {
+		targets[r] = r.GetLastDecree()
+	}
+	started.poll = func() {
+		done := true
+		for _, r := range n.replicas {
+			if role := r.GetRole(); (role == proto.RolePrimary || role == proto.RoleBackup) && r.HasUnflushedWrites(targets[r]) {
+				done = false
+				r.RequestCheckpoint()
+			}
+		}
+		if done {
+			started.finish(nil)
+		} else if !n.log.HasSpace() {
+			started.finish(errors.New("the disk is full"))
+		}
+	}
+}
+
+func (n *Node) tickTasks(now time.Duration) {
+	state := &n.tasks
+	state.tasks = slices.DeleteFunc(state.tasks, func(known *task) bool { return now-known.polledAt > taskRetention })
+	for _, known := range state.tasks {
+		if known.poll != nil {
+			known.poll()
+		}
+	}
+	n.tickScrub(now)
+}

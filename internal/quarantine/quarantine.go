@@ -1,0 +1,92 @@
+// Package quarantine stores the data that recoveries remove from a node's replicas.
+//
+// Each item is one mirrored file (see vfs.WriteMirrored) that holds a format version byte and an encoded
+// proto.Quarantined. The name is quarantine/p<partition>-<time>-<LSN>, with the suffix "-tables" when the
+// item includes a checkpoint. That checkpoint's tables stay in the table store.
+package quarantine
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"strings"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+const (
+	directory     = "quarantine"
+	tablesSuffix  = "-tables"
+	formatVersion = 1
+)
+
+// GetName returns the name of the item that the truncation record at lsn produces.
+func GetName(lsn uint64, truncation *proto.Truncation) string {
+	name := fmt.Sprintf("p%d-%d-%d", truncation.Partition, truncation.Time, lsn)
+	if truncation.Manifest != nil {
+		name += tablesSuffix
+	}
+	return name
+}
+
+// HasTables reports whether the item name includes a checkpoint.
+func HasTables(name string) bool { return strings.HasSuffix(name, tablesSuffix) }
+
+// List returns the sorted names of all items.
+func List(fileSystem vfs.FS) ([]string, error) {
+	files, err := fileSystem.List(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var names []string
+	for _, file := range files {
+		if path.Ext(file) == "" {
+			names = append(names, file)
+		}
+	}
+	return names, nil
+}
+
+// Write durably stores an item.
+func Write(fileSystem vfs.FS, name string, data *proto.Quarantined) error {
+	if err := fileSystem.MakeDirectory(directory); err != nil {
+		return err
+	}
+	return vfs.WriteMirrored(fileSystem, path.Join(directory, name), proto.Append([]byte{formatVersion}, data))
+}
+
+// Read returns an item. If degraded is set, one of its two copies is damaged.
+func Read(fileSystem vfs.FS, name string) (data *proto.Quarantined, degraded bool, err error) {
+	if name != path.Base(name) {
+		return nil, false, fmt.Errorf("quarantine item name %q is invalid", name)
+	}
+	content, degraded, err := vfs.ReadMirrored(fileSystem, path.Join(directory, name))
+	if err != nil {
+		return nil, false, fmt.Errorf("quarantine item %q: %w", name, err)
+	}
+	if len(content) == 0 || content[0] != formatVersion {
+		return nil, false, fmt.Errorf("quarantine item %q does not have format version %d", name, formatVersion)
+	}
+	data = &proto.Quarantined{}
+	return data, degraded, proto.Decode(content[1:], data)
+}
+
+// Summarize describes an item.
+func Summarize(name string, data *proto.Quarantined) proto.QuarantineItem {
+	truncation := &data.Truncation
+	item := proto.QuarantineItem{
+		Name: name, Partition: truncation.Partition, Time: truncation.Time, Committed: truncation.Committed, EntryCount: len(data.Entries),
+	}
+	if len(data.Entries) > 0 {
+		item.FirstDecree, item.LastDecree = data.Entries[0].Decree, data.Entries[len(data.Entries)-1].Decree
+	}
+	if manifest := truncation.Manifest; manifest != nil {
+		item.FirstDecree, item.LastDecree = 1, max(item.LastDecree, manifest.Position.Decree)
+		for _, file := range manifest.Files {
+			item.TableBytes += file.Size
+		}
+	}
+	return item
+}

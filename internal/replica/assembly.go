@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/transfer"
+)
+
+// maxDonationSize bounds the entries of one EntryReply.
+const maxDonationSize = 1 << 20
+
+// assemblyState brings a replica to the sealed position with the entries and tables of any other copies.
+type assemblyState struct {
+	target proto.Position
+	// donors lists the other copies. The first is the one being asked.
+	donors []proto.NodeID
+	// failureCount counts the consecutive donors that had nothing to give.
+	failureCount int
+	retryAt      time.Duration
+	// complete is set once the replica durably holds target.
+	complete bool
+}
+
+func (r *Replica) becomeAssembler() {
+	r.assembly = &assemblyState{target: r.record.LastSeal().Position}
+	r.continueAssembly()
+}
+
+// continueAssembly asks the current donor for the first entries that the replica lacks.
+func (r *Replica) continueAssembly() {
+	assembly := r.assembly
+	intactEnd := r.log.getIntactEnd()
+	if intactEnd >= assembly.target.Decree {
+		if r.log.getLast() == assembly.target {
+			r.maybeFinishAssembly()
+			return
+		}
+		r.resetDivergedLog(assembly.target.Decree)
+		intactEnd = 0
+	}
+	if len(assembly.donors) == 0 {
+		assembly.donors = r.listDonors()
+	}
+	assembly.retryAt = r.env.Now() + retryInterval
+	if len(assembly.donors) == 0 || !r.env.HasSpace() {
+		return
+	}
+	through := assembly.target.Decree
+	if damagedThrough := r.log.getDamagedThrough(); damagedThrough != 0 {
+		through = damagedThrough
+	}
+	outbox := r.env.GetOutbox(assembly.donors[0], 0)
+	outbox.EntryRequests = append(outbox.EntryRequests, proto.EntryRequest{
+		Partition: r.partition, Epoch: r.grant.Since, After: intactEnd, Through: through,
+	})
+}
+
+// listDonors returns the other copies, those that hold a role first, since they are known to be alive.
+func (r *Replica) listDonors() []proto.NodeID {
+	var donors []proto.NodeID
+	for _, holder := range r.record.Copies {
+		switch {
+		case holder.Node == r.env.Node:
+		case holder.Role == proto.RoleNone:
+			donors = append(donors, holder.Node)
+		default:
+			donors = slices.Insert(donors, 0, holder.Node)
+		}
+	}
+	return donors
+}
+
+func (r *Replica) tickAssembly(now time.Duration) {
+	if assembly := r.assembly; !assembly.complete && now >= assembly.retryAt {
+		assembly.failureCount = 0
+		if len(assembly.donors) > 0 && r.tables.checkpoint == nil {
+			assembly.donors = assembly.donors[1:]
+		}
+		r.continueAssembly()
+	}
+}
+
+func (r *Replica) maybeFinishAssembly() {
+	assembly := r.assembly
+	if assembly.complete || r.prepared < assembly.target.Decree || r.log.getLast() != assembly.target {
+		return
+	}
+	assembly.complete = true
+	r.cancelCheckpointFetch()
+	r.tailEpoch = r.env.Identity.TailEpoch
+	r.advanceCommitted(assembly.target.Decree)
+	r.applyInstalls()
+	r.saveState()
+	r.env.ScheduleChanges(r)
+}
+
+// HandleEntryRequest donates entries. Any copy may, with or without a role: the receiver verifies them.
+func (r *Replica) HandleEntryRequest(from proto.NodeID, request *proto.EntryRequest) {
+	reply := proto.EntryReply{Partition: r.partition, Epoch: request.Epoch}
+	var size int64
+	if request.After < r.log.getBase() {
+		reply.Checkpoint = r.log.manifest
+	} else if reply.Entries = r.log.getIntactSlice(request.After, request.Through, maxDonationSize); len(reply.Entries) > 0 {
+		size = r.log.getSize(request.After, reply.Entries[len(reply.Entries)-1].Decree)
+	}
+	outbox := r.env.GetOutbox(from, size)
+	outbox.EntryReplies = append(outbox.EntryReplies, reply)
+}
+
+// HandleEntryReply uses the part of a donation that belongs to the sealed history.
+func (r *Replica) HandleEntryReply(from proto.NodeID, reply *proto.EntryReply) {
+	assembly := r.assembly
+	if assembly == nil || assembly.complete || reply.Epoch != r.grant.Since || len(assembly.donors) == 0 || assembly.donors[0] != from {
+		return
+	}
+	if reply.Checkpoint != nil && !r.record.IsVoid(reply.Checkpoint.Position) && reply.Checkpoint.Position.Decree > r.log.getIntactEnd() {
+		r.fetchCheckpoint(reply.Checkpoint, from, transfer.Recovery, r.continueAssembly)
+		return
+	}
+	entries := reply.Entries
+	if index := slices.IndexFunc(entries, func(entry proto.Entry) bool {
+		return entry.Decree > assembly.target.Decree || r.record.IsVoid(entry.Position())
+	}); index >= 0 {
+		entries = entries[:index]
+	}
+	result := r.acceptEntries(entries)
+	r.env.CountCopied(result.size)
+	if result.size > 0 {
+		assembly.failureCount = 0
+	} else {
+		assembly.donors = assembly.donors[1:]
+		if assembly.failureCount++; assembly.failureCount >= len(r.record.Copies) {
+			return // Every donor has been asked; tickAssembly starts over.
+		}
+	}
+	r.continueAssembly()
+}

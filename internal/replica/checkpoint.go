@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/recovery"
+	"github.com/pinecrest-freight/salvor/internal/table"
+	"github.com/pinecrest-freight/salvor/internal/transfer"
+)
+
+const (
+	// sequencesPerJob is the number of file sequences reserved for one flush or compaction.
+	sequencesPerJob = 16
+	// jobRetryInterval is the pause after a failed flush or compaction.
+	jobRetryInterval = time.Second
+)
+
+// tableJob is a flush or a compaction. Its output is offered to the followers, and then installed.
+type tableJob struct {
+	// offer has no Manifest while the tables are being written.
+	offer     proto.Offer
+	offeredAt time.Duration
+	// base is the manifest whose tables a flush's output may keep.
+	base *proto.Manifest
+	// compaction is the result of a compaction.
+	compaction table.Compaction
+}
+
+// checkpointState runs at most one flush and one compaction of a primary.
+type checkpointState struct {
+	flush, compaction *tableJob
+	// requested is set when a flush should start.
+	requested bool
+	// mayNeedCompaction is set by each install.
+	mayNeedCompaction bool
+	// installDecree is the decree of the last install entry. No job starts before it is committed.
+	installDecree proto.Decree
+	lastSequence  uint64
+	retryAt       time.Duration
+}
+
+func (s *checkpointState) listOffers() (offers []proto.Offer) {
+	for _, job := range []*tableJob{s.flush, s.compaction} {
+		if job != nil && job.offer.Manifest != nil {
+			offers = append(offers, job.offer)
+		}
+	}
+	return offers
+}
+
+// isOverdue reports whether follower has lacked an offer for long enough to repeat it.
+func (s *checkpointState) isOverdue(follower *progress, now time.Duration) bool {
+	for _, job := range []*tableJob{s.flush, s.compaction} {
+		if job != nil && job.offer.Manifest != nil && now-job.offeredAt > retryInterval && !slices.Contains(follower.fetched, job.offer.ID) {
+			return true
+		}
+	}
+	return false
+}
+
+// RequestCheckpoint asks for the committed entries to be flushed to tables. A backup passes the request to
+// its primary.
+func (r *Replica) RequestCheckpoint() {
+	switch {
+	case r.primary != nil && r.primary.checkpoints.flush == nil:
+		r.primary.checkpoints.requested = true
+		r.advanceCheckpoints()
+	case r.follower != nil && len(r.tables.installs) == 0:
+		r.follower.next.Flush = true
+		r.forceAck()
+	}
+}
+
+// HasUnflushedWrites reports whether a write up to the decree through is in no table.
+func (r *Replica) HasUnflushedWrites(through proto.Decree) bool {
+	return slices.ContainsFunc(r.log.entries[:r.log.countThrough(through)], func(entry proto.Entry) bool { return entry.Kind != proto.EntryInstall })
+}
+
+// hasAcceptedLoss reports whether the manifest still needs a block whose loss has been approved.
+func (r *Replica) hasAcceptedLoss() bool {
+	return len(r.record.AcceptedBlocks) > 0 && slices.ContainsFunc(r.getLostBlocks(), func(block proto.LostBlock) bool {
+		_, accepted := slices.BinarySearchFunc(r.record.AcceptedBlocks, block, recovery.CompareBlocks)
+		return accepted
+	})
+}
+
+// advanceCheckpoints installs the output that every awaited follower holds, or else starts a job.
+func (r *Replica) advanceCheckpoints() {
+	state := &r.primary.checkpoints
+	if state.installDecree > r.committed {
+		return
+	}
+	switch {
+	case r.isFetchedByAll(state.flush):
+		if r.installManifest(state.flush.offer.Manifest) {
+			state.flush = nil
+		}
+	case state.flush != nil:
+	case r.isFetchedByAll(state.compaction):
+		if manifest, applies := state.compaction.compaction.Apply(r.log.manifest); !applies || r.installManifest(manifest) {
+			state.compaction = nil
+		}
+	case (state.requested || state.mayNeedCompaction || len(r.record.AcceptedBlocks) > 0) && r.env.Now() >= state.retryAt:
+		if state.mayNeedCompaction && state.compaction == nil && transfer.NeedsCompaction(r.log.manifest) {
+			r.startCompaction()
+		}
+		if state.requested && r.HasUnflushedWrites(r.committed) || r.hasAcceptedLoss() {
+			r.startFlush()
+		}
+		state.requested, state.mayNeedCompaction = false, false
+	}
+}
+
+func (r *Replica) isFetchedByAll(job *tableJob) bool {
+	return job != nil && job.offer.Manifest != nil && !slices.ContainsFunc(r.primary.followers, func(follower *progress) bool {
+		return follower.awaited && !slices.Contains(follower.fetched, job.offer.ID)
+	})
+}
+
+// installManifest appends the install entry of manifest, unless the decree limit is reached.
+func (r *Replica) installManifest(manifest *proto.Manifest) bool {
+	defer r.maybeRequestLimit()
+	if !r.canAssignDecree() {
+		return false
+	}
+	state := &r.primary.checkpoints
+	state.installDecree = r.assignDecree(proto.Entry{Kind: proto.EntryInstall, Key: proto.Append(nil, manifest)})
+	state.mayNeedCompaction = true
+	return true
+}
+
+// newJob returns a job and the identifier of its first file.
+func (r *Replica) newJob() (*tableJob, proto.FileID) {
+	state := &r.primary.checkpoints
+	state.lastSequence += sequencesPerJob
+	return &tableJob{offer: proto.Offer{ID: state.lastSequence}}, proto.FileID{Ballot: r.grantBallot, Sequence: state.lastSequence}
+}
+
+func (r *Replica) startFlush() {
+	primary, count := r.primary, r.log.countThrough(r.committed)
+	job, fileID := r.newJob()
+	request := transfer.BuildRequest{
+		Base: r.log.manifest, Entries: r.log.entries[:count], ID: fileID, Accepted: r.record.AcceptedBlocks,
+		Position: r.log.getPrefixPosition(count), Time: r.log.manifest.Time,
+	}
+	if count > 0 {
+		request.Time = r.log.entries[count-1].Time
+	}
+	job.base, primary.checkpoints.flush = request.Base, job
+	r.env.Tables.Build(r.partition, request, func(manifest *proto.Manifest, err error) {
+		r.finishJob(primary, &primary.checkpoints.flush, manifest, err)
+	})
+}
+
+func (r *Replica) startCompaction() {
+	primary := r.primary
+	job, fileID := r.newJob()
+	primary.checkpoints.compaction = job
+	r.env.Tables.Compact(r.partition, r.log.manifest, fileID, r.record.AcceptedBlocks, func(compaction table.Compaction, err error) {
+		job.compaction = compaction
+		r.finishJob(primary, &primary.checkpoints.compaction, &proto.Manifest{Files: compaction.Output}, err)
+	})
+}
+
+// finishJob offers the tables that the job in slot wrote, if primary is still the replica's role.
+func (r *Replica) finishJob(primary *primaryState, slot **tableJob, output *proto.Manifest, err error) {
+	if r.primary != primary {
+		return
+	}
+	if err != nil {
+		r.env.ReportError(r.partition, fmt.Errorf("write tables: %w", err))
+		*slot, primary.checkpoints.retryAt = nil, r.env.Now()+jobRetryInterval
+		return
+	}
+	(*slot).offer.Manifest, (*slot).offeredAt = output, r.env.Now()
+	for _, follower := range primary.followers {
+		follower.offersChanged = true
+	}
+	r.env.ScheduleFlush(r)
+}

@@ -1,0 +1,37 @@
+package replica
+
+import "github.com/pinecrest-freight/salvor/internal/proto"
+
+// maxEvidenceKeys bounds the keys that one replica contributes to a loss report.
+const maxEvidenceKeys = 1000
+
+// GetEvidence describes what the replica holds.
+func (r *Replica) GetEvidence(epoch proto.Epoch, member proto.Member) proto.Evidence {
+	log := &r.log
+	evidence := proto.Evidence{
+		Partition: r.partition, Epoch: epoch, Member: member,
+		Promised:   r.promised,
+		Checkpoint: log.manifest.Position, CheckpointTime: log.manifest.Time,
+		Committed:     log.getPrefixPosition(log.countThrough(r.committed)),
+		Tail:          r.env.Identity.GetTail(r.tailEpoch),
+		PrimaryBallot: r.primaryBallot,
+		LostBlocks:    r.getLostBlocks(),
+	}
+	for index := range log.entries {
+		entry := &log.entries[index]
+		damaged := len(log.damaged) > 0 && log.isDamaged(entry.Decree)
+		last := len(evidence.Spans) - 1
+		if last < 0 || evidence.Spans[last].Last.Ballot != entry.Ballot || evidence.Spans[last].Damaged != damaged {
+			evidence.Spans, last = append(evidence.Spans, proto.Span{First: entry.Decree, Damaged: damaged}), last+1
+		}
+		evidence.Spans[last].Last, evidence.Spans[last].Time = entry.Position(), entry.Time
+		if len(log.damaged) > 0 && entry.Decree >= log.damaged[0] && entry.Kind != proto.EntryInstall && len(evidence.Keys) < maxEvidenceKeys {
+			evidence.Keys = append(evidence.Keys, proto.KnownKey{Ballot: entry.Ballot, Decree: entry.Decree, Key: entry.Key})
+		}
+	}
+	return evidence
+}
+
+func (r *Replica) getLostBlocks() []proto.LostBlock {
+	return r.env.Tables.GetLostBlocks(r.partition, r.log.manifest)
+}

@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/transfer"
+	"github.com/pinecrest-freight/salvor/internal/wal"
+)
+
+// followerState is the state of a backup or a learner.
+type followerState struct {
+	primary proto.Copy
+	// grantLSN locates the state that a learner stored with its grant. It sends nothing before that is
+	// durable, so a primary never starts to wait for a stuck disk.
+	grantLSN wal.LSN
+	// next holds the flags and the check number of the next Ack, which is due if pending is set.
+	next    proto.Ack
+	pending bool
+	// acknowledged is the Prepared of the last Ack.
+	acknowledged proto.Decree
+}
+
+func (r *Replica) becomeFollower() {
+	r.follower = &followerState{primary: *r.record.FindServer()}
+	if r.grant.Role == proto.RoleLearner {
+		// A learner is no witness until it holds every committed entry, whatever its log lost before.
+		r.tailEpoch = r.env.Identity.TailEpoch
+		r.saveState()
+		r.follower.grantLSN = r.stateLSN
+	}
+	r.requestResend()
+}
+
+// requestResend tells the primary to continue from the end of the intact prefix.
+func (r *Replica) requestResend() {
+	r.follower.next.Resend = true
+	r.forceAck()
+}
+
+func (r *Replica) forceAck() {
+	r.follower.pending = true
+	r.env.ScheduleFlush(r)
+}
+
+// scheduleAck sends an Ack if one is due or the prepared point has advanced.
+func (r *Replica) scheduleAck() {
+	if r.follower.pending || r.prepared > r.follower.acknowledged {
+		r.forceAck()
+	}
+}
+
+func (r *Replica) sendAck() {
+	follower := r.follower
+	if !follower.pending || r.durableLSN < follower.grantLSN {
+		return
+	}
+	ack := follower.next
+	ack.Partition, ack.Ballot, ack.Prepared, ack.Received = r.partition, r.grantBallot, r.prepared, r.log.getIntactEnd()
+	ack.DamagedThrough = r.log.getDamagedThrough()
+	for _, offer := range r.tables.offers {
+		if offer.done {
+			ack.Fetched = append(ack.Fetched, offer.id)
+		}
+	}
+	outbox := r.env.GetOutbox(follower.primary.Node, 0)
+	outbox.Acks = append(outbox.Acks, ack)
+	follower.next, follower.pending, follower.acknowledged = proto.Ack{Check: ack.Check}, false, r.prepared
+}
+
+// HandlePrepare accepts a message from the run that holds the primary role under this replica's ballot (I3).
+func (r *Replica) HandlePrepare(from proto.NodeID, run proto.RunID, prepare *proto.Prepare) {
+	follower := r.follower
+	if follower == nil || prepare.Ballot != r.grantBallot || from != follower.primary.Node || run != follower.primary.Run {
+		return
+	}
+	if prepare.Check > follower.next.Check {
+		follower.next.Check = prepare.Check
+		r.forceAck()
+	}
+	if !r.env.HasSpace() {
+		return
+	}
+	if prepare.Checkpoint != nil {
+		if prepare.Checkpoint.Position.Decree > r.log.getIntactEnd() {
+			r.fetchCheckpoint(prepare.Checkpoint, from, transfer.CatchUp, r.requestResend)
+			return
+		}
+		r.requestResend()
+	}
+	result := r.acceptEntries(prepare.Entries)
+	if r.grant.Role == proto.RoleLearner {
+		r.env.CountCopied(result.size)
+	}
+	if result.diverged != 0 {
+		if r.grant.Role == proto.RoleBackup {
+			return // A witness keeps its log. The primary drops it, and it resets as a learner.
+		}
+		r.resetDivergedLog(result.diverged)
+	}
+	if prepare.Probe || result.gap || result.repaired || result.diverged != 0 {
+		r.requestResend()
+	}
+	r.advanceCommitted(r.log.getPrefixPosition(r.log.countThrough(min(prepare.Committed, r.log.getIntactEnd()))).Decree)
+	if len(prepare.Offers) > 0 {
+		r.fetchOffers(prepare.Offers, from)
+	}
+}
+
+// fetchOffers starts to fetch the new offers, and forgets those that the primary no longer lists.
+func (r *Replica) fetchOffers(offers []proto.Offer, source proto.NodeID) {
+	r.tables.offers = slices.DeleteFunc(r.tables.offers, func(fetch *tableFetch) bool {
+		withdrawn := !slices.ContainsFunc(offers, func(offer proto.Offer) bool { return offer.ID == fetch.id })
+		if withdrawn {
+			fetch.cancel()
+		}
+		return withdrawn
+	})
+	for _, offer := range offers {
+		if offer.Manifest == nil || slices.ContainsFunc(r.tables.offers, func(fetch *tableFetch) bool { return fetch.id == offer.ID }) {
+			continue
+		}
+		fetch := r.startFetch(offer.Manifest, source, transfer.Checkpoint, func(fetch *tableFetch) {
+			if fetch.done {
+				r.forceAck()
+			} else {
+				r.tables.offers = slices.DeleteFunc(r.tables.offers, func(other *tableFetch) bool { return other == fetch })
+			}
+		})
+		fetch.id = offer.ID
+		r.tables.offers = append(r.tables.offers, fetch)
+	}
+}

@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/wal"
+)
+
+// entryOverhead approximates the memory that an entry takes besides its key and value.
+const entryOverhead = 128
+
+// slot is the local state of one entry.
+type slot struct {
+	lsn wal.LSN
+	// end is the cumulative size of the entries through this one.
+	end int64
+}
+
+// entryLog is a replica's checkpoint and every entry after it.
+type entryLog struct {
+	manifest *proto.Manifest
+	// entries is in decree order. Intact elements are never modified, so subslices can be shared.
+	entries []proto.Entry
+	slots   []slot
+	// start is the cumulative size before entries[0].
+	start int64
+	// damaged lists, in order, the decrees of the entries whose values are lost.
+	damaged []proto.Decree
+}
+
+func getEntrySize(entry *proto.Entry) int64 {
+	return int64(len(entry.Key) + len(entry.Value) + entryOverhead)
+}
+
+// cloneEntry copies entry's key and value into one allocation, so that it does not pin their buffer.
+func cloneEntry(entry *proto.Entry) proto.Entry {
+	clone := *entry
+	buffer := append(append(make([]byte, 0, len(entry.Key)+len(entry.Value)), entry.Key...), entry.Value...)
+	clone.Key, clone.Value = buffer[:len(entry.Key):len(entry.Key)], buffer[len(entry.Key):]
+	return clone
+}
+
+func (l *entryLog) getBase() proto.Decree { return l.manifest.Position.Decree }
+
+// countThrough returns the number of entries whose decree is at most decree.
+func (l *entryLog) countThrough(decree proto.Decree) int {
+	count := len(l.entries)
+	if count == 0 || decree >= l.entries[count-1].Decree {
+		return count
+	}
+	// Decrees are consecutive except after an approved loss.
+	if distance := l.entries[count-1].Decree - decree; distance < proto.Decree(count) {
+		if index := count - 1 - int(distance); l.entries[index].Decree == decree {
+			return index + 1
+		}
+	}
+	index, _ := slices.BinarySearchFunc(l.entries, decree+1, func(entry proto.Entry, target proto.Decree) int {
+		return cmp.Compare(entry.Decree, target)
+	})
+	return index
+}
+
+// getPrefixPosition returns the position of the history that ends with the first count entries.
+func (l *entryLog) getPrefixPosition(count int) proto.Position {
+	if count == 0 {
+		return l.manifest.Position
+	}
+	return l.entries[count-1].Position()
+}
+
+func (l *entryLog) getLast() proto.Position { return l.getPrefixPosition(len(l.entries)) }
+
+// getIntactEnd returns the last decree before the first damaged entry.
+func (l *entryLog) getIntactEnd() proto.Decree {
+	if len(l.damaged) == 0 {
+		return l.getLast().Decree
+	}
+	return l.getPrefixPosition(l.countThrough(l.damaged[0]) - 1).Decree
+}
+
+// getDamagedThrough returns the last decree of the first run of damaged entries, or 0.
+func (l *entryLog) getDamagedThrough() (through proto.Decree) {
+	for index, decree := range l.damaged {
+		if index > 0 && decree != through+1 {
+			break
+		}
+		through = decree
+	}
+	return through
+}
+
+func (l *entryLog) isDamaged(decree proto.Decree) bool {
+	_, found := slices.BinarySearch(l.damaged, decree)
+	return found
+}
+
+func (l *entryLog) getPrefixSize(count int) int64 {
+	if count == 0 {
+		return l.start
+	}
+	return l.slots[count-1].end
+}
+
+// getSize returns the size of the entries after the decree after, up to the decree through.
+func (l *entryLog) getSize(after, through proto.Decree) int64 {
+	return l.getPrefixSize(l.countThrough(through)) - l.getPrefixSize(l.countThrough(after))
+}
+
+// getIntactSlice returns the entries after the decree after, up to through or the next damaged entry. It
+// ends with the entry that reaches maxSize.
+func (l *entryLog) getIntactSlice(after, through proto.Decree, maxSize int64) []proto.Entry {
+	if index, _ := slices.BinarySearch(l.damaged, after+1); index < len(l.damaged) {
+		through = min(through, l.damaged[index]-1)
+	}
+	first := l.countThrough(after)
+	end, limit := first, l.countThrough(through)
+	for end < limit && l.getPrefixSize(end)-l.getPrefixSize(first) < maxSize {
+		end++
+	}
+	return l.entries[first:end:end]
+}
+
+func (l *entryLog) appendEntry(entry proto.Entry, lsn wal.LSN) {
+	l.slots = append(l.slots, slot{lsn: lsn, end: l.getPrefixSize(len(l.entries)) + getEntrySize(&entry)})
+	l.entries = append(l.entries, entry)
+}
+
+// repairEntry replaces the damaged entry at index. The caller then calls recomputeSizes.
+func (l *entryLog) repairEntry(index int, entry proto.Entry, lsn wal.LSN) {
+	l.entries[index], l.slots[index].lsn = entry, lsn
+	l.damaged = slices.DeleteFunc(l.damaged, func(decree proto.Decree) bool { return decree == entry.Decree })
+}
+
+func (l *entryLog) recomputeSizes() {
+	for index := range l.entries {
+		l.slots[index].end = l.getPrefixSize(index) + getEntrySize(&l.entries[index])
+	}
+}
+
+// truncate removes and returns the entries beyond the decree keep.
+func (l *entryLog) truncate(keep proto.Decree) []proto.Entry {
+	count := l.countThrough(keep)
+	removed := l.entries[count:]
+	// The full slice expression makes the next append copy, so that shared subslices stay intact.
+	l.entries, l.slots = l.entries[:count:count], l.slots[:count]
+	l.damaged = slices.DeleteFunc(l.damaged, func(decree proto.Decree) bool { return decree > keep })
+	return removed
+}
+
+// setManifest replaces the checkpoint, and releases the entries that the new one covers.
+func (l *entryLog) setManifest(manifest *proto.Manifest) {
+	l.manifest = manifest
+	if count := l.countThrough(l.getBase()); count > 0 {
+		l.start = l.getPrefixSize(count)
+		l.entries, l.slots = slices.Clone(l.entries[count:]), slices.Clone(l.slots[count:])
+		l.damaged = slices.DeleteFunc(l.damaged, func(decree proto.Decree) bool { return decree <= l.getBase() })
+	}
+}

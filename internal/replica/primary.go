@@ -1,0 +1,254 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+const (
+	// backupWindow and learnerWindow bound the bytes of entries in flight to one follower.
+	backupWindow  = 4 << 20
+	learnerWindow = 256 << 10
+	// nearlyCurrentSize is the lag in bytes below which a primary starts to wait for a learner.
+	nearlyCurrentSize = 256 << 10
+)
+
+// progress is a primary's view of one backup or learner.
+type progress struct {
+	grant proto.Copy
+	// awaited is set while every commit waits for the follower. It is set for each backup, and stays set
+	// for a learner until the record excludes it (I2).
+	awaited bool
+	// streaming is set while sent is believed to continue the follower's log.
+	streaming                bool
+	sent, received, prepared proto.Decree
+	sentCommitted            proto.Decree
+	sentCheck, check         uint64
+	// offersChanged is set when the next Prepare must list the offers.
+	offersChanged bool
+	fetched       []uint64
+	// suspected is set once the primary asks to drop the follower.
+	suspected bool
+	// advancedAt is when the follower last advanced or had nothing to do. probedAt is the last probe.
+	advancedAt, probedAt time.Duration
+}
+
+// primaryState is the state of the primary role.
+type primaryState struct {
+	followers []*progress
+	writes    writeQueue
+	reads     readQueue
+	limit     limitTracker
+
+	checkpoints checkpointState
+}
+
+func (r *Replica) becomePrimary() {
+	r.primary, r.primaryBallot = &primaryState{}, r.grantBallot
+	r.primary.limit.start(r.env.Now(), r.getNextDecree()-1)
+	r.applyInstalls()
+}
+
+// updateFollowers makes the followers match the record.
+func (r *Replica) updateFollowers() {
+	primary, now := r.primary, r.env.Now()
+	var followers []*progress
+	for _, grant := range r.record.Copies {
+		if grant.Role != proto.RoleBackup && grant.Role != proto.RoleLearner {
+			continue
+		}
+		index := slices.IndexFunc(primary.followers, func(known *progress) bool {
+			return known.grant.Node == grant.Node && known.grant.Since == grant.Since
+		})
+		follower := &progress{advancedAt: now}
+		switch {
+		case index >= 0:
+			follower = primary.followers[index]
+		case grant.Role == proto.RoleBackup:
+			// The record opened with this backup, so it holds exactly the sealed position.
+			sealed := r.record.LastSeal().Position.Decree
+			follower.awaited, follower.streaming = true, true
+			follower.sent, follower.received, follower.prepared, follower.sentCommitted = sealed, sealed, sealed, sealed
+		}
+		follower.grant = grant
+		if index < 0 && !follower.streaming {
+			r.sendProbe(follower)
+		}
+		followers = append(followers, follower)
+	}
+	primary.followers = followers
+	r.maybeCommit()
+	r.releaseReads()
+	r.advanceCheckpoints()
+	r.env.ScheduleFlush(r)
+}
+
+// sendPrepare completes prepare with the primary's state and queues it.
+func (r *Replica) sendPrepare(follower *progress, prepare proto.Prepare, size int64) {
+	prepare.Partition, prepare.Ballot, prepare.Committed, prepare.Check = r.partition, r.grantBallot, r.committed, r.primary.reads.check
+	if follower.awaited && (follower.offersChanged || prepare.Probe) {
+		prepare.Offers = r.primary.checkpoints.listOffers()
+	}
+	follower.sentCommitted, follower.sentCheck, follower.offersChanged = r.committed, prepare.Check, false
+	outbox := r.env.GetOutbox(follower.grant.Node, size)
+	outbox.Prepares = append(outbox.Prepares, prepare)
+}
+
+func (r *Replica) sendProbe(follower *progress) {
+	follower.probedAt = r.env.Now()
+	r.sendPrepare(follower, proto.Prepare{Probe: true}, 0)
+}
+
+// sendEntries sends up to maxSize bytes of the entries after follower.sent, up to the decree through.
+func (r *Replica) sendEntries(follower *progress, through proto.Decree, maxSize int64) {
+	if follower.sent < r.log.getBase() {
+		follower.streaming = false
+		r.sendPrepare(follower, proto.Prepare{Checkpoint: r.log.manifest}, 0)
+		return
+	}
+	if entries := r.log.getIntactSlice(follower.sent, through, maxSize); len(entries) > 0 {
+		after := follower.sent
+		follower.sent = entries[len(entries)-1].Decree
+		r.sendPrepare(follower, proto.Prepare{Entries: entries}, r.log.getSize(after, follower.sent))
+	}
+}
+
+func (r *Replica) sendPrepares() {
+	r.primary.reads.startCheck()
+	last := r.log.getLast().Decree
+	for _, follower := range r.primary.followers {
+		if follower.streaming && follower.sent < last {
+			window := int64(learnerWindow)
+			if follower.awaited {
+				window = backupWindow
+			}
+			r.sendEntries(follower, last, window-r.log.getSize(follower.received, follower.sent))
+		}
+		if follower.awaited && (follower.offersChanged || follower.sentCheck < r.primary.reads.check) {
+			r.sendPrepare(follower, proto.Prepare{}, 0)
+		}
+	}
+}
+
+// HandleAck accepts the state of a run that holds a follower role under this primary's ballot.
+func (r *Replica) HandleAck(from proto.NodeID, run proto.RunID, ack *proto.Ack) {
+	if r.primary == nil || ack.Ballot != r.grantBallot || ack.Received > r.log.getLast().Decree {
+		return
+	}
+	index := slices.IndexFunc(r.primary.followers, func(known *progress) bool { return known.grant.Node == from && known.grant.Run == run })
+	if index < 0 {
+		return
+	}
+	follower := r.primary.followers[index]
+	if ack.Prepared > follower.prepared || ack.Check > follower.check {
+		follower.advancedAt = r.env.Now()
+	}
+	wasCurrent := follower.awaited && follower.prepared >= r.committed
+	if follower.awaited {
+		follower.prepared = max(follower.prepared, ack.Prepared)
+	} else {
+		follower.prepared = ack.Prepared // A learner may have reset its log.
+	}
+	follower.received, follower.sent = ack.Received, max(follower.sent, ack.Received)
+	follower.check, follower.fetched = max(follower.check, ack.Check), ack.Fetched
+	if ack.Resend {
+		follower.sent, follower.streaming = ack.Received, ack.DamagedThrough == 0
+		if !follower.streaming {
+			r.sendEntries(follower, ack.DamagedThrough, learnerWindow)
+		}
+	}
+	if !follower.awaited && follower.streaming && follower.prepared >= r.log.getBase() && r.log.getSize(follower.prepared, r.committed) < nearlyCurrentSize {
+		follower.awaited, follower.offersChanged, follower.advancedAt = true, true, r.env.Now()
+	}
+	if !wasCurrent && r.isPromotable(follower) {
+		r.env.ScheduleChanges(r)
+	}
+	if ack.Flush {
+		r.RequestCheckpoint()
+	}
+	r.maybeCommit()
+	r.releaseReads()
+	r.advanceCheckpoints()
+	if follower.sent < r.log.getLast().Decree || follower.offersChanged || follower.sentCheck < r.primary.reads.check {
+		r.env.ScheduleFlush(r)
+	}
+}
+
+// isPromotable reports whether follower is a learner that holds every committed entry, and will hold
+// every later one (I2).
+func (r *Replica) isPromotable(follower *progress) bool {
+	return follower.grant.Role == proto.RoleLearner && follower.awaited && follower.prepared >= r.committed
+}
+
+// maybeCommit commits the entries that the primary and every awaited follower hold durably (I1).
+func (r *Replica) maybeCommit() {
+	decree := r.prepared
+	for _, follower := range r.primary.followers {
+		if follower.awaited {
+			decree = min(decree, follower.prepared)
+		}
+	}
+	if decree > r.committed {
+		// Writes are answered first: a delete looks at the state before it, which an install could replace.
+		r.acknowledgeWrites(decree)
+		r.advanceCommitted(decree)
+		r.advanceCheckpoints()
+	}
+}
+
+// HandlePeerFailure reports that the connection to node broke.
+func (r *Replica) HandlePeerFailure(node proto.NodeID) {
+	if r.primary == nil {
+		return
+	}
+	for _, follower := range r.primary.followers {
+		if follower.grant.Node == node {
+			r.suspectFollower(follower)
+		}
+	}
+}
+
+func (r *Replica) suspectFollower(follower *progress) {
+	if follower.awaited && !follower.suspected {
+		follower.suspected = true
+		r.env.ScheduleChanges(r)
+	}
+}
+
+func (r *Replica) tickPrimary(now time.Duration) {
+	primary := r.primary
+	for _, follower := range primary.followers {
+		behind := follower.prepared < r.log.getLast().Decree || follower.awaited && follower.check < primary.reads.check
+		if !behind && follower.awaited {
+			follower.advancedAt = now
+		}
+		if now-follower.advancedAt > r.env.StallTimeout {
+			r.suspectFollower(follower)
+		}
+		needsProbe := now-follower.advancedAt > retryInterval || follower.awaited && primary.checkpoints.isOverdue(follower, now)
+		if needsProbe && now-follower.probedAt > retryInterval {
+			r.sendProbe(follower)
+		} else if follower.streaming && follower.sentCommitted < r.committed {
+			r.sendPrepare(follower, proto.Prepare{}, 0)
+		}
+	}
+	primary.limit.sample(now, r.getNextDecree()-1, 2*r.env.IsolationTimeout)
+	r.expireRequests(now)
+	r.advanceCheckpoints()
+}
+
+func (r *Replica) listPrimaryChanges(add func(proto.ChangeRequest)) {
+	for _, follower := range r.primary.followers {
+		switch {
+		case follower.suspected:
+			add(proto.ChangeRequest{Kind: proto.ChangeDrop, Node: follower.grant.Node, Since: follower.grant.Since})
+		case r.isPromotable(follower):
+			add(proto.ChangeRequest{Kind: proto.ChangePromote, Node: follower.grant.Node, Since: follower.grant.Since})
+		}
+	}
+	if limit, needed := r.getNeededLimit(); needed {
+		add(proto.ChangeRequest{Kind: proto.ChangeLimit, Decree: limit})
+	}
+}

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+	"unsafe"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/table"
+	"github.com/pinecrest-freight/salvor/internal/transfer"
+)
+
+// memoryIndex is the memory table: it maps each key to its newest entry. It is extended only when a read
+// needs it, so backups and write-only partitions never pay for it.
+type memoryIndex struct {
+	// positions holds indexes into the log's entries, of which it covers the first count.
+	positions map[string]int
+	count     int
+}
+
+// unconfirmedRead is the answer to a read, held until every backup has echoed check.
+type unconfirmedRead struct {
+	caller   Caller
+	response proto.Response
+	check    uint64
+	since    time.Duration
+}
+
+// readQueue confirms a primary's ballot with its backups while the node has no lease.
+type readQueue struct {
+	// check is the newest check number that has been sent.
+	check       uint64
+	unconfirmed []unconfirmedRead
+}
+
+// startCheck takes a new check number if a read needs one.
+func (q *readQueue) startCheck() {
+	if count := len(q.unconfirmed); count > 0 {
+		q.check = q.unconfirmed[count-1].check
+	}
+}
+
+// lookUpKey calls done, at once or later, with key's value as of the decree through. Successive calls must
+// not lower through.
+func (r *Replica) lookUpKey(key []byte, through proto.Decree, done func(value []byte, found bool, err error)) {
+	index := &r.index
+	if index.positions == nil {
+		index.positions = make(map[string]int)
+	}
+	for end := r.log.countThrough(through); index.count < end; index.count++ {
+		if entry := &r.log.entries[index.count]; entry.Kind != proto.EntryInstall {
+			index.positions[unsafe.String(unsafe.SliceData(entry.Key), len(entry.Key))] = index.count // Keys are immutable.
+		}
+	}
+	if position, found := index.positions[string(key)]; found {
+		entry := &r.log.entries[position]
+		done(entry.Value, entry.Kind == proto.EntrySet, nil)
+	} else if len(r.log.manifest.Files) == 0 {
+		done(nil, false, nil)
+	} else {
+		r.env.Tables.Get(r.partition, r.log.manifest, key, done)
+	}
+}
+
+// startRead reads the committed state as of now.
+func (r *Replica) startRead(caller Caller, request *proto.Request) {
+	ballot := r.grantBallot
+	if request.Operation == proto.OperationScan {
+		r.scanKeys(request.Key, request.Limit, func(response proto.Response, err error) { r.finishRead(caller, ballot, response, err) })
+		return
+	}
+	withValue := request.Operation == proto.OperationGet
+	r.lookUpKey(request.Key, r.committed, func(value []byte, found bool, err error) {
+		response := proto.Response{Found: found}
+		if withValue {
+			response.Value = value
+		}
+		r.finishRead(caller, ballot, response, err)
+	})
+}
+
+// finishRead answers a read that began under ballot, once no later primary can have served before it began.
+func (r *Replica) finishRead(caller Caller, ballot proto.Ballot, response proto.Response, err error) {
+	switch {
+	case !r.isServing() || r.grantBallot != ballot:
+		r.refuse(caller, proto.StatusWrongNode, "the primary changed")
+	case errors.Is(err, transfer.ErrDamaged):
+		r.env.ScheduleChanges(r)
+		r.refuse(caller, proto.StatusDamaged, err.Error())
+	case err != nil:
+		r.refuse(caller, proto.StatusTryAgain, err.Error())
+	case r.env.HasLease():
+		r.env.Respond(caller, response)
+	case r.primary == nil:
+		r.refuse(caller, proto.StatusTryAgain, "the lone reader has no lease")
+	default:
+		reads := &r.primary.reads
+		reads.unconfirmed = append(reads.unconfirmed, unconfirmedRead{caller, response, reads.check + 1, r.env.Now()})
+		r.env.ScheduleFlush(r)
+	}
+}
+
+// releaseReads answers the reads whose check every awaited follower has echoed.
+func (r *Replica) releaseReads() {
+	reads := &r.primary.reads
+	if len(reads.unconfirmed) == 0 || r.env.IsIsolated() {
+		return
+	}
+	confirmed := reads.check
+	for _, follower := range r.primary.followers {
+		if follower.awaited {
+			confirmed = min(confirmed, follower.check)
+		}
+	}
+	for len(reads.unconfirmed) > 0 && reads.unconfirmed[0].check <= confirmed {
+		r.env.Respond(reads.unconfirmed[0].caller, reads.unconfirmed[0].response)
+		reads.unconfirmed = reads.unconfirmed[1:]
+	}
+}
+
+// scanKeys lists up to limit committed keys from start on.
+func (r *Replica) scanKeys(start []byte, limit int, done func(proto.Response, error)) {
+	entries := r.log.entries[:r.log.countThrough(r.committed)]
+	r.env.Tables.Scan(r.partition, r.log.manifest, start, limit, false, func(pairs []table.Pair, err error) {
+		var response proto.Response
+		r.env.Go(func() { response = mergeKeys(pairs, entries, start, limit) }, func() { done(response, err) })
+	})
+}
+
+// mergeKeys applies entries to the first limit keys of the tables from start on.
+func mergeKeys(pairs []table.Pair, entries []proto.Entry, start []byte, limit int) proto.Response {
+	live := make(map[string]struct{}, len(pairs))
+	for _, pair := range pairs {
+		live[string(pair.Key)] = struct{}{}
+	}
+	var response proto.Response
+	var end []byte // The last key that this page covers, if response.Found is set.
+	if len(pairs) == limit {
+		response.Found, end = true, pairs[limit-1].Key
+	}
+	for index := range entries {
+		switch entry := &entries[index]; {
+		case entry.Kind == proto.EntryInstall || bytes.Compare(entry.Key, start) < 0 || response.Found && bytes.Compare(entry.Key, end) > 0:
+		case entry.Kind == proto.EntrySet:
+			live[string(entry.Key)] = struct{}{}
+		default:
+			delete(live, string(entry.Key))
+		}
+	}
+	keys := slices.Sorted(maps.Keys(live))
+	if len(keys) > limit {
+		keys, response.Found, end = keys[:limit], true, []byte(keys[limit-1])
+	}
+	for _, key := range keys {
+		response.Keys = append(response.Keys, []byte(key))
+	}
+	if response.Found {
+		response.Value = append(slices.Clone(end), 0)
+	}
+	return response
+}

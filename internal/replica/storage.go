@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/wal"
+)
+
+func (r *Replica) appendRecord(header *proto.LogHeader, payload []byte) wal.LSN {
+	r.lastLSN = r.env.Append(r, header, payload)
+	return r.lastLSN
+}
+
+func (r *Replica) getState() *proto.ReplicaState {
+	return &proto.ReplicaState{
+		Partition: r.partition, Promised: r.promised, Manifest: r.log.manifest, Committed: r.committed, TailEpoch: r.tailEpoch,
+	}
+}
+
+func (r *Replica) saveState() {
+	r.stateLSN = r.appendRecord(&proto.LogHeader{State: r.getState()}, nil)
+}
+
+// getEntryHeader returns the log header of entry. It is valid until the next call on any replica of the node.
+func (r *Replica) getEntryHeader(entry *proto.Entry) *proto.LogHeader {
+	scratch := &r.env.scratch
+	scratch.entry = proto.EntryHeader{Partition: r.partition, Entry: *entry, Committed: r.committed}
+	scratch.entry.Entry.Value = nil
+	scratch.header = proto.LogHeader{Entry: &scratch.entry}
+	return &scratch.header
+}
+
+// appendEntry stores entry, which the replica now owns, at the end of the log.
+func (r *Replica) appendEntry(entry proto.Entry) {
+	r.log.appendEntry(entry, r.appendRecord(r.getEntryHeader(&entry), entry.Value))
+	r.trackInstall(&entry)
+}
+
+// acceptResult is the outcome of acceptEntries.
+type acceptResult struct {
+	// size is the size of the entries that were appended or repaired.
+	size     int64
+	repaired bool
+	// gap is set when an entry does not follow the end of the log.
+	gap bool
+	// diverged is the decree of an entry that contradicts the digest chain, or 0.
+	diverged proto.Decree
+}
+
+// acceptEntries appends the entries that extend the log and repairs those that are damaged in it. It uses
+// an entry only if its digest chains from the preceding entry of this log (P6).
+func (r *Replica) acceptEntries(entries []proto.Entry) (result acceptResult) {
+	for index := range entries {
+		entry := &entries[index]
+		isNew := entry.Decree > r.log.getLast().Decree
+		if !isNew && !r.log.isDamaged(entry.Decree) {
+			continue
+		}
+		count := r.log.countThrough(entry.Decree - 1)
+		previous := r.log.getPrefixPosition(count)
+		if entry.PreviousDecree() != previous.Decree {
+			result.gap = true
+			break
+		}
+		if entry.Digest != entry.ComputeDigest(r.partition, previous.Digest) || !isNew && entry.Position() != r.log.entries[count].Position() {
+			result.diverged = entry.Decree
+			break
+		}
+		if clone := cloneEntry(entry); isNew {
+			r.appendEntry(clone)
+		} else {
+			r.log.repairEntry(count, clone, r.appendRecord(r.getEntryHeader(entry), entry.Value))
+			result.repaired = true
+		}
+		result.size += getEntrySize(entry)
+	}
+	if result.repaired {
+		r.log.recomputeSizes()
+	}
+	return result
+}
+
+// AppendLiveRecords appends the records that a side file must hold to replace the log below cut.
+func (r *Replica) AppendLiveRecords(records []wal.Record, cut wal.LSN) []wal.Record {
+	if r.record != nil {
+		records = append(records, wal.Record{LSN: r.recordLSN, Header: proto.Append(nil, &proto.LogHeader{Record: r.record})})
+	}
+	records = append(records, wal.Record{LSN: r.stateLSN, Header: proto.Append(nil, &proto.LogHeader{State: r.getState()})})
+	for index := range r.log.entries {
+		if entry, lsn := &r.log.entries[index], r.log.slots[index].lsn; lsn < cut {
+			header := r.getEntryHeader(entry)
+			records = append(records, wal.Record{
+				LSN: lsn, Header: proto.Append(make([]byte, 0, len(entry.Key)+96), header), Payload: entry.Value, Damaged: r.log.isDamaged(entry.Decree),
+			})
+		}
+	}
+	return records
+}
+
+// Replay applies one stored record. A side file comes first, and may be newer than the records after it.
+func (r *Replica) Replay(record wal.Record, header *proto.LogHeader) {
+	switch {
+	case header.Entry != nil:
+		entry := header.Entry.Entry
+		entry.Value = record.Payload
+		r.replayEntry(cloneEntry(&entry), record)
+		r.committed = max(r.committed, header.Entry.Committed)
+	case header.State != nil && record.LSN >= r.stateLSN:
+		r.stateLSN, r.promised, r.tailEpoch = record.LSN, header.State.Promised, header.State.TailEpoch
+		r.committed = header.State.Committed
+		r.log.setManifest(header.State.Manifest)
+	case header.Truncation != nil:
+		r.applyTruncation(record.LSN, header.Truncation)
+	case header.Record != nil && record.LSN >= r.recordLSN:
+		r.recordLSN, r.record = record.LSN, header.Record
+	}
+}
+
+func (r *Replica) replayEntry(entry proto.Entry, record wal.Record) {
+	log := &r.log
+	if entry.Decree <= log.getBase() {
+		return
+	}
+	index := log.countThrough(entry.Decree - 1)
+	if index < len(log.entries) && log.entries[index].Decree == entry.Decree {
+		if log.entries[index].Position() == entry.Position() {
+			if !record.Damaged {
+				log.repairEntry(index, entry, record.LSN)
+			}
+			return
+		}
+		log.truncate(entry.Decree - 1) // The truncation record between the two entries is lost.
+	}
+	// An entry is inserted before the end when it repaired one that a side file has since left out.
+	log.entries, log.slots = slices.Insert(log.entries, index, entry), slices.Insert(log.slots, index, slot{lsn: record.LSN})
+	if record.Damaged {
+		position, _ := slices.BinarySearch(log.damaged, entry.Decree)
+		log.damaged = slices.Insert(log.damaged, position, entry.Decree)
+	}
+}
+
+// FinishReplay derives the replica's state once every stored record has been replayed.
+func (r *Replica) FinishReplay(lastLSN wal.LSN) {
+	r.log.recomputeSizes()
+	r.durableLSN = lastLSN
+	r.committed = max(min(r.committed, r.log.getLast().Decree), r.log.getBase())
+	r.prepared = r.log.getIntactEnd()
+	for index := range r.log.entries {
+		r.trackInstall(&r.log.entries[index])
+	}
+}
+
+// DiscardUnchainedEntries keeps the prefix of the log that the digests prove to be one history. The node
+// calls it when its log has lost records that it cannot identify.
+func (r *Replica) DiscardUnchainedEntries() {
+	if !r.env.Tables.HasFiles(r.partition, r.log.manifest) {
+		r.discardLog(proto.Truncation{}) // The state that replaced this manifest is lost.
+		return
+	}
+	for index := range r.log.entries {
+		entry, previous := &r.log.entries[index], r.log.getPrefixPosition(index)
+		if entry.PreviousDecree() != previous.Decree ||
+			!r.log.isDamaged(entry.Decree) && entry.Digest != entry.ComputeDigest(r.partition, previous.Digest) {
+			r.truncateLog(proto.Truncation{Keep: previous.Decree})
+			return
+		}
+	}
+}

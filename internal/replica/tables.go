@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/transfer"
+)
+
+// tableFetch is a running or finished fetch of a manifest's tables.
+type tableFetch struct {
+	// id is the ID of the offer that the fetch serves.
+	id       uint64
+	manifest *proto.Manifest
+	// done is set once every table is durable.
+	done   bool
+	cancel func()
+}
+
+// install is the manifest of an install entry.
+type install struct {
+	decree   proto.Decree
+	manifest *proto.Manifest
+}
+
+// tableState tracks the manifests that a replica may switch to. A replica is complete with any valid
+// manifest and the entries after it, so it switches only once it holds a committed manifest's tables.
+type tableState struct {
+	// installs lists the install entries that have not been applied, in decree order.
+	installs []install
+	// installing fetches the tables of the newest committed install.
+	installing *tableFetch
+	// checkpoint fetches another copy's checkpoint, to replace entries that no copy has any more.
+	checkpoint *tableFetch
+	offers     []*tableFetch
+}
+
+// startFetch fetches manifest's tables, and calls finished on success or failure unless it is cancelled.
+func (r *Replica) startFetch(manifest *proto.Manifest, source proto.NodeID, urgency transfer.Urgency, finished func(*tableFetch)) *tableFetch {
+	fetch := &tableFetch{manifest: manifest}
+	cancelled := false
+	cancel := r.env.Tables.Fetch(r.partition, manifest, source, urgency, func(err error) {
+		if cancelled {
+			return
+		}
+		if fetch.done = err == nil; err != nil {
+			r.env.ReportError(r.partition, fmt.Errorf("fetch the tables of decree %d: %w", manifest.Position.Decree, err))
+		}
+		finished(fetch)
+	})
+	fetch.cancel = func() {
+		cancelled = true
+		cancel()
+	}
+	return fetch
+}
+
+func (r *Replica) cancelCheckpointFetch() {
+	if r.tables.checkpoint != nil {
+		r.tables.checkpoint.cancel()
+		r.tables.checkpoint = nil
+	}
+}
+
+func (r *Replica) cancelInstallFetch() {
+	if r.tables.installing != nil {
+		r.tables.installing.cancel()
+		r.tables.installing = nil
+	}
+}
+
+func (r *Replica) cancelFetches() {
+	r.cancelCheckpointFetch()
+	r.cancelInstallFetch()
+	for _, offer := range r.tables.offers {
+		offer.cancel()
+	}
+	r.tables.offers = nil
+}
+
+func isSameManifest(a, b *proto.Manifest) bool {
+	return a.Position == b.Position && slices.EqualFunc(a.Files, b.Files, func(a, b proto.TableFile) bool { return a.ID == b.ID })
+}
+
+// fetchCheckpoint adopts another copy's committed checkpoint, and then calls resume.
+func (r *Replica) fetchCheckpoint(manifest *proto.Manifest, source proto.NodeID, urgency transfer.Urgency, resume func()) {
+	if running := r.tables.checkpoint; running != nil && isSameManifest(running.manifest, manifest) {
+		return
+	}
+	r.cancelCheckpointFetch()
+	r.tables.checkpoint = r.startFetch(manifest, source, urgency, func(fetch *tableFetch) {
+		r.tables.checkpoint = nil
+		if !fetch.done {
+			return // The next probe or tick starts over.
+		}
+		if manifest.Position.Decree > r.log.getBase() {
+			r.switchManifest(manifest)
+		}
+		resume()
+	})
+}
+
+// trackInstall remembers entry's manifest if it is an install entry.
+func (r *Replica) trackInstall(entry *proto.Entry) {
+	if entry.Kind != proto.EntryInstall {
+		return
+	}
+	manifest := &proto.Manifest{}
+	if err := proto.Decode(entry.Key, manifest); err != nil {
+		r.env.ReportError(r.partition, fmt.Errorf("install entry at decree %d: %w", entry.Decree, err))
+		return
+	}
+	r.tables.installs = append(r.tables.installs, install{entry.Decree, manifest})
+}
+
+func (r *Replica) dropInstallsAfter(keep proto.Decree) {
+	r.cancelInstallFetch()
+	r.tables.installs = slices.DeleteFunc(r.tables.installs, func(candidate install) bool { return candidate.decree > keep })
+}
+
+// applyInstalls switches to the manifest of the newest committed install entry, once its tables are here.
+func (r *Replica) applyInstalls() {
+	state := &r.tables
+	count := 0
+	for count < len(state.installs) && state.installs[count].decree <= r.committed {
+		count++
+	}
+	if count == 0 {
+		return
+	}
+	state.installs = state.installs[count-1:]
+	manifest := state.installs[0].manifest
+	if state.installing != nil && state.installing.manifest == manifest {
+		return
+	}
+	r.cancelInstallFetch()
+	switch {
+	case manifest.Position.Decree < r.log.getBase() || isSameManifest(manifest, r.log.manifest):
+		state.installs = state.installs[1:]
+	case r.env.Tables.HasFiles(r.partition, manifest):
+		state.installs = state.installs[1:]
+		r.switchManifest(manifest)
+	default:
+		source := r.env.Node
+		if server := r.record.FindServer(); server != nil {
+			source = server.Node
+		}
+		state.installing = r.startFetch(manifest, source, transfer.CatchUp, func(fetch *tableFetch) {
+			state.installing = nil
+			if fetch.done {
+				r.applyInstalls()
+			}
+		})
+	}
+}
+
+// switchManifest makes manifest the checkpoint. The old tables go once the new state is durable.
+func (r *Replica) switchManifest(manifest *proto.Manifest) {
+	r.log.setManifest(manifest)
+	r.committed = max(r.committed, r.log.getBase())
+	r.index = memoryIndex{}
+	r.saveState()
+	r.manifestLSN = r.stateLSN
+}
+
+// releaseTables deletes the tables that the replica no longer needs.
+func (r *Replica) releaseTables() {
+	keep := []*proto.Manifest{r.log.manifest}
+	for _, pending := range r.tables.installs {
+		keep = append(keep, pending.manifest)
+	}
+	for _, offer := range r.tables.offers {
+		keep = append(keep, offer.manifest)
+	}
+	if r.tables.checkpoint != nil {
+		keep = append(keep, r.tables.checkpoint.manifest)
+	}
+	if r.primary != nil {
+		for _, offer := range r.primary.checkpoints.listOffers() {
+			keep = append(keep, offer.Manifest)
+		}
+		if flush := r.primary.checkpoints.flush; flush != nil {
+			keep = append(keep, flush.base)
+		}
+	}
+	r.env.RetainTables(r.partition, keep)
+}

@@ -1,0 +1,113 @@
+package server
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// maxAdminRequestSize bounds the body of an operator request.
+const maxAdminRequestSize = 1 << 20
+
+// errMalformed marks a request that lacks a parameter.
+var errMalformed = errors.New("the request lacks a required parameter")
+
+// adminOperation starts an operation on the event loop, and calls done once, at once or later.
+type adminOperation[Result any] func(leader *meta.Leader, request *admin.Request, done func(Result, error))
+
+func (s *metaServer) newAdminHandler() http.Handler {
+	mux := http.NewServeMux()
+	handleAdmin(mux, s, admin.PathStatus, func(leader *meta.Leader, _ *admin.Request, done func(admin.Status, error)) {
+		status := leader.GetStatus()
+		status.Leader = s.name
+		done(status, nil)
+	})
+	handleAdmin(mux, s, admin.PathPartitions, func(leader *meta.Leader, _ *admin.Request, done func(admin.PartitionList, error)) {
+		done(leader.ListPartitions(), nil)
+	})
+	handleAdmin(mux, s, admin.PathDiagnose, func(leader *meta.Leader, request *admin.Request, done func(admin.Diagnosis, error)) {
+		leader.Diagnose(request.Partition, done)
+	})
+	handleAdmin(mux, s, admin.PathRecover, func(leader *meta.Leader, request *admin.Request, done func(admin.Recovery, error)) {
+		leader.Recover(request.Partition, done)
+	})
+	handleAdmin(mux, s, admin.PathApprove, func(leader *meta.Leader, request *admin.Request, done func(admin.Recovery, error)) {
+		if request.Partition == nil || request.Token == "" || request.Operator == "" {
+			done(admin.Recovery{}, errMalformed)
+			return
+		}
+		leader.Approve(*request.Partition, request.Token, request.Operator, done)
+	})
+	handleAdmin(mux, s, admin.PathHistory, func(leader *meta.Leader, request *admin.Request, done func(admin.History, error)) {
+		if request.Partition == nil {
+			done(admin.History{}, errMalformed)
+			return
+		}
+		done(leader.GetHistory(*request.Partition), nil)
+	})
+	for path, kind := range map[string]proto.TaskKind{admin.PathCheckpoint: proto.TaskCheckpoint, admin.PathScrub: proto.TaskScrub} {
+		handleAdmin(mux, s, path, func(leader *meta.Leader, request *admin.Request, done func(admin.TaskState, error)) {
+			leader.PollTask(kind, request.TaskID, done)
+		})
+	}
+	handleAdmin(mux, s, admin.PathQuarantineList, func(leader *meta.Leader, _ *admin.Request, done func(admin.QuarantineList, error)) {
+		leader.ListQuarantine(done)
+	})
+	handleAdmin(mux, s, admin.PathQuarantineExport, func(leader *meta.Leader, request *admin.Request, done func(admin.QuarantinePage, error)) {
+		leader.ExportQuarantine(request.Node, request.Name, request.Cursor, done)
+	})
+	handleAdmin(mux, s, admin.PathDecommission, func(leader *meta.Leader, request *admin.Request, done func(struct{}, error)) {
+		leader.Decommission(request.Nodes, func(err error) { done(struct{}{}, err) })
+	})
+	// A web page must not be able to make the operator's browser send a command.
+	return http.NewCrossOriginProtection().Handler(mux)
+}
+
+func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, operation adminOperation[Result]) {
+	mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, httpRequest *http.Request) {
+		var request admin.Request
+		if err := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxAdminRequestSize)).Decode(&request); err != nil {
+			writeJSON(writer, http.StatusBadRequest, admin.Error{Message: "malformed request: " + err.Error()})
+			return
+		}
+		var result Result
+		finished := make(chan error, 1)
+		s.loop.run(func() {
+			leader := s.service.GetLeader()
+			if leader == nil {
+				finished <- meta.ErrNotLeader
+			} else if err := leader.CheckReady(request.Partition); err != nil && (path != admin.PathStatus || errors.Is(err, meta.ErrNotLeader)) {
+				finished <- err
+			} else {
+				operation(leader, &request, func(value Result, err error) {
+					result = value
+					finished <- err
+				})
+			}
+		})
+		select {
+		case <-httpRequest.Context().Done():
+		case err := <-finished:
+			switch {
+			case err == nil:
+				writeJSON(writer, http.StatusOK, result)
+			case errors.Is(err, meta.ErrNotLeader):
+				writeJSON(writer, http.StatusServiceUnavailable, admin.Error{Message: err.Error(), Leader: s.getOtherLeader()})
+			case errors.Is(err, errMalformed):
+				writeJSON(writer, http.StatusBadRequest, admin.Error{Message: err.Error()})
+			default:
+				writeJSON(writer, http.StatusConflict, admin.Error{Message: err.Error()})
+			}
+		}
+	})
+}
+
+func writeJSON(writer http.ResponseWriter, status int, body any) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(body) // A failure means that the caller has gone.
+}

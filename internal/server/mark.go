@@ -1,0 +1,87 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/wal"
+)
+
+const (
+	markFile   = "mark-v1"
+	bootIDFile = "/proc/sys/kernel/random/boot_id"
+)
+
+// markLayout is the content of the mark file, in native byte order.
+type markLayout struct {
+	// boot is a hash of the kernel's boot ID.
+	boot, run, lsn atomic.Uint64
+}
+
+// SharedMark is a node.Mark in a shared memory file.
+type SharedMark struct {
+	layout *markLayout
+	boot   uint64
+}
+
+// OpenMark maps the mark in directory. If readOnly is set, it creates nothing, and Store changes no file.
+func OpenMark(directory string, readOnly bool) (*SharedMark, error) {
+	bootID, err := os.ReadFile(bootIDFile)
+	if err != nil {
+		return nil, err
+	}
+	mark := &SharedMark{layout: &markLayout{}, boot: xxh3.Hash(bootID)}
+	path, size := filepath.Join(directory, markFile), int(unsafe.Sizeof(markLayout{}))
+	if readOnly {
+		data, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		copy(unsafe.Slice((*byte)(unsafe.Pointer(mark.layout)), size), data)
+		return mark, nil
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(size)); err != nil {
+		return nil, fmt.Errorf("allocate %s: %w", path, err)
+	}
+	data, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map %s: %w", path, err)
+	}
+	mark.layout = (*markLayout)(unsafe.Pointer(unsafe.SliceData(data)))
+	return mark, nil
+}
+
+// Load returns the mark, or run 0 when it is from another boot.
+func (m *SharedMark) Load() (proto.RunID, wal.LSN) {
+	if m.layout.boot.Load() != m.boot {
+		return 0, 0
+	}
+	return proto.RunID(m.layout.run.Load()), wal.LSN(m.layout.lsn.Load())
+}
+
+// Store replaces the mark. A kill at any point leaves the old mark, the new one or none.
+func (m *SharedMark) Store(run proto.RunID, lsn wal.LSN) {
+	if current, _ := m.Load(); current != run {
+		m.layout.run.Store(0)
+		m.layout.boot.Store(m.boot)
+	}
+	m.layout.lsn.Store(uint64(lsn))
+	m.layout.run.Store(uint64(run))
+}

@@ -1,0 +1,255 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/consensus"
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/transport"
+)
+
+const (
+	routingKeepaliveInterval = 500 * time.Millisecond
+	httpHeaderTimeout        = 10 * time.Second
+)
+
+// MetaOptions configures a metadata member.
+type MetaOptions struct {
+	Process
+	// AdminListener accepts operator requests.
+	AdminListener net.Listener
+	// Restored declares that the data directory is an old image.
+	Restored bool
+}
+
+// metaServer implements meta.Driver and consensus.StateMachine. Its loop guards every field after it.
+type metaServer struct {
+	systemClock
+	name string
+	exit chan error
+
+	loop    eventLoop
+	member  *consensus.Member
+	service *meta.Service
+	// term is nonzero while this member leads.
+	term uint64
+	// nodeConns holds every node's connection, and nodes those that have identified their node.
+	nodeConns map[*transport.Conn]struct{}
+	nodes     map[proto.NodeID]*transport.Conn
+	// subscribers maps each routing connection to whether it wants the leader only.
+	subscribers map[*transport.Conn]bool
+}
+
+// RunMeta runs a metadata member until ctx ends or its disk fails.
+func RunMeta(ctx context.Context, options MetaOptions) error {
+	cluster, endpoint := options.Cluster, options.newEndpoint()
+	s := &metaServer{
+		systemClock: systemClock{time.Now()}, name: options.Name, exit: make(chan error, 1),
+		nodeConns: make(map[*transport.Conn]struct{}), nodes: make(map[proto.NodeID]*transport.Conn), subscribers: make(map[*transport.Conn]bool),
+	}
+	s.service = meta.NewService(s, cluster, options.Logger)
+	s.loop.flush = s.service.Flush
+
+	raftListener := newConnListener(options.Listener.Addr())
+	addresses := make(map[string]string)
+	raftConfig := consensus.Config{
+		ClusterID: cluster.ID, Name: options.Name, FS: options.FS, Listener: raftListener, Restored: options.Restored, Logger: options.Logger,
+		Dial: func(ctx context.Context, name string) (net.Conn, error) {
+			return endpoint.Dial(ctx, name, addresses[name], transport.ChannelRaft)
+		},
+	}
+	for _, member := range cluster.Metas {
+		raftConfig.Members, addresses[member.Name] = append(raftConfig.Members, member.Name), member.Address
+	}
+	var err error
+	s.loop.run(func() { s.member, err = consensus.Start(raftConfig, s) })
+	if err != nil {
+		return err
+	}
+
+	running, stopRunning := context.WithCancel(ctx)
+	defer stopRunning()
+	go s.loop.runTicks(running, meta.TickInterval, s.service.Tick)
+	go s.loop.runTicks(running, routingKeepaliveInterval, func() { s.PublishRoutes(&proto.RoutingReply{PartitionCount: cluster.Partitions}) })
+	adminServer := &http.Server{Handler: s.newAdminHandler(), ReadHeaderTimeout: httpHeaderTimeout}
+	go func() { s.exitOnError(adminServer.Serve(options.AdminListener)) }()
+	go func() {
+		s.exitOnError(endpoint.Serve(options.Listener, func(conn net.Conn, _ string, channel transport.Channel) {
+			switch channel {
+			case transport.ChannelRaft:
+				raftListener.deliver(conn)
+			case transport.ChannelMeta:
+				s.serveNode(transport.NewConn(conn))
+			case transport.ChannelRouting:
+				s.serveSubscriber(transport.NewConn(conn))
+			default:
+				_ = conn.Close()
+			}
+		}))
+	}()
+
+	select {
+	case err = <-s.exit:
+	case <-s.member.Done():
+	case <-ctx.Done():
+	}
+	return cmp.Or(err, s.member.Stop(), adminServer.Close(), options.Listener.Close())
+}
+
+func (s *metaServer) exitOnError(err error) {
+	if err != nil {
+		select {
+		case s.exit <- err:
+		default:
+		}
+	}
+}
+
+func (s *metaServer) Apply(revision proto.Revision, command []byte) {
+	s.loop.run(func() {
+		if err := s.service.Apply(revision, command); err != nil {
+			s.loop.stopped, s.loop.flush = true, func() {}
+			s.exitOnError(err)
+		}
+	})
+}
+
+func (s *metaServer) Snapshot() func(io.Writer) error {
+	var encode func() []byte
+	s.loop.run(func() { encode = s.service.Snapshot() })
+	return func(writer io.Writer) error {
+		if encode == nil {
+			return fmt.Errorf("member %s has failed to apply a command", s.name)
+		}
+		_, err := writer.Write(encode())
+		return err
+	}
+}
+
+func (s *metaServer) Restore(reader io.Reader) error {
+	data, err := io.ReadAll(reader)
+	if err == nil {
+		s.loop.run(func() { err = s.service.Restore(data) })
+	}
+	return err
+}
+
+func (s *metaServer) BecomeLeader(term uint64) {
+	s.loop.run(func() {
+		s.service.BecomeLeader(term, newRandomID())
+		s.announceTerm(term)
+	})
+}
+
+func (s *metaServer) BecomeFollower() {
+	s.loop.run(func() {
+		s.service.BecomeFollower()
+		s.announceTerm(0)
+		for conn, leaderOnly := range s.subscribers {
+			if leaderOnly {
+				s.redirectSubscriber(conn)
+			}
+		}
+	})
+}
+
+func (s *metaServer) announceTerm(term uint64) {
+	s.term = term
+	for conn := range s.nodeConns {
+		conn.Send(&proto.Redirect{Term: term})
+	}
+}
+
+// getOtherLeader returns the name of the member that leads, if that is known to be another one.
+func (s *metaServer) getOtherLeader() string {
+	if leader := s.member.GetLeader(); leader != s.name {
+		return leader
+	}
+	return ""
+}
+
+func (s *metaServer) Propose(term uint64, command []byte) { s.member.Propose(term, command) }
+
+func (s *metaServer) ConfirmLeadership(term uint64, done func(bool)) {
+	go func() {
+		confirmed := s.member.ConfirmLeadership(term)
+		s.loop.run(func() { done(confirmed) })
+	}()
+}
+
+func (s *metaServer) SendNode(node proto.NodeID, message proto.Message) {
+	if conn := s.nodes[node]; conn != nil {
+		conn.Send(message)
+	}
+}
+
+func (s *metaServer) PublishRoutes(reply *proto.RoutingReply) {
+	for conn := range s.subscribers {
+		conn.Send(reply)
+	}
+}
+
+func (s *metaServer) serveNode(conn *transport.Conn) {
+	s.loop.run(func() {
+		s.nodeConns[conn] = struct{}{}
+		conn.Send(&proto.Redirect{Term: s.term})
+	})
+	var node proto.NodeID
+	var identified bool
+	receiveMessages(conn, &s.loop, func(message proto.Message) {
+		if !identified {
+			switch first := message.(type) {
+			case *proto.Register:
+				node, identified = first.Address.Node, true
+			case *proto.Heartbeat:
+				node, identified = first.Node, true
+			default:
+				return
+			}
+			if replaced := s.nodes[node]; replaced != nil {
+				replaced.Close()
+			}
+			s.nodes[node] = conn
+		}
+		if leader := s.service.GetLeader(); leader != nil && s.nodes[node] == conn {
+			leader.HandleNodeMessage(node, message)
+		}
+	})
+	s.loop.run(func() {
+		delete(s.nodeConns, conn)
+		if identified && s.nodes[node] == conn {
+			delete(s.nodes, node)
+			if leader := s.service.GetLeader(); leader != nil {
+				leader.HandleDisconnect(node)
+			}
+		}
+	})
+}
+
+func (s *metaServer) serveSubscriber(conn *transport.Conn) {
+	receiveMessages(conn, &s.loop, func(message proto.Message) {
+		request, isRequest := message.(*proto.RoutingRequest)
+		switch {
+		case !isRequest:
+			conn.Close()
+		case request.LeaderOnly && s.term == 0:
+			s.redirectSubscriber(conn)
+		default:
+			s.subscribers[conn] = request.LeaderOnly
+			conn.Send(s.service.GetRoutes())
+		}
+	})
+	s.loop.run(func() { delete(s.subscribers, conn) })
+}
+
+func (s *metaServer) redirectSubscriber(conn *transport.Conn) {
+	delete(s.subscribers, conn)
+	conn.Send(&proto.Redirect{Leader: s.getOtherLeader()})
+}

@@ -1,0 +1,126 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/transport"
+)
+
+const (
+	metaDialTimeout = time.Second
+	// A node redials an unreachable member after searchInterval while it knows no leader, and otherwise after
+	// standbyInterval.
+	searchInterval  = 25 * time.Millisecond
+	standbyInterval = 250 * time.Millisecond
+	// metaSilenceTimeout is the silence of the leader after which a node tests its other connections.
+	metaSilenceTimeout = 600 * time.Millisecond
+)
+
+// metaLink is a node's connection to one metadata member.
+type metaLink struct {
+	member config.Meta
+	conn   *transport.Conn
+	// term is nonzero while the member says that it leads.
+	term uint64
+}
+
+// metaLinks keeps a node connected to every metadata member, and sends to the one that leads the highest
+// term. A new leader announces itself, so no timeout has to pass before a frozen one is left.
+type metaLinks struct {
+	server    *nodeServer
+	links     []*metaLink
+	leader    *metaLink
+	hasLeader atomic.Bool
+	heardAt   time.Duration
+}
+
+func newMetaLinks(server *nodeServer, members []config.Meta) *metaLinks {
+	links := &metaLinks{server: server}
+	for _, member := range members {
+		links.links = append(links.links, &metaLink{member: member})
+	}
+	return links
+}
+
+func (m *metaLinks) start(ctx context.Context) {
+	for _, link := range m.links {
+		go m.maintainLink(ctx, link)
+	}
+}
+
+func (m *metaLinks) maintainLink(ctx context.Context, link *metaLink) {
+	for ctx.Err() == nil {
+		dialContext, cancel := context.WithTimeout(ctx, metaDialTimeout)
+		raw, err := m.server.endpoint.Dial(dialContext, link.member.Name, link.member.Address, transport.ChannelMeta)
+		cancel()
+		interval := searchInterval
+		if err == nil {
+			m.serveLink(ctx, link, transport.NewConn(raw))
+		} else if errors.Is(err, transport.ErrMismatch) {
+			m.server.endpoint.Logger.Error("cannot join the metadata member", "member", link.member.Name, "error", err)
+			interval = metaDialTimeout
+		} else if m.hasLeader.Load() {
+			interval = standbyInterval
+		}
+		time.Sleep(interval)
+	}
+}
+
+func (m *metaLinks) serveLink(ctx context.Context, link *metaLink, conn *transport.Conn) {
+	defer context.AfterFunc(ctx, func() { conn.CloseAfterFlush(closeTimeout) })()
+	loop := &m.server.loop
+	loop.run(func() { link.conn = conn })
+	receiveMessages(conn, loop, func(message proto.Message) {
+		if announcement, isRedirect := message.(*proto.Redirect); isRedirect {
+			m.setTerm(link, announcement.Term)
+			return
+		}
+		if link == m.leader {
+			m.heardAt = m.server.Now()
+			m.server.node.HandleMetaMessage(message)
+		}
+	})
+	loop.run(func() {
+		link.conn = nil
+		m.setTerm(link, 0)
+	})
+}
+
+func (m *metaLinks) setTerm(changed *metaLink, term uint64) {
+	previous := m.leader
+	changed.term, m.leader = term, nil
+	for _, link := range m.links {
+		if link.term != 0 && (m.leader == nil || link.term > m.leader.term) {
+			m.leader = link
+		}
+	}
+	m.hasLeader.Store(m.leader != nil)
+	if m.leader != nil && (m.leader != previous || m.leader == changed) {
+		m.heardAt = m.server.Now()
+		m.server.node.HandleMetaConnected()
+	}
+}
+
+func (m *metaLinks) send(message proto.Message) {
+	if m.leader != nil {
+		m.leader.conn.Send(message)
+	}
+}
+
+// tick writes to the idle connections while the leader is silent. A member whose machine has rebooted
+// answers with a reset, and is then dialled again.
+func (m *metaLinks) tick() {
+	if m.server.Now()-m.heardAt < metaSilenceTimeout {
+		return
+	}
+	for _, link := range m.links {
+		if link != m.leader && link.conn != nil {
+			link.conn.Send(&proto.Redirect{})
+		}
+	}
+}

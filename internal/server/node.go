@@ -1,0 +1,272 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/node"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/resp"
+	"github.com/pinecrest-freight/salvor/internal/transport"
+)
+
+// closeTimeout bounds how long a stopping node waits for its last messages and its background work.
+const closeTimeout = 500 * time.Millisecond
+
+// NodeOptions configures a storage node.
+type NodeOptions struct {
+	Process
+	// ClientListener accepts RESP connections.
+	ClientListener net.Listener
+	// SharedMemoryDirectory holds the log's high-water mark. It must be on tmpfs.
+	SharedMemoryDirectory string
+	TrustFsync            bool
+}
+
+// peer is the outbound connections to one node.
+type peer struct {
+	address    proto.NodeAddress
+	live, bulk *transport.Link
+}
+
+// nodeServer implements node.Driver. Its loop guards node, peers and clients.
+type nodeServer struct {
+	systemClock
+	loop     eventLoop
+	node     *node.Node
+	endpoint *transport.Endpoint
+	metas    *metaLinks
+
+	peers       map[proto.NodeID]*peer
+	peersByName map[string]proto.NodeID
+	clients     map[uint64]*transport.Conn
+	lastClient  uint64
+
+	syncRequests chan struct{}
+	exit         chan error
+	work         sync.WaitGroup
+}
+
+// RunNode runs a storage node until ctx ends, and then stops it cleanly. It returns an error when the node
+// goes out of service.
+func RunNode(ctx context.Context, options NodeOptions) error {
+	cluster := options.Cluster
+	id, found := cluster.FindNode(options.Name)
+	if !found {
+		return fmt.Errorf("the cluster file has no node %q", options.Name)
+	}
+	mark, err := OpenMark(options.SharedMemoryDirectory, false)
+	if err != nil {
+		return fmt.Errorf("open the shared memory mark: %w", err)
+	}
+	s := &nodeServer{
+		systemClock: systemClock{time.Now()}, endpoint: options.newEndpoint(),
+		peers: make(map[proto.NodeID]*peer), peersByName: make(map[string]proto.NodeID), clients: make(map[uint64]*transport.Conn),
+		syncRequests: make(chan struct{}, 1), exit: make(chan error, 1),
+	}
+	for index, other := range cluster.Nodes {
+		s.peersByName[other.Name] = proto.NodeID(index)
+	}
+	running, stopRunning := context.WithCancel(context.Background())
+	defer stopRunning()
+	s.metas = newMetaLinks(s, cluster.Metas)
+
+	// The connections to the metadata service open while the log is replayed. Their events wait for the loop.
+	s.loop.mutex.Lock()
+	s.metas.start(running)
+	self := cluster.Nodes[id]
+	s.node, err = node.Start(s, node.Options{
+		ClusterID: cluster.ID, PartitionCount: cluster.Partitions, Settings: cluster.Settings, FS: options.FS, Mark: mark,
+		Address: proto.NodeAddress{Node: id, Name: self.Name, Rack: self.Rack, Address: self.Address, ClientAddress: self.ClientAddress},
+		NewRun:  proto.RunID(newRandomID()), TrustFsync: options.TrustFsync, Logger: options.Logger,
+	})
+	s.loop.flush, s.loop.stopped = s.node.Flush, err != nil
+	s.loop.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+
+	respServer := resp.NewServer(cluster, s.endpoint, options.Name)
+	s.work.Go(func() { s.runSyncs(running) })
+	go s.loop.runTicks(running, node.TickInterval, func() {
+		s.metas.tick()
+		s.node.Tick()
+	})
+	go func() { s.exitOnError(s.endpoint.Serve(options.Listener, s.serveConn)) }()
+	go func() { s.exitOnError(respServer.Serve(options.ClientListener)) }()
+
+	select {
+	case err = <-s.exit:
+	case <-ctx.Done():
+		// RESP stops second, so that peers see the node leave at once, and its own clients are still answered.
+		s.loop.run(s.node.Stop)
+		err = <-s.exit
+		respServer.Close()
+	}
+	s.loop.stop()
+	stopRunning()
+	return cmp.Or(err, s.close(options.Listener))
+}
+
+// close ends the connections, and closes the node's files if its background work ends in time.
+func (s *nodeServer) close(listener net.Listener) error {
+	err := listener.Close()
+	for _, other := range s.peers {
+		other.close()
+	}
+	for _, conn := range s.clients {
+		conn.CloseAfterFlush(closeTimeout)
+	}
+	idle := make(chan struct{})
+	go func() {
+		s.work.Wait()
+		close(idle)
+	}()
+	select {
+	case <-idle:
+		return cmp.Or(err, s.node.Close())
+	case <-time.After(closeTimeout):
+		return err // A compaction is still running. Its output is in no manifest.
+	}
+}
+
+func (s *nodeServer) exitOnError(err error) {
+	if err != nil {
+		s.Exit(err)
+	}
+}
+
+func (s *nodeServer) Exit(err error) {
+	select {
+	case s.exit <- err:
+	default:
+	}
+}
+
+func (s *nodeServer) Go(work, done func()) {
+	s.work.Go(func() {
+		work()
+		s.loop.run(done)
+	})
+}
+
+func (s *nodeServer) RequestSync() {
+	select {
+	case s.syncRequests <- struct{}{}:
+	default:
+	}
+}
+
+func (s *nodeServer) runSyncs(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.syncRequests:
+		}
+		for more := true; more; {
+			prepared, pending, err := s.node.SyncLog()
+			s.loop.run(func() { s.node.HandleSynced(prepared, err) })
+			more = pending
+		}
+	}
+}
+
+func (p *peer) close() {
+	for _, link := range []*transport.Link{p.live, p.bulk} {
+		if link != nil {
+			link.Close()
+		}
+	}
+}
+
+func (s *nodeServer) SetPeer(address proto.NodeAddress) {
+	if known := s.peers[address.Node]; known != nil {
+		if known.address == address {
+			return
+		}
+		known.close()
+	}
+	s.peers[address.Node], s.peersByName[address.Name] = &peer{address: address}, address.Node
+}
+
+func (s *nodeServer) SendLive(to proto.NodeID, message proto.Message) {
+	target := s.peers[to]
+	if target == nil {
+		return
+	}
+	if target.live == nil {
+		target.live = s.endpoint.NewLink(target.address.Name, target.address.Address, transport.ChannelLive, func() {
+			s.loop.run(func() {
+				if s.peers[to] == target {
+					s.node.HandlePeerFailure(to)
+				}
+			})
+		})
+	}
+	target.live.Send(message)
+}
+
+func (s *nodeServer) SendBulk(to proto.NodeID, message proto.Message) {
+	target := s.peers[to]
+	if target == nil {
+		return
+	}
+	if target.bulk == nil {
+		target.bulk = s.endpoint.NewLink(target.address.Name, target.address.Address, transport.ChannelBulk, func() {})
+	}
+	target.bulk.Send(message)
+}
+
+func (s *nodeServer) SendMeta(message proto.Message) { s.metas.send(message) }
+
+func (s *nodeServer) SendClient(connection uint64, message proto.Message) {
+	if conn := s.clients[connection]; conn != nil {
+		conn.Send(message)
+	}
+}
+
+func (s *nodeServer) serveConn(raw net.Conn, peerName string, channel transport.Channel) {
+	conn := transport.NewConn(raw)
+	defer conn.Close()
+	switch channel {
+	case transport.ChannelClient:
+		s.serveClient(conn)
+	case transport.ChannelLive, transport.ChannelBulk:
+		var from proto.NodeID
+		var known bool
+		s.loop.run(func() { from, known = s.peersByName[peerName] })
+		if known {
+			receiveMessages(conn, &s.loop, func(message proto.Message) { s.node.HandlePeerMessage(from, message) })
+		}
+	}
+}
+
+func (s *nodeServer) serveClient(conn *transport.Conn) {
+	var id uint64
+	s.loop.run(func() {
+		s.lastClient++
+		id, s.clients[s.lastClient] = s.lastClient, conn
+	})
+	receiveMessages(conn, &s.loop, func(message proto.Message) {
+		if batch, isBatch := message.(*proto.RequestBatch); isBatch {
+			s.node.HandleRequests(id, batch)
+		}
+	})
+	s.loop.run(func() { delete(s.clients, id) })
+}
+
+// receiveMessages runs handle on loop for each message, until conn closes.
+func receiveMessages(conn *transport.Conn, loop *eventLoop, handle func(proto.Message)) {
+	for {
+		message, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		loop.run(func() { handle(message) })
+	}
+}

@@ -1,0 +1,43 @@
+// Package server runs the node and metadata state machines as real processes, with sockets, clocks and threads.
+package server
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/transport"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+// Process is what every server needs.
+type Process struct {
+	Cluster *config.Cluster
+	Name    string
+	FS      vfs.FS
+	// Listener accepts the connections of other processes and of the Go client.
+	Listener net.Listener
+	// WrapConn, if not nil, puts the fault layer under a connection.
+	WrapConn func(conn net.Conn, peer string) net.Conn
+	Logger   *slog.Logger
+}
+
+func (p *Process) newEndpoint() *transport.Endpoint {
+	return &transport.Endpoint{ClusterID: p.Cluster.ID, Name: p.Name, WrapConn: p.WrapConn, Logger: p.Logger}
+}
+
+// systemClock is the real time.
+type systemClock struct{ start time.Time }
+
+func (c systemClock) Now() time.Duration { return time.Since(c.start) }
+func (systemClock) GetWallTime() int64   { return time.Now().UnixNano() }
+
+// newRandomID returns a nonzero random number.
+func newRandomID() uint64 {
+	var buffer [8]byte
+	_, _ = rand.Read(buffer[:]) // It cannot fail.
+	return binary.LittleEndian.Uint64(buffer[:]) | 1
+}
