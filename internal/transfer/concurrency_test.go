@@ -153,7 +153,12 @@ func BenchmarkFetch(b *testing.B) {
 	b.SetBytes(source.store.GetCompleteBytes())
 	for b.Loop() {
 		require.NoError(b, target.fetchManifest(testPartition, manifest))
-		target.runOnLoop(func() { target.Retain(testPartition, nil) })
+		b.StopTimer()
+		for _, key := range target.store.ListFiles(testPartition) {
+			target.store.Detach(key)
+			require.NoError(b, target.store.Purge(key))
+		}
+		b.StartTimer()
 	}
 }
 

@@ -29,7 +29,9 @@ type model struct {
 	hasLoss bool
 }
 
-var keyGenerator = rapid.StringOfN(rapid.SampledFrom([]rune("\x00abc")), 0, 4, -1)
+func newKeyGenerator() *rapid.Generator[string] {
+	return rapid.StringOfN(rapid.SampledFrom([]rune("\x00abc")), 0, 4, -1)
+}
 
 func (m *model) drawNode(t *rapid.T) *testNode {
 	return m.cluster.nodes[rapid.IntRange(0, 1).Draw(t, "node")]
@@ -51,7 +53,7 @@ func (m *model) drawEntries(t *rapid.T) []proto.Entry {
 	entries := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) proto.Entry {
 		kind := rapid.SampledFrom([]proto.EntryKind{proto.EntrySet, proto.EntrySet, proto.EntryDelete, proto.EntryInstall})
 		value := generateEntries(1, rapid.IntRange(0, 300).Draw(t, "size"), rapid.Byte().Draw(t, "seed"))[0].Value
-		return proto.Entry{Kind: kind.Draw(t, "kind"), Key: []byte(keyGenerator.Draw(t, "key")), Value: value}
+		return proto.Entry{Kind: kind.Draw(t, "kind"), Key: []byte(newKeyGenerator().Draw(t, "key")), Value: value}
 	}), 0, 60).Draw(t, "entries")
 	for _, entry := range entries {
 		if entry.Kind != proto.EntryInstall {
@@ -135,7 +137,7 @@ func (m *model) acceptLoss(t *rapid.T) {
 
 func (m *model) checkGet(t *rapid.T) {
 	n := m.drawNode(t)
-	for _, key := range append(getSortedKeys(m.content), rapid.SliceOfN(keyGenerator, 8, 8).Draw(t, "keys")...) {
+	for _, key := range append(getSortedKeys(m.content), rapid.SliceOfN(newKeyGenerator(), 8, 8).Draw(t, "keys")...) {
 		value, found, err := n.getValue(m.manifest, key)
 		if errors.Is(err, ErrDamaged) && m.hasLoss {
 			require.True(t, isInLostRange(n.GetLostBlocks(testPartition, m.manifest), key), "key %q", key)
@@ -150,7 +152,7 @@ func (m *model) checkGet(t *rapid.T) {
 }
 
 func (m *model) checkScan(t *rapid.T) {
-	start, limit := keyGenerator.Draw(t, "start"), rapid.IntRange(1, 100).Draw(t, "limit")
+	start, limit := newKeyGenerator().Draw(t, "start"), rapid.IntRange(1, 100).Draw(t, "limit")
 	pairs, err := m.drawNode(t).scanPairs(m.manifest, start, limit)
 	if errors.Is(err, ErrDamaged) && m.hasLoss {
 		return
