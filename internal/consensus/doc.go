@@ -21,5 +21,5 @@
 //
 // One sync covers both copies of a frame. After it, one header is rewritten with the new frame count.
 // A frame with no valid copy is damage if a header or a later frame follows it in sequence, and
-// otherwise a torn write that was never acknowledged.
+// otherwise a torn write that was never acknowledged, unless a header is invalid too.
 package consensus

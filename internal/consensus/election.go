@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
-
-	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
 const (
@@ -26,7 +24,7 @@ func (i *instance) watchLeader() {
 	for {
 		delay := time.Until(i.raft.LastContact().Add(heartbeatTimeout))
 		if delay <= 0 {
-			delay = heartbeatTimeout / 4
+			delay = heartbeatTimeout
 			if i.raft.State() == raft.Follower {
 				config := i.raft.ReloadableConfig()
 				for _, config.HeartbeatTimeout = range []time.Duration{heartbeatTimeout + 1, heartbeatTimeout} {
@@ -43,23 +41,22 @@ func (i *instance) watchLeader() {
 }
 
 // mayVoteFor reports whether a log that ends at last holds every entry that this member may have lost.
-func (i *instance) mayVoteFor(last proto.Revision) bool {
+func (i *instance) mayVoteFor(last position) bool {
 	state := i.state.get()
-	return !i.isBelowFloor() || !state.IsCatchingUp && compareRevisions(last, state.Floor) >= 0
+	return !i.isBelowFloor() || !state.IsCatchingUp && comparePositions(last, state.Floor) >= 0
 }
 
 // admitPreVote reports whether the library may grant a pre-vote. It prevents split votes: of two
 // candidates with equal logs the one with the lower name proceeds, and the other suspends its campaign.
 func (i *instance) admitPreVote(request *raft.RequestPreVoteRequest) bool {
-	last := proto.Revision{Term: request.LastLogTerm, Index: request.LastLogIndex}
-	order := compareRevisions(last, i.log.getLast())
+	last := position{Term: request.LastLogTerm, Index: request.LastLogIndex}
+	order := comparePositions(last, i.log.getLast())
 	isCampaigning := i.raft.State() == raft.Candidate && !i.isBelowFloor()
 	if !i.mayVoteFor(last) || isCampaigning && order == 0 && i.config.Name < string(request.ID) && request.Term >= i.state.term.Load() {
 		return false
 	}
-	if order >= 0 {
-		now := time.Now()
-		i.lastDeferral.Store(&now)
+	if order >= 0 && i.GetLeader() == "" {
+		i.lastDeferral.Store(new(time.Now()))
 	}
 	return true
 }
@@ -73,7 +70,7 @@ func (t transport) RequestPreVote(id raft.ServerID, peer raft.ServerAddress, req
 	defer cancel()
 	mayCampaign := func() bool { return !i.isBelowFloor() && time.Since(*i.lastDeferral.Load()) > deferralTimeout }
 	err := errNoPreVote
-	retryUntil(ctx, func() bool {
+	retryUntil(ctx, urgentRetryDelay, func() bool {
 		if i.raft.State() != raft.Candidate || i.raft.CurrentTerm() >= request.Term {
 			return true
 		}
@@ -95,7 +92,7 @@ func (m *Member) handOver() {
 	if current.count(hasJoined) < m.quorumSize {
 		return
 	}
-	successor := slices.MaxFunc(m.peers, func(a, b string) int { return compareRevisions(current.answers[a].Last, current.answers[b].Last) })
+	successor := slices.MaxFunc(m.peers, func(a, b string) int { return comparePositions(current.answers[a].Last, current.answers[b].Last) })
 	request := &raft.TimeoutNowRequest{RPCHeader: newHeader(m.config.Name)}
 	if err := m.newNetwork(ctx, nil).TimeoutNow("", raft.ServerAddress(successor), request, &raft.TimeoutNowResponse{}); err != nil {
 		m.config.Logger.Debug("leadership handover failed", "successor", successor, "error", err)

@@ -1,31 +1,41 @@
 package consensus
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
 
 	"github.com/hashicorp/raft"
-
-	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
-const entryHeaderSize = 25
+const (
+	entryHeaderSize = 25
+	// fragmentSize is the largest byte string that the library's wire codec decodes without
+	// reallocating. Above it, the decoding time is quadratic.
+	fragmentSize = 256 << 10
+)
 
-// initialRevision is the entry that holds the static membership. Every member creates it identically.
-var initialRevision = proto.Revision{Term: 1, Index: 1}
-
-func getRevision(entry *raft.Log) proto.Revision {
-	return proto.Revision{Term: entry.Term, Index: entry.Index}
+// position identifies an entry. It is part of the file formats.
+type position struct {
+	Term  uint64
+	Index uint64
 }
 
-// compareRevisions orders the last entries of logs as a Raft voter does.
-func compareRevisions(a, b proto.Revision) int {
+// initialPosition is the entry that holds the static membership. Every member creates it identically.
+var initialPosition = position{Term: 1, Index: 1}
+
+func getPosition(entry *raft.Log) position {
+	return position{Term: entry.Term, Index: entry.Index}
+}
+
+// comparePositions orders the last entries of logs as a Raft voter does.
+func comparePositions(a, b position) int {
 	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
 }
 
-func getLaterRevision(a, b proto.Revision) proto.Revision {
-	if compareRevisions(a, b) < 0 {
+func getLaterPosition(a, b position) position {
+	if comparePositions(a, b) < 0 {
 		return b
 	}
 	return a
@@ -66,4 +76,29 @@ func decodeEntries(payload []byte) ([]*raft.Log, error) {
 		payload = payload[end:]
 	}
 	return entries, nil
+}
+
+// splitEntries replaces each large entry with consecutive fragments that have its index.
+func splitEntries(entries []*raft.Log) (fragments []*raft.Log) {
+	for _, entry := range entries {
+		for start := 0; start == 0 || start < len(entry.Data); start += fragmentSize {
+			fragment := *entry
+			fragment.Data = entry.Data[start:min(start+fragmentSize, len(entry.Data))]
+			fragments = append(fragments, &fragment)
+		}
+	}
+	return fragments
+}
+
+// joinEntries reverses splitEntries.
+func joinEntries(fragments []*raft.Log) (entries []*raft.Log) {
+	var parts [][]byte
+	for index, fragment := range fragments {
+		parts = append(parts, fragment.Data)
+		if index+1 == len(fragments) || fragments[index+1].Index != fragment.Index {
+			fragment.Data, parts = bytes.Join(parts, nil), parts[:0]
+			entries = append(entries, fragment)
+		}
+	}
+	return entries
 }

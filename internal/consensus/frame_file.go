@@ -9,7 +9,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
@@ -27,16 +26,16 @@ type fileHeader struct {
 	Version uint64
 	// Salt keeps the frames of another file, and bytes inside a payload, from being valid frames.
 	Salt uint64
-	// Base is the revision of a snapshot, or the revision that precedes the first entry of a log.
-	Base proto.Revision
+	// Base is the position of a snapshot, or the position that precedes the first entry of a log.
+	Base position
 	// FrameCount frames were durable before this header was written, and the log then ended at Last.
 	FrameCount uint64
-	Last       proto.Revision
+	Last       position
 }
 
 type frameHeader struct {
 	Sequence        uint64
-	Last            proto.Revision
+	Last            position
 	Length          uint64
 	PayloadChecksum uint64
 }
@@ -54,12 +53,14 @@ type scanResult struct {
 	frameFile
 	// payloads holds the frames from the first up to the first that has no valid copy.
 	payloads [][]byte
+	// isEndUncertain is set if the file ends with invalid data that an invalid header may have counted.
+	isEndUncertain bool
 }
 
 func (r scanResult) isDamaged() bool { return uint64(len(r.payloads)) < r.header.FrameCount }
 
 // writeFrameFile atomically replaces a file with one frame for each payload.
-func writeFrameFile(fileSystem vfs.FS, name string, base, last proto.Revision, payloads [][]byte) (frameFile, error) {
+func writeFrameFile(fileSystem vfs.FS, name string, base, last position, payloads [][]byte) (frameFile, error) {
 	f := frameFile{name: name, header: fileHeader{Version: formatVersion, Salt: rand.Uint64(), Base: base, Last: last}, size: firstFrameOffset}
 	capacity := f.size
 	for _, payload := range payloads {
@@ -76,7 +77,7 @@ func writeFrameFile(fileSystem vfs.FS, name string, base, last proto.Revision, p
 }
 
 // appendFrame makes payload durable with one sync.
-func (f *frameFile) appendFrame(file vfs.File, last proto.Revision, payload []byte) error {
+func (f *frameFile) appendFrame(file vfs.File, last position, payload []byte) error {
 	offset := f.size
 	if _, err := file.WriteAt(f.encodeFrame(nil, last, payload), offset); err != nil {
 		return err
@@ -102,7 +103,7 @@ func (f *frameFile) encodeHeader(offset int64) []byte {
 }
 
 // encodeFrame appends both copies of the next frame to buffer.
-func (f *frameFile) encodeFrame(buffer []byte, last proto.Revision, payload []byte) []byte {
+func (f *frameFile) encodeFrame(buffer []byte, last position, payload []byte) []byte {
 	f.header.FrameCount++
 	f.header.Last = last
 	header := frameHeader{Sequence: f.header.FrameCount, Last: last, Length: uint64(len(payload)), PayloadChecksum: xxh3.Hash(payload)}
@@ -134,10 +135,12 @@ func scanFrameFile(fileSystem vfs.FS, name string) (scanResult, error) {
 		return scanResult{}, err
 	}
 	result := scanResult{frameFile: frameFile{name: name, size: firstFrameOffset}}
-	if result.header, err = readFileHeader(file, name); err != nil {
+	var hasInvalidHeader bool
+	if result.header, hasInvalidHeader, err = readFileHeader(file, name); err != nil {
 		return scanResult{}, fmt.Errorf("read %s: %w", name, err)
 	}
-	for offset := int64(firstFrameOffset); offset < fileSize; {
+	countedEnd := result.size
+	for offset := result.size; offset < fileSize; {
 		var frame frameHeader
 		if !readChecked(file, offset, result.header.Salt+uint64(offset), &frame) || frame.Length > uint64(fileSize-offset) {
 			offset += vfs.SectorSize
@@ -159,25 +162,30 @@ func scanFrameFile(fileSystem vfs.FS, name string) (scanResult, error) {
 		if frame.Sequence <= uint64(len(result.payloads)) {
 			result.size = offset
 		}
+		if frame.Sequence <= result.header.FrameCount {
+			countedEnd = offset
+		}
 	}
+	result.isEndUncertain = hasInvalidHeader && countedEnd < fileSize
 	return result, nil
 }
 
-func readFileHeader(file io.ReaderAt, name string) (fileHeader, error) {
-	var newest fileHeader
+func readFileHeader(file io.ReaderAt, name string) (newest fileHeader, hasInvalid bool, err error) {
 	for offset := int64(0); offset < firstFrameOffset; offset += vfs.SectorSize {
 		var header fileHeader
-		if readChecked(file, offset, xxh3.HashString(name)+uint64(offset), &header) && header.FrameCount >= newest.FrameCount {
+		if !readChecked(file, offset, xxh3.HashString(name)+uint64(offset), &header) {
+			hasInvalid = true
+		} else if header.FrameCount >= newest.FrameCount {
 			newest = header
 		}
 	}
 	switch newest.Version {
 	case 0:
-		return fileHeader{}, errNoHeader
+		return fileHeader{}, true, errNoHeader
 	case formatVersion:
-		return newest, nil
+		return newest, hasInvalid, nil
 	}
-	return fileHeader{}, fmt.Errorf("format version is %d, expected %d", newest.Version, formatVersion)
+	return fileHeader{}, hasInvalid, fmt.Errorf("format version is %d, expected %d", newest.Version, formatVersion)
 }
 
 // encodeChecked stores a checksum and the fixed-size struct value at the start of target.

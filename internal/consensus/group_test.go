@@ -2,7 +2,7 @@ package consensus
 
 import (
 	"context"
-	"encoding/gob"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -16,81 +16,25 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
+	"github.com/pinecrest-freight/salvor/internal/fault"
 )
 
 const waitTimeout = 20 * time.Second
+
+// TestMain runs more tests at once than there may be cores: they mostly wait for protocol timeouts.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", "12"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, waitTimeout, time.Millisecond, "timeout waiting until %s", description)
 }
 
-// testMachine records its commands, and asserts the StateMachine contract.
-type testMachine struct {
-	group *testGroup
-	name  string
-
-	mutex        sync.Mutex
-	commands     []string
-	lastIndex    uint64
-	leaderTerm   uint64
-	restoreCount int
-}
-
-func (m *testMachine) Apply(revision proto.Revision, command []byte) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	assert.Greater(m.group.t, revision.Index, m.lastIndex)
-	if m.leaderTerm != 0 {
-		assert.Equal(m.group.t, m.leaderTerm, revision.Term)
-	}
-	m.lastIndex = revision.Index
-	m.commands = append(m.commands, string(command))
-	m.group.recordCommand(len(m.commands)-1, string(command))
-}
-
-func (m *testMachine) Snapshot() func(io.Writer) error {
-	commands := m.getCommands()
-	return func(writer io.Writer) error { return gob.NewEncoder(writer).Encode(commands) }
-}
-
-func (m *testMachine) Restore(reader io.Reader) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	assert.Zero(m.group.t, m.leaderTerm)
-	m.commands = nil
-	m.restoreCount++
-	return gob.NewDecoder(reader).Decode(&m.commands)
-}
-
-func (m *testMachine) BecomeLeader(term uint64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	assert.Zero(m.group.t, m.leaderTerm)
-	m.leaderTerm = term
-	m.group.recordLeader(term, m.name)
-}
-
-func (m *testMachine) BecomeFollower() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	assert.NotZero(m.group.t, m.leaderTerm)
-	m.leaderTerm = 0
-}
-
-func (m *testMachine) getCommands() []string {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return slices.Clone(m.commands)
-}
-
-func (m *testMachine) getLeaderTerm() uint64 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.leaderTerm
-}
+func newDisk() *fault.Disk { return fault.NewDisk(func() time.Duration { return 0 }) }
 
 type testProcess struct {
 	*Member
@@ -102,7 +46,7 @@ type testProcess struct {
 type testGroup struct {
 	t     testing.TB
 	names []string
-	disks map[string]vfs.FS
+	disks map[string]*fault.Disk
 
 	mutex     sync.Mutex
 	processes map[string]testProcess
@@ -115,12 +59,12 @@ type testGroup struct {
 
 func newGroup(t testing.TB, memberCount int) *testGroup {
 	g := &testGroup{
-		t: t, disks: map[string]vfs.FS{}, processes: map[string]testProcess{},
+		t: t, disks: map[string]*fault.Disk{}, processes: map[string]testProcess{},
 		isolated: map[string]bool{}, streams: map[[2]string][]net.Conn{}, leaders: map[uint64]string{},
 	}
 	for index := range memberCount {
 		g.names = append(g.names, fmt.Sprintf("m%d", index))
-		g.disks[g.names[index]] = vfs.NewMemory()
+		g.disks[g.names[index]] = newDisk()
 	}
 	t.Cleanup(func() {
 		for _, process := range g.getProcesses() {
@@ -202,7 +146,7 @@ func (g *testGroup) createConfig(name string) Config {
 	require.NoError(g.t, err)
 	g.t.Cleanup(func() { listener.Close() })
 	return Config{
-		ClusterID: "test", Name: name, Members: g.names, FS: g.disks[name], Listener: listener,
+		ClusterID: "test", Name: name, Members: g.names, FS: g.disks[name].FS(), Listener: listener,
 		Dial:   func(ctx context.Context, peer string) (net.Conn, error) { return g.dial(ctx, name, peer) },
 		Logger: slog.New(slog.NewTextHandler(g, nil)).With("member", name),
 	}
@@ -264,6 +208,14 @@ func (g *testGroup) kill(names ...string) {
 		delete(g.processes, name)
 		g.mutex.Unlock()
 	}
+}
+
+// cutPower tears the unsynced writes of members that may be in the middle of any operation.
+func (g *testGroup) cutPower(seed uint64, names ...string) {
+	for _, name := range names {
+		require.NoError(g.t, g.disks[name].CutPower(fault.PowerCut{Torn: true, Seed: seed}))
+	}
+	g.kill(names...)
 }
 
 // findLeader returns the leader of the highest term. The term is zero if there is none.

@@ -10,8 +10,6 @@ import (
 	"net"
 	"slices"
 	"time"
-
-	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
 const protocolVersion = 1
@@ -33,7 +31,7 @@ type peerStatus struct {
 	HasJoined bool
 	Term      uint64
 	// Last bounds every entry that the member has acknowledged.
-	Last proto.Revision
+	Last position
 }
 
 // handshake is the outcome of exchanging both messages.
@@ -123,7 +121,7 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 	}
 	return peerStatus{
 		Run: state.getRun(), Disk: state.Disk, HasJoined: hasJoined,
-		Term: m.state.term.Load(), Last: getLaterRevision(m.log.getLast(), state.Floor),
+		Term: m.state.term.Load(), Last: getLaterPosition(m.log.getLast(), state.Floor),
 	}, nil
 }
 

@@ -6,8 +6,6 @@ import (
 	"io"
 
 	"github.com/hashicorp/raft"
-
-	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
 const maxAdmittedRPCs = 16
@@ -42,6 +40,7 @@ func (m *Member) serveRPCs(rpcs <-chan raft.RPC) (wasLeader bool, err error) {
 func (i *instance) filterRPC(rpc raft.RPC, snapshots chan<- receivedSnapshot) {
 	switch request := rpc.Command.(type) {
 	case *raft.AppendEntriesRequest:
+		request.Entries = joinEntries(request.Entries)
 		i.skipCompactedEntries(request)
 	case *raft.RequestPreVoteRequest:
 		if !i.admitPreVote(request) {
@@ -49,7 +48,7 @@ func (i *instance) filterRPC(rpc raft.RPC, snapshots chan<- receivedSnapshot) {
 			return
 		}
 	case *raft.RequestVoteRequest:
-		if !i.mayVoteFor(proto.Revision{Term: request.LastLogTerm, Index: request.LastLogIndex}) {
+		if !i.mayVoteFor(position{Term: request.LastLogTerm, Index: request.LastLogIndex}) {
 			rpc.Respond(&raft.RequestVoteResponse{Term: i.state.term.Load()}, nil)
 			return
 		}
@@ -112,7 +111,7 @@ func (m *Member) receiveSnapshot(rpc raft.RPC, request *raft.InstallSnapshotRequ
 		rpc.Respond(nil, fmt.Errorf("snapshot size is %d bytes, the limit is %d", request.Size, maxSnapshotSize))
 		return
 	}
-	value := snapshot{revision: proto.Revision{Term: request.LastLogTerm, Index: request.LastLogIndex}, data: make([]byte, request.Size)}
+	value := snapshot{position: position{Term: request.LastLogTerm, Index: request.LastLogIndex}, data: make([]byte, request.Size)}
 	if _, err := io.ReadFull(rpc.Reader, value.data); err != nil {
 		rpc.Respond(nil, err)
 		return
@@ -133,7 +132,7 @@ func (i *instance) installSnapshot(received receivedSnapshot) (*instance, error)
 	}
 	term := i.state.term.Load()
 	response := &raft.InstallSnapshotResponse{Term: term, Success: term == received.request.Term}
-	if !response.Success || i.log.covers(received.revision) {
+	if !response.Success || i.log.covers(received.position) {
 		received.rpc.Respond(response, nil)
 		return i, nil
 	}
@@ -144,11 +143,11 @@ func (i *instance) installSnapshot(received receivedSnapshot) (*instance, error)
 	if err := i.snapshots.write(received.snapshot); err != nil {
 		return nil, err
 	}
-	i.log.reset(received.revision)
+	i.log.reset(received.position)
 	if err := i.log.write(i.log.rewriteFile); err != nil {
 		return nil, err
 	}
-	i.config.Logger.Info("installed a Raft snapshot", "index", received.revision.Index, "bytes", len(received.data))
+	i.config.Logger.Info("installed a Raft snapshot", "index", received.position.Index, "bytes", len(received.data))
 	i.machine.startRestore(received.snapshot)
 	received.rpc.Respond(response, nil)
 	return i.startInstance()

@@ -14,6 +14,9 @@ const (
 	heartbeatTimeout = 400 * time.Millisecond
 	// electionTimeout bounds one election, including its syncs. Pre-votes are retried within it.
 	electionTimeout = time.Second
+	// commitTimeout makes the followers of an idle leader apply its last entry 250 to 500 ms after it. A
+	// new leader applies such an entry at its election, so nothing waits for this timeout.
+	commitTimeout = 250 * time.Millisecond
 	// snapshotLogSize is the size of the log file at which a snapshot is taken: about 16 MB of commands,
 	// or 4,096 small batches.
 	snapshotLogSize     = 32 << 20
@@ -23,6 +26,7 @@ const (
 // instance is one execution of the Raft library. A member replaces it to install a snapshot.
 type instance struct {
 	*Member
+	startTime  time.Time
 	ctx        context.Context
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
@@ -35,7 +39,7 @@ type instance struct {
 }
 
 func (m *Member) startInstance() (*instance, error) {
-	i := &instance{Member: m, started: make(chan struct{})}
+	i := &instance{Member: m, startTime: time.Now(), started: make(chan struct{})}
 	i.ctx, i.stop = context.WithCancel(m.ctx)
 	i.network = m.newNetwork(i.ctx, nil)
 	i.lastDeferral.Store(&time.Time{})
@@ -44,6 +48,7 @@ func (m *Member) startInstance() (*instance, error) {
 	config.LocalID = raft.ServerID(m.config.Name)
 	config.HeartbeatTimeout, config.LeaderLeaseTimeout, config.ElectionTimeout = heartbeatTimeout, heartbeatTimeout, electionTimeout
 	config.BatchApplyCh, config.NoSnapshotRestoreOnStart, config.NoLegacyTelemetry = true, true, true
+	config.CommitTimeout = commitTimeout
 	config.NotifyCh = notifications
 	config.TrailingLogs = 0 // logStore bounds them by size
 	config.SnapshotThreshold = ^uint64(0)
@@ -76,7 +81,7 @@ func (i *instance) maintainStorage() {
 		select {
 		case <-ticker.C:
 			i.checkFloor()
-			isLogLarge := i.log.getFileSize() >= snapshotLogSize && i.raft.AppliedIndex() > i.snapshots.getRevision().Index
+			isLogLarge := i.log.getFileSize() >= snapshotLogSize && i.raft.AppliedIndex() > i.snapshots.getPosition().Index
 			if isLogLarge || i.snapshots.isUnreadable.Load() {
 				if err := i.raft.Snapshot().Error(); err != nil && i.ctx.Err() == nil {
 					i.warnings.Do(func() { i.config.Logger.Warn("Raft snapshot failed", "error", err) })
@@ -96,7 +101,7 @@ func (i *instance) checkFloor() {
 	case !i.isBelowFloor():
 		i.config.Logger.Info("caught up with the metadata group", "index", floor.Index)
 		_ = i.state.update(func(state *memberState) { // a failure stops the member
-			state.Floor.Term, state.Floor.Index, state.IsCatchingUp = 0, 0, false
+			state.Floor, state.IsCatchingUp = position{}, false
 		})
 	case i.GetLeader() == "":
 		i.warnings.Do(func() {

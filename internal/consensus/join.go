@@ -46,7 +46,7 @@ func (m *Member) pollPeers(ctx context.Context, majorityTimeout time.Duration) p
 	var group sync.WaitGroup
 	for _, peer := range m.peers {
 		group.Go(func() {
-			retryUntil(ctx, func() bool {
+			retryUntil(ctx, urgentRetryDelay, func() bool {
 				stream, answer, err := m.dial(ctx, peer)
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -69,9 +69,16 @@ func (m *Member) pollPeers(ctx context.Context, majorityTimeout time.Duration) p
 
 // join returns true when the member may exchange Raft RPCs, and false if it has been stopped.
 func (m *Member) join() bool {
+	if len(m.peers) == 0 && m.isBelowFloor() {
+		// The library would elect a sole member without any RPC that this package could refuse.
+		m.config.Logger.Error("no metadata leader: the only member has lost committed entries; rebuild the metadata",
+			"last_index", m.log.getLast().Index, "required_index", m.state.get().Floor.Index)
+		<-m.ctx.Done()
+		return false
+	}
 	var previous poll
 	start := time.Now()
-	return retryUntil(m.ctx, func() bool {
+	return retryUntil(m.ctx, urgentRetryDelay, func() bool {
 		var current poll
 		var reason string
 		if m.state.get().Disk != diskValid {
@@ -142,7 +149,7 @@ func boundLostState(state *memberState, current poll) {
 	sequence := state.getRun().Sequence
 	for _, answer := range current.answers {
 		state.Term = max(state.Term, answer.Term)
-		state.Floor = getLaterRevision(state.Floor, answer.Last)
+		state.Floor = getLaterPosition(state.Floor, answer.Last)
 		sequence = max(sequence, answer.recordedRun.Sequence)
 	}
 	state.VoteTerm, state.Vote = state.Term, ""

@@ -122,7 +122,7 @@ func (i *instance) confirmWithPeer(l *leadership, peerIndex int) {
 			continue
 		}
 		l.mutex.Unlock()
-		isAccepted := retryUntil(l.ctx, func() bool {
+		isAccepted := retryUntil(l.ctx, backgroundRetryDelay, func() bool {
 			response, err := i.sendHeartbeat(i.peers[peerIndex], l.term)
 			return err == nil && response.Success && response.Term == l.term
 		})

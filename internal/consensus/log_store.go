@@ -7,7 +7,6 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
@@ -26,8 +25,8 @@ type logStore struct {
 
 	// writeMutex serializes changes. It guards base, file and frames.
 	writeMutex sync.Mutex
-	// base is the revision after which the file's entries begin.
-	base proto.Revision
+	// base is the position after which the file's entries begin.
+	base position
 	// file is nil while the file on disk is damaged or obsolete. The next write replaces it, so a
 	// damaged file is kept until a leader supplies entries.
 	file   vfs.File
@@ -70,7 +69,7 @@ func (s *logStore) resume(scan scanResult) (err error) {
 }
 
 // reset discards every entry and continues the log after base, which is durable elsewhere.
-func (s *logStore) reset(base proto.Revision) {
+func (s *logStore) reset(base position) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.closeFile()
@@ -126,20 +125,20 @@ func (s *logStore) insertBatch(batch []*raft.Log) {
 	}
 }
 
-func (s *logStore) getFirst() proto.Revision {
+func (s *logStore) getFirst() position {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return getRevision(s.entries[0])
+	return getPosition(s.entries[0])
 }
 
-func (s *logStore) getLast() proto.Revision {
+func (s *logStore) getLast() position {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return getRevision(s.entries[len(s.entries)-1])
+	return getPosition(s.entries[len(s.entries)-1])
 }
 
-// covers reports whether the log holds, or has compacted, a committed revision.
-func (s *logStore) covers(committed proto.Revision) bool {
+// covers reports whether the log holds, or has compacted, a committed position.
+func (s *logStore) covers(committed position) bool {
 	var entry raft.Log
 	if s.GetLog(committed.Index, &entry) == nil {
 		return entry.Term == committed.Term
@@ -184,7 +183,7 @@ func (s *logStore) StoreLogs(batch []*raft.Log) error {
 				return err
 			}
 		}
-		if err := s.frames.appendFrame(s.file, getRevision(batch[len(batch)-1]), encodeEntries(batch)); err != nil {
+		if err := s.frames.appendFrame(s.file, getPosition(batch[len(batch)-1]), encodeEntries(batch)); err != nil {
 			return err
 		}
 		s.insertBatch(batch)
@@ -200,7 +199,7 @@ func (s *logStore) DeleteRange(first, last uint64) error {
 			return nil
 		}
 		start := int(last - s.entries[0].Index)
-		s.base = getRevision(s.entries[start])
+		s.base = getPosition(s.entries[start])
 		for limit, size := max(0, start-maxTrailingEntries), 0; start > limit && size < maxTrailingBytes; start-- {
 			size += len(s.entries[start].Data)
 		}

@@ -67,7 +67,7 @@ func (a *machineAdapter) Apply(entry *raft.Log) any {
 	switch elected := a.elected.Load(); {
 	case len(entry.Extensions) > 0:
 		if bytes.Equal(entry.Extensions, newProposal(entry.Term, nil).Extensions) {
-			a.machine.Apply(getRevision(entry), entry.Data)
+			a.machine.Apply(proto.Revision{Term: entry.Term, Index: entry.Index}, entry.Data)
 		}
 	case elected != nil && elected.term == entry.Term && string(entry.Data) == a.name && a.active.Load() == nil:
 		a.logger.Info("became the metadata leader", "term", entry.Term)
@@ -99,7 +99,7 @@ func (a *machineAdapter) startRestore(value snapshot) {
 	go func() {
 		defer a.mutex.Unlock()
 		if err := a.machine.Restore(bytes.NewReader(value.data)); err != nil {
-			a.restoreErr = fmt.Errorf("restore the snapshot at index %d: %w", value.revision.Index, err)
+			a.restoreErr = fmt.Errorf("restore the snapshot at index %d: %w", value.position.Index, err)
 			a.fail(a.restoreErr)
 		}
 	}()

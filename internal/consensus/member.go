@@ -108,7 +108,7 @@ func (m *Member) joinAndServe() (wasLeader bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("load the Raft files: %w", err)
 	}
-	if value.revision.Index > 0 {
+	if value.position.Index > 0 {
 		m.machine.startRestore(value)
 	}
 	accepted := make(chan net.Conn)

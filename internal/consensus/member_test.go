@@ -29,13 +29,24 @@ func TestProposalsAreAppliedInOrderOnEveryMember(t *testing.T) {
 	}
 }
 
-func TestLargeCommandsTriggerASnapshot(t *testing.T) {
+func TestLargeCommandsAreReplicated(t *testing.T) {
 	g := startGroup(t, 3)
-	g.commit(strings.Repeat("a", 10<<20))
-	g.commit(strings.Repeat("b", 10<<20))
+	g.kill("m2")
+	g.commit(strings.Repeat("a", fragmentSize))
+	g.commit(strings.Repeat("bcd", maxAppendBytes/3+1))
+	g.start("m2")
+	g.waitForConvergence()
+	require.Len(t, g.getHistory(), 3)
+}
+
+func TestLargeLogTriggersASnapshot(t *testing.T) {
+	g := startGroup(t, 1)
+	for index := range snapshotLogSize / copyCount >> 20 {
+		g.commit(fmt.Sprint(index, strings.Repeat("a", 1<<20)))
+	}
 	for _, process := range g.getProcesses() {
 		waitUntil(t, "the log is compacted", func() bool {
-			return process.snapshots.revision.Load() != nil && process.log.getFileSize() < snapshotLogSize
+			return process.snapshots.position.Load() != nil && process.log.getFileSize() < snapshotLogSize
 		})
 	}
 	g.kill(g.names...)

@@ -19,15 +19,18 @@ const (
 	// pooledStreamCount covers replication, heartbeats and leadership confirmation.
 	pooledStreamCount = 3
 	minRetryDelay     = 2 * time.Millisecond
-	maxRetryDelay     = 50 * time.Millisecond
+	// urgentRetryDelay bounds the delay of retries that the group's next leader waits for.
+	urgentRetryDelay = 40 * time.Millisecond
+	// backgroundRetryDelay bounds the delay of a leader's retries to a member that is down.
+	backgroundRetryDelay = 200 * time.Millisecond
 )
 
 // retryUntil calls attempt until it returns true, and returns false if ctx ends first. The delay grows
 // with the elapsed time, so it adds at most an eighth to the wait for a member that is starting.
-func retryUntil(ctx context.Context, attempt func() bool) bool {
+func retryUntil(ctx context.Context, maxDelay time.Duration, attempt func() bool) bool {
 	for start := time.Now(); !attempt(); {
 		select {
-		case <-time.After(min(minRetryDelay+time.Since(start)/8, maxRetryDelay)):
+		case <-time.After(min(minRetryDelay+time.Since(start)/8, maxDelay)):
 		case <-ctx.Done():
 			return false
 		}

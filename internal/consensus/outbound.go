@@ -2,12 +2,18 @@ package consensus
 
 import (
 	"io"
+	"time"
 
 	"github.com/hashicorp/raft"
 )
 
-// maxAppendBytes bounds the commands of one RPC that carries more than one entry.
-const maxAppendBytes = 4 << 20
+const (
+	// maxAppendBytes bounds the commands of one RPC that carries more than one entry.
+	maxAppendBytes = 4 << 20
+	// heartbeatInterval replaces the library's random 10 to 20% of heartbeatTimeout. All heartbeats are
+	// sent at its multiples, so an idle leader wakes less often.
+	heartbeatInterval = heartbeatTimeout / 4
+)
 
 // transport implements raft.Transport for one instance. After failed RPCs the library's replication
 // backs off for up to 10 s, so this layer retries them itself for as long as the term lasts.
@@ -33,7 +39,7 @@ func (i *instance) sendHeartbeat(peer string, term uint64) (response raft.Append
 // retryInRole repeats a failing call while the member keeps its role and term.
 func (i *instance) retryInRole(role raft.RaftState, term uint64, call func() error) (err error) {
 	<-i.started
-	retryUntil(i.ctx, func() bool {
+	retryUntil(i.ctx, backgroundRetryDelay, func() bool {
 		err = call()
 		return err == nil || i.raft.State() != role || i.raft.CurrentTerm() != term
 	})
@@ -53,6 +59,13 @@ func (t transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raf
 
 // AppendEntries may shorten request, from which the library reads the follower's progress afterwards.
 func (t transport) AppendEntries(id raft.ServerID, peer raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+	if request.PrevLogEntry == 0 && len(request.Entries) == 0 {
+		select {
+		case <-time.After(heartbeatInterval - time.Since(t.instance.startTime)%heartbeatInterval):
+		case <-t.instance.ctx.Done():
+		}
+		return t.Transport.AppendEntries(id, peer, request, response) // the library caps this backoff
+	}
 	size := 0
 	for index, entry := range request.Entries {
 		if size += len(entry.Data); size > maxAppendBytes && index > 0 {
@@ -62,7 +75,9 @@ func (t transport) AppendEntries(id raft.ServerID, peer raft.ServerAddress, requ
 	}
 	// The library's follower commits up to the end of its own log, which may diverge after this request.
 	request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
-	return t.instance.retryInRole(raft.Leader, request.Term, func() error { return t.Transport.AppendEntries(id, peer, request, response) })
+	fragmented := *request
+	fragmented.Entries = splitEntries(request.Entries)
+	return t.instance.retryInRole(raft.Leader, request.Term, func() error { return t.Transport.AppendEntries(id, peer, &fragmented, response) })
 }
 
 func (t transport) RequestVote(id raft.ServerID, peer raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) error {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
@@ -23,7 +22,7 @@ const (
 var errSnapshotDamaged = errors.New("a frame of " + snapshotFileName + " has no valid copy")
 
 type snapshot struct {
-	revision proto.Revision
+	position position
 	data     []byte
 }
 
@@ -33,8 +32,8 @@ type snapshotStore struct {
 	configuration raft.Configuration
 	fail          func(error)
 
-	// revision is nil if there is no snapshot.
-	revision atomic.Pointer[proto.Revision]
+	// position is nil if there is no snapshot.
+	position atomic.Pointer[position]
 	// isUnreadable requests a new snapshot of the state machine.
 	isUnreadable atomic.Bool
 }
@@ -47,44 +46,43 @@ func (s *snapshotStore) read() (snapshot, error) {
 	if scan.isDamaged() {
 		return snapshot{}, errSnapshotDamaged
 	}
-	return snapshot{revision: scan.header.Base, data: bytes.Join(scan.payloads, nil)}, nil
+	return snapshot{position: scan.header.Base, data: bytes.Join(scan.payloads, nil)}, nil
 }
 
 // write replaces the snapshot, and stops the member if that fails.
 func (s *snapshotStore) write(value snapshot) error {
 	payloads := slices.Collect(slices.Chunk(value.data, snapshotFrameSize))
-	if _, err := writeFrameFile(s.fileSystem, snapshotFileName, value.revision, value.revision, payloads); err != nil {
+	if _, err := writeFrameFile(s.fileSystem, snapshotFileName, value.position, value.position, payloads); err != nil {
 		err = fmt.Errorf("write %s: %w", snapshotFileName, err)
 		s.fail(err)
 		return err
 	}
-	revision := value.revision
-	s.revision.Store(&revision)
+	s.position.Store(new(value.position))
 	s.isUnreadable.Store(false)
 	return nil
 }
 
-// getRevision returns the revision after which the state machine needs the log.
-func (s *snapshotStore) getRevision() proto.Revision {
-	if revision := s.revision.Load(); revision != nil {
-		return *revision
+// getPosition returns the position after which the state machine needs the log.
+func (s *snapshotStore) getPosition() position {
+	if stored := s.position.Load(); stored != nil {
+		return *stored
 	}
-	return initialRevision
+	return initialPosition
 }
 
 func (s *snapshotStore) describe(value snapshot) *raft.SnapshotMeta {
 	return &raft.SnapshotMeta{
 		Version: raft.SnapshotVersionMax, ID: snapshotFileName, Size: int64(len(value.data)),
-		Term: value.revision.Term, Index: value.revision.Index,
-		Configuration: s.configuration, ConfigurationIndex: initialRevision.Index,
+		Term: value.position.Term, Index: value.position.Index,
+		Configuration: s.configuration, ConfigurationIndex: initialPosition.Index,
 	}
 }
 
 func (s *snapshotStore) List() ([]*raft.SnapshotMeta, error) {
-	if s.revision.Load() == nil {
+	if s.position.Load() == nil {
 		return nil, nil
 	}
-	return []*raft.SnapshotMeta{s.describe(snapshot{revision: s.getRevision()})}, nil
+	return []*raft.SnapshotMeta{s.describe(snapshot{position: s.getPosition()})}, nil
 }
 
 func (s *snapshotStore) Open(string) (*raft.SnapshotMeta, io.ReadCloser, error) {
@@ -97,13 +95,13 @@ func (s *snapshotStore) Open(string) (*raft.SnapshotMeta, io.ReadCloser, error) 
 }
 
 func (s *snapshotStore) Create(_ raft.SnapshotVersion, index, term uint64, _ raft.Configuration, _ uint64, _ raft.Transport) (raft.SnapshotSink, error) {
-	return &snapshotSink{store: s, revision: proto.Revision{Term: term, Index: index}}, nil
+	return &snapshotSink{store: s, position: position{Term: term, Index: index}}, nil
 }
 
 type snapshotSink struct {
 	bytes.Buffer
 	store    *snapshotStore
-	revision proto.Revision
+	position position
 }
 
 func (s *snapshotSink) ID() string { return snapshotFileName }
@@ -111,5 +109,5 @@ func (s *snapshotSink) ID() string { return snapshotFileName }
 func (s *snapshotSink) Cancel() error { return nil }
 
 func (s *snapshotSink) Close() error {
-	return s.store.write(snapshot{revision: s.revision, data: s.Bytes()})
+	return s.store.write(snapshot{position: s.position, data: s.Bytes()})
 }

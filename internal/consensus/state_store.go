@@ -14,7 +14,6 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
@@ -39,7 +38,7 @@ const (
 // run identifies one start of a member. Sequence increases with each start.
 type run struct {
 	Sequence uint64
-	ID       proto.RunID
+	ID       uint64
 }
 
 // memberState is the content of the state file.
@@ -61,7 +60,7 @@ type memberState struct {
 	PeerRuns map[string]run
 	// Floor bounds the entries that the member acknowledged and then lost. While its log ends below
 	// Floor, it does not campaign, and refuses its vote to a log that ends below Floor.
-	Floor proto.Revision
+	Floor position
 	// IsCatchingUp makes a member that was wiped or restored refuse every vote until it reaches Floor.
 	IsCatchingUp bool
 }
@@ -69,7 +68,7 @@ type memberState struct {
 func (s memberState) getRun() run { return s.Runs[len(s.Runs)-1] }
 
 func newRun(previousSequence uint64) run {
-	return run{Sequence: previousSequence + 1, ID: proto.RunID(rand.Uint64() | 1)}
+	return run{Sequence: previousSequence + 1, ID: rand.Uint64()}
 }
 
 // stateStore implements raft.StableStore, and holds the member's identity.
@@ -93,7 +92,7 @@ type stateStore struct {
 func openStateStore(config Config, fail func(error)) (*stateStore, error) {
 	state := memberState{
 		Version: formatVersion, ClusterID: config.ClusterID, Name: config.Name, Members: slices.Clone(config.Members),
-		Term: initialRevision.Term, Disk: diskEmpty, PeerRuns: map[string]run{},
+		Term: initialPosition.Term, Disk: diskEmpty, PeerRuns: map[string]run{},
 	}
 	data, _, err := vfs.ReadMirrored(config.FS, stateFileName)
 	switch {

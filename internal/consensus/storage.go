@@ -4,8 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-
-	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
 const directoryName = "raft"
@@ -19,8 +17,8 @@ type storage struct {
 
 // loss describes what damage has removed from the log.
 type loss struct {
-	// floor is the revision at which the log ended, if the log now ends earlier.
-	floor proto.Revision
+	// floor is the position at which the log ended, if the log now ends earlier.
+	floor position
 	// isUnbounded is set if it is unknown where the log ended.
 	isUnbounded bool
 }
@@ -39,7 +37,7 @@ func openStorage(config Config, fail func(error)) (storage, error) {
 }
 
 // load reads the snapshot and the log, records what they have lost, and starts a new run. The result
-// has a zero revision if there is no snapshot.
+// has a zero position if there is no snapshot.
 func (s storage) load(config Config) (snapshot, error) {
 	if err := config.FS.MakeDirectory(directoryName); err != nil {
 		return snapshot{}, err
@@ -51,8 +49,7 @@ func (s storage) load(config Config) (snapshot, error) {
 	value, err := s.snapshots.read()
 	switch {
 	case err == nil:
-		revision := value.revision
-		s.snapshots.revision.Store(&revision)
+		s.snapshots.position.Store(new(value.position))
 	case errors.Is(err, errSnapshotDamaged) || errors.Is(err, errNoHeader):
 		config.Logger.Warn("Raft snapshot is damaged", "error", err)
 	case !errors.Is(err, fs.ErrNotExist):
@@ -63,8 +60,8 @@ func (s storage) load(config Config) (snapshot, error) {
 		return snapshot{}, err
 	}
 	return value, s.state.update(func(state *memberState) {
-		state.Floor = getLaterRevision(state.Floor, lost.floor)
-		hasLostStateFile := state.Disk == diskEmpty && getLaterRevision(s.log.getLast(), lost.floor) != initialRevision
+		state.Floor = getLaterPosition(state.Floor, lost.floor)
+		hasLostStateFile := state.Disk == diskEmpty && getLaterPosition(s.log.getLast(), lost.floor) != initialPosition
 		if config.Restored || hasLostStateFile || lost.isUnbounded {
 			state.Disk = diskStale
 		}
@@ -78,7 +75,7 @@ func (s storage) load(config Config) (snapshot, error) {
 
 // loadLog leaves the log store with the readable entries that continue the snapshot.
 func (s storage) loadLog(logger *slog.Logger) (loss, error) {
-	base := s.snapshots.getRevision()
+	base := s.snapshots.getPosition()
 	scan, err := scanFrameFile(s.log.fileSystem, logFileName)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && s.state.get().Disk == diskEmpty:
@@ -96,20 +93,23 @@ func (s storage) loadLog(logger *slog.Logger) (loss, error) {
 		return loss{}, err
 	}
 	hasLostSnapshot := scan.header.Base.Index > base.Index
-	if hasLostSnapshot || !s.log.covers(base) {
+	// Without damage, the log lacks the snapshot's entry if the process stopped while it installed one.
+	isObsolete := hasLostSnapshot || !s.log.covers(base)
+	if isObsolete {
 		s.log.reset(base)
-	} else if !scan.isDamaged() {
-		return loss{}, s.log.resume(scan)
 	}
-	if !hasLostSnapshot && !scan.isDamaged() {
-		return loss{}, nil // the process stopped while it installed a snapshot
+	if hasLostSnapshot || scan.isDamaged() || scan.isEndUncertain {
+		logger.Warn("Raft log or snapshot is damaged; recovering from the other members",
+			"readable_index", s.log.getLast().Index, "last_index", scan.header.Last.Index, "last_term", scan.header.Last.Term)
+		return loss{floor: scan.header.Last, isUnbounded: scan.isEndUncertain}, nil
 	}
-	logger.Warn("Raft log or snapshot is damaged; recovering from the other members",
-		"readable_index", s.log.getLast().Index, "last_index", scan.header.Last.Index, "last_term", scan.header.Last.Term)
-	return loss{floor: scan.header.Last}, nil
+	if isObsolete {
+		return loss{}, nil
+	}
+	return loss{}, s.log.resume(scan)
 }
 
 // isBelowFloor reports whether the log may lack an entry that this member has acknowledged.
 func (s storage) isBelowFloor() bool {
-	return compareRevisions(s.log.getLast(), s.state.get().Floor) < 0
+	return comparePositions(s.log.getLast(), s.state.get().Floor) < 0
 }
