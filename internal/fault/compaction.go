@@ -12,8 +12,7 @@ import (
 const maxBaseBytes = 64 << 20
 
 // compactUndoLog folds every segment that is too old for PowerCut.LoseSynced into the base. It returns
-// the delay until the next segment expires, or 0 if there is none. It touches no segment that can
-// still take records, so it may run concurrently with operations.
+// the delay until the next segment expires, or 0 if there is none.
 func (d device) compactUndoLog(now time.Duration) (time.Duration, error) {
 	segments, err := d.listSegments()
 	if err != nil {

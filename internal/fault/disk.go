@@ -34,7 +34,7 @@ type errorInjection struct {
 // Image is an immutable copy of a Disk's files.
 type Image struct{ memory *vfs.Memory }
 
-// NewDisk returns an empty disk. The clock now must not be negative or decrease.
+// NewDisk returns an empty disk. The clock now must not decrease, and must start at zero or later.
 func NewDisk(now func() time.Duration) *Disk {
 	disk := &Disk{now: now, capacityBytes: unlimitedCapacity}
 	disk.mountMemory(vfs.NewMemory())

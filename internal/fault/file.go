@@ -71,7 +71,8 @@ func (f *faultFile) resize(size int64) error {
 	if err := f.applyChange(size, f.inode.size, size, func() error { return f.base.Truncate(size) }); err != nil {
 		return err
 	}
-	return f.owner.unreadable.clearRange(f.inode.number, getSectorEnd(size+vfs.SectorSize-1)-vfs.SectorSize, math.MaxInt64)
+	sectorCount := (size + vfs.SectorSize - 1) / vfs.SectorSize
+	return f.owner.unreadable.clearRange(f.inode.number, sectorCount*vfs.SectorSize, math.MaxInt64)
 }
 
 // applyChange runs change, which replaces the range [start, end) and leaves the file with newSize

@@ -45,11 +45,17 @@ func withStoppedDevice(dataDirectory, stateDirectory string, action func(device)
 
 // CutPower applies a power cut to the files of a process that has exited.
 func CutPower(dataDirectory, stateDirectory string, cut PowerCut) error {
-	now := readSystemClock()
 	if err := cut.Validate(); err != nil {
 		return err
 	}
-	return withStoppedDevice(dataDirectory, stateDirectory, func(d device) error { return d.cutPower(cut, now) })
+	return withStoppedDevice(dataDirectory, stateDirectory, func(d device) error {
+		cutTime := readSystemClock()
+		// An honest disk keeps a sync that completed between KilledAt and the delivery of the signal.
+		if cut.LoseSynced > 0 && !cut.KilledAt.IsZero() {
+			cutTime -= time.Since(cut.KilledAt)
+		}
+		return d.cutPower(cut, cutTime)
+	})
 }
 
 // Corrupt damages sectors of a stopped or running process, and returns them.

@@ -173,7 +173,7 @@ func (l *Layer) runCompaction() {
 		case <-expiry:
 		case <-newSegment:
 		}
-		delay, err := l.fileSystem.device.compactUndoLog(readSystemClock())
+		delay, err := l.fileSystem.log.compact()
 		if err != nil {
 			slog.Warn("cannot compact the fault layer's undo log", "error", err)
 		}

@@ -24,6 +24,9 @@ type PowerCut struct {
 	LoseSynced time.Duration
 	// Seed selects the sectors that Torn keeps.
 	Seed uint64
+	// KilledAt is when a real process was killed, so that the wait for its exit does not shorten
+	// LoseSynced. Zero means now. A Disk ignores it.
+	KilledAt time.Time
 }
 
 // Validate returns an error if the power cut is not supported.

@@ -110,7 +110,7 @@ func (l *undoLog) appendRecords(records ...record) (uint64, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := l.now()
-	if l.file == nil || l.size >= segmentBytes || now-l.current.start >= segmentSpan {
+	if l.file == nil || l.size >= segmentBytes || now >= l.current.start+segmentSpan {
 		if err := l.startSegment(now); err != nil {
 			return 0, err
 		}
@@ -141,6 +141,21 @@ func (l *undoLog) startSegment(now time.Duration) error {
 	l.current, l.file, l.size, l.lastSequence = next, file, 0, next.number<<sequenceCounterBits
 	l.onNewSegment()
 	return nil
+}
+
+// compact runs compactUndoLog concurrently with appends. It reads the clock under mutex: a process that
+// was paused inside appendRecords would otherwise resume writing to a segment that has expired.
+func (l *undoLog) compact() (delay time.Duration, err error) {
+	l.mutex.Lock()
+	now := l.now()
+	if now >= l.current.start+segmentSpan {
+		err = l.closeSegment()
+	}
+	l.mutex.Unlock()
+	if err != nil {
+		return 0, err
+	}
+	return l.device.compactUndoLog(now)
 }
 
 // closeSegment requires mutex, or that no operation is in progress.

@@ -1,0 +1,68 @@
+package vfs_test
+
+import (
+	"io/fs"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+// writeMirroredBytes stores value, and returns the file's bytes.
+func writeMirroredBytes(t testing.TB, fileSystem vfs.FS, name, value string) []byte {
+	require.NoError(t, vfs.WriteMirrored(fileSystem, name, []byte(value)))
+	encoded, err := vfs.ReadFile(fileSystem, name)
+	require.NoError(t, err)
+	return encoded
+}
+
+func TestMirroredFileIgnoresAValidSectorOfAnotherVersionOrFile(t *testing.T) {
+	memory := vfs.NewMemory()
+	older, current := writeMirroredBytes(t, memory, "a", "old"), writeMirroredBytes(t, memory, "a", "new")
+	var foreign []byte
+	for range 3 {
+		foreign = writeMirroredBytes(t, memory, "b", "foreign")
+	}
+	for _, source := range [][]byte{older, foreign} {
+		for _, offset := range []int{0, vfs.SectorSize} {
+			mixed := append([]byte(nil), current...)
+			copy(mixed[offset:], source[:vfs.SectorSize])
+			require.NoError(t, vfs.WriteAtomic(memory, "a", mixed))
+			value, degraded, err := vfs.ReadMirrored(memory, "a")
+			require.NoError(t, err)
+			require.Equal(t, "new", string(value))
+			require.True(t, degraded)
+		}
+	}
+}
+
+func TestMirroredFileDistinguishesMissingFromCorrupt(t *testing.T) {
+	memory := vfs.NewMemory()
+	_, _, err := vfs.ReadMirrored(memory, "a")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+
+	require.NoError(t, vfs.WriteAtomic(memory, "a", make([]byte, 2*vfs.SectorSize)))
+	_, _, err = vfs.ReadMirrored(memory, "a")
+	require.ErrorIs(t, err, vfs.ErrCorrupt)
+	require.NotErrorIs(t, err, fs.ErrNotExist)
+
+	writeMirroredBytes(t, memory, "a", "rewritten")
+	value, degraded, err := vfs.ReadMirrored(memory, "a")
+	require.NoError(t, err)
+	require.Equal(t, "rewritten", string(value))
+	require.False(t, degraded)
+}
+
+func FuzzReadMirrored(f *testing.F) {
+	f.Add(writeMirroredBytes(f, vfs.NewMemory(), "a", "value"))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		memory := vfs.NewMemory()
+		require.NoError(t, vfs.WriteAtomic(memory, "a", encoded))
+		if value, _, err := vfs.ReadMirrored(memory, "a"); err != nil {
+			require.ErrorIs(t, err, vfs.ErrCorrupt)
+		} else {
+			require.Equal(t, "value", string(value))
+		}
+	})
+}
