@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/fault"
+	"github.com/pinecrest-freight/salvor/internal/server"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+func newNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "node --name NAME --data-dir DIR",
+		Short: "Run one storage node until SIGTERM or SIGINT",
+		Args:  cobra.NoArgs,
+	}
+	flags := addProcessFlags(command)
+	sharedMemoryDirectory := command.Flags().String("shared-memory-dir", "",
+		"`DIR` on tmpfs for the log's high-water mark (default /dev/shm/salvor-CLUSTER_ID/NAME)")
+	trustFsync := command.Flags().Bool("trust-fsync", false,
+		"let this node alone prove a recovery after a power cut; only for drives with power-loss protection")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		cluster, err := loadCluster(command)
+		if err != nil {
+			return err
+		}
+		id, exists := cluster.FindNode(flags.name)
+		if !exists {
+			return newUsageError("the cluster file has no node %q", flags.name)
+		}
+		node := cluster.Nodes[id]
+		directory := cmp.Or(*sharedMemoryDirectory, filepath.Join(config.GetSharedMemoryDirectory(cluster.ID), node.Name))
+		return flags.runProcess(command, cluster, node.Address, node.ClientAddress,
+			func(ctx context.Context, process server.Process, clientListener net.Listener) error {
+				return server.RunNode(ctx, server.NodeOptions{
+					Process:               process,
+					ClientListener:        clientListener,
+					SharedMemoryDirectory: directory,
+					TrustFsync:            *trustFsync,
+				})
+			})
+	}
+	return command
+}
+
+func newMetaCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "meta --name NAME --data-dir DIR",
+		Short: "Run one member of the metadata service until SIGTERM or SIGINT",
+		Args:  cobra.NoArgs,
+	}
+	flags := addProcessFlags(command)
+	restored := command.Flags().Bool("restored", false, "declare that the data directory was restored from an earlier image")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		cluster, err := loadCluster(command)
+		if err != nil {
+			return err
+		}
+		index, exists := cluster.FindMeta(flags.name)
+		if !exists {
+			return newUsageError("the cluster file has no metadata member %q", flags.name)
+		}
+		meta := cluster.Metas[index]
+		return flags.runProcess(command, cluster, meta.Address, meta.AdminAddress,
+			func(ctx context.Context, process server.Process, adminListener net.Listener) error {
+				return server.RunMeta(ctx, server.MetaOptions{Process: process, AdminListener: adminListener, Restored: *restored})
+			})
+	}
+	return command
+}
+
+// processFlags are the flags that meta and node share.
+type processFlags struct {
+	name, dataDirectory, faultDirectory, listenHost, cpuProfile string
+}
+
+func addProcessFlags(command *cobra.Command) *processFlags {
+	values, flags := &processFlags{}, command.Flags()
+	addClusterFlag(command)
+	flags.StringVar(&values.name, "name", "", "this process's `NAME` in the cluster file")
+	flags.StringVar(&values.dataDirectory, "data-dir", "", "data directory `DIR`, created if missing")
+	flags.StringVar(&values.listenHost, "listen", "", "bind `HOST`, such as 0.0.0.0; required unless the cluster file's addresses are loopback")
+	flags.StringVar(&values.faultDirectory, "fault-dir", "", "enable fault injection, with its state in `DIR`; for tests only")
+	flags.StringVar(&values.cpuProfile, "cpu-profile", "", "write a CPU profile to `FILE` on a graceful stop")
+	requireFlags(command, "name", "data-dir")
+	return values
+}
+
+// runProcess acquires a server's resources, calls run with the listener of serviceAddress, and releases them.
+func (f *processFlags) runProcess(command *cobra.Command, cluster *config.Cluster, peerAddress, serviceAddress string,
+	run func(context.Context, server.Process, net.Listener) error,
+) error {
+	if f.dataDirectory == "" {
+		return newUsageError("--data-dir is empty")
+	}
+	process := server.Process{
+		Cluster: cluster,
+		Name:    f.name,
+		Logger:  slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)).With("process", f.name),
+	}
+	var err error
+	if process.Listener, err = openListener(peerAddress, f.listenHost); err != nil {
+		return err
+	}
+	defer process.Listener.Close()
+	serviceListener, err := openListener(serviceAddress, f.listenHost)
+	if err != nil {
+		return err
+	}
+	defer serviceListener.Close()
+
+	if process.FS, err = vfs.NewOS(f.dataDirectory); err != nil {
+		return err
+	}
+	lock, err := vfs.LockDirectory(f.dataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if f.faultDirectory != "" {
+		layer, err := fault.Open(f.dataDirectory, f.faultDirectory)
+		if err != nil {
+			return err
+		}
+		defer layer.Close()
+		process.FS, process.WrapConn = layer.FS(), layer.WrapConn
+	}
+
+	if f.cpuProfile != "" {
+		profile, err := os.Create(f.cpuProfile)
+		if err != nil {
+			return err
+		}
+		defer profile.Close()
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	if err := run(command.Context(), process, serviceListener); err != nil && !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return printResult(command, map[string]string{"stopped": f.name}, func(io.Writer) {})
+}
+
+// openListener binds the port of address, on listenHost if that is set. Listeners have no authentication, so
+// without listenHost the address must be loopback.
+func openListener(address, listenHost string) (net.Listener, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	if listenHost == "" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return nil, fmt.Errorf("%s is not a loopback address, and Salvor has no authentication or encryption: "+
+			"anyone who can connect can read and destroy data. On a trusted network, pass --listen %s or --listen 0.0.0.0", address, host)
+	}
+	return net.Listen("tcp", net.JoinHostPort(cmp.Or(listenHost, host), port))
+}

@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"net"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/local"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+func TestNonLoopbackAddressNeedsTheListenFlag(t *testing.T) {
+	_, err := openListener("db0.invalid:0", "")
+	require.ErrorContains(t, err, "pass --listen db0.invalid")
+
+	listener, err := openListener("db0.invalid:0", "127.0.0.1")
+	require.NoError(t, err)
+	defer listener.Close()
+	require.True(t, listener.Addr().(*net.TCPAddr).IP.IsLoopback())
+}
+
+func TestServerRefusesAnUnknownNameAndALockedDirectory(t *testing.T) {
+	cluster, err := local.Create(t.TempDir(), local.Options{})
+	require.NoError(t, err)
+	t.Setenv(clusterVariable, cluster.ClusterFile())
+	directory := t.TempDir()
+	require.Equal(t, exitUsage, runCommandLine(t, "node", "--name", "m0", "--data-dir", directory).exitCode)
+	require.Equal(t, exitUsage, runCommandLine(t, "meta", "--name", "n0", "--data-dir", directory).exitCode)
+
+	lock, err := vfs.LockDirectory(directory)
+	require.NoError(t, err)
+	defer lock.Close()
+	result := runCommandLine(t, "node", "--name", "n0", "--data-dir", directory)
+	require.Equal(t, exitFailed, result.exitCode)
+	require.Contains(t, result.stderr, filepath.Base(directory))
+}
