@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -96,7 +97,8 @@ func PrintDiagnosis(output io.Writer, diagnosis *admin.Diagnosis, clusterFile st
 	fmt.Fprintln(output)
 	fmt.Fprintln(table, "PARTITION\tVERDICT\tWAITING FOR\tREASON")
 	printRows(table, slices.Concat(blocked, byVerdict[verdictProven]), maxListedRows, func(partition admin.PartitionDiagnosis) string {
-		return fmt.Sprintf("%d\t%s\t%s\t%s", partition.ID, partition.Verdict, formatList(partition.WaitingFor, maxListedRows), partition.Reason)
+		return fmt.Sprintf("%d\t%s\t%s\t%s", partition.ID, partition.Verdict,
+			formatList(partition.WaitingFor, maxListedRows), shortenReason(partition.Reason))
 	})
 	table.Flush()
 
@@ -109,6 +111,15 @@ func PrintDiagnosis(output io.Writer, diagnosis *admin.Diagnosis, clusterFile st
 	if len(blocked) > 0 {
 		fmt.Fprintf(output, "  Read one loss report: %s\n", formatCommandLine(fmt.Sprintf("diagnose --partition %d", blocked[0].ID), clusterFile))
 	}
+}
+
+// shortenReason cuts a reason at a space, so that its row of the summary fits 100 columns.
+func shortenReason(reason string) string {
+	const maxLength = 60
+	if len(reason) <= maxLength {
+		return reason
+	}
+	return reason[:strings.LastIndexByte(reason[:maxLength], ' ')+1] + "..."
 }
 
 func printUnresponsive(output io.Writer, diagnosis *admin.Diagnosis) {

@@ -74,7 +74,7 @@ func newUnprovenPartition(id int) admin.PartitionDiagnosis {
 	dropTime := time.Date(2026, 3, 1, 4, 5, 6, 0, time.UTC)
 	return admin.PartitionDiagnosis{
 		ID: proto.PartitionID(id), State: "dead", Verdict: "unproven", Rule: "none",
-		Reason:      "n4 left the write set at ballot 7",
+		Reason:      "n4 left the write set at ballot 7; the remaining members acknowledged writes after that",
 		WaitingFor:  []string{fmt.Sprintf("n%d", id%200), "n399"},
 		DropHistory: []admin.Event{{Epoch: 3, Ballot: 7, Time: dropTime, Kind: "drop", Dropped: []string{"n4"}, WriteSet: []string{"n17", "n399"}}},
 		Survivors:   []admin.Survivor{{Node: "n4", Ballot: 6, Committed: 1230, Prepared: 1234}},
@@ -100,6 +100,9 @@ func TestDiagnosisFitsOneScreen(t *testing.T) {
 	requireOutput(t, result, exitNotAllWell, "n300", "2000 proven", "3999 unproven", "1 damaged", "n399 (4000) n0 (20) n1 (20)",
 		"salvor recover --wait 5m", "salvor diagnose --partition 4")
 	require.LessOrEqual(t, strings.Count(result.stdout, "\n"), 23)
+	for line := range strings.Lines(result.stdout) {
+		require.LessOrEqual(t, len(line), 100, line)
+	}
 }
 
 func TestDiagnosisOfOnePartitionEndsWithTheApprovalCommand(t *testing.T) {
