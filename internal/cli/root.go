@@ -60,6 +60,14 @@ Exit codes: 0 done; 1 failed or refused; 2 wrong usage; 3 the command ran, and n
 	addGroup(root, "Run a cluster:",
 		newLocalCommand(),
 		newInitCommand(),
+		newMetaCommand(),
+		newNodeCommand(),
+	)
+	addGroup(root, "Test a cluster:",
+		newDemoCommand(),
+		newDrillCommand(),
+		newLoadCommand(),
+		newCheckCommand(),
 	)
 	return root
 }

@@ -125,11 +125,13 @@ func findDuplicateReceipts(operations []Operation) []*Finding {
 }
 
 // ListWrittenKeys returns the sorted keys that have an acknowledged or unknown write.
-func ListWrittenKeys(operations []Operation) []string {
+func ListWrittenKeys(files []*File) []string {
 	keys := map[string]bool{}
-	for index := range operations {
-		if write := &operations[index]; write.Kind != Get && write.Outcome != Failed {
-			keys[write.Key] = true
+	for _, file := range files {
+		for index := range file.Operations {
+			if write := &file.Operations[index]; write.Kind != Get && write.Outcome != Failed {
+				keys[write.Key] = true
+			}
 		}
 	}
 	return slices.Sorted(maps.Keys(keys))

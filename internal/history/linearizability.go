@@ -49,10 +49,10 @@ func (v *version) getEarliestEnd() int64 {
 func (v *version) isExclusive() bool { return v.getLatestStart() < v.getEarliestEnd() }
 
 func (v *version) listOperations() []*Operation {
-	switch {
-	case v.firstRead == nil:
+	switch v.firstRead {
+	case nil:
 		return []*Operation{v.write}
-	case v.firstRead == v.lastRead:
+	case v.lastRead:
 		return []*Operation{v.write, v.firstRead}
 	}
 	return []*Operation{v.write, v.firstRead, v.lastRead}

@@ -21,6 +21,11 @@ func (s *Session) Fill(ctx context.Context, retryTimeout time.Duration) error {
 		keys[index] = s.FormatKey(index)
 		s.markWritten(index)
 	}
+	return s.WriteKeys(ctx, keys, retryTimeout)
+}
+
+// WriteKeys writes each of keys once, and retries failures for retryTimeout.
+func (s *Session) WriteKeys(ctx context.Context, keys []string, retryTimeout time.Duration) error {
 	failed, err := s.applyToKeys(ctx, history.Operation{Kind: history.Put}, keys, retryTimeout)
 	if err == nil && len(failed) > 0 {
 		err = fmt.Errorf("%d of %d keys could not be written within %v; key %s: %w",

@@ -5,7 +5,9 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -56,3 +58,13 @@ func decodeValue(value []byte) history.ValueID {
 	}
 	return id
 }
+
+// FindSequence returns the Sequence of the first of this session's values that begins in data.
+func (s *Session) FindSequence(data []byte) (sequence uint64, found bool) {
+	_, rest, _ := bytes.Cut(data, fmt.Appendf(nil, "%016x", s.writerID))
+	sequence, err := strconv.ParseUint(string(rest[:min(16, len(rest))]), 16, 64)
+	return sequence, err == nil && len(rest) >= 16
+}
+
+// GetLastSequence returns a number that separates the Sequence of earlier puts from that of later ones.
+func (s *Session) GetLastSequence() uint64 { return s.lastNumber.Load() }
