@@ -18,8 +18,8 @@ import (
 
 const exitPollInterval = 200 * time.Millisecond
 
-// Up heals the network, starts every process, and waits until all nodes are alive and all partitions are
-// healthy, or ctx ends. When it restarts a cluster in manual mode, it applies the proven recoveries. On failure
+// Up starts every process, and waits until all nodes are alive and all partitions are healthy, or ctx ends.
+// When it restarts a cluster, it heals the network, and in manual mode applies the proven recoveries. On failure
 // it stops the processes that it started, and the error ends with the log of the process most likely at fault.
 func (c *Cluster) Up(ctx context.Context) error {
 	_, launched, err := c.findProcesses(c.listProcesses())
@@ -27,9 +27,14 @@ func (c *Cluster) Up(ctx context.Context) error {
 		return err
 	}
 	_, err = os.Stat(c.pidFile(c.Config.Metas[0].Name))
-	needsRecovery := err == nil && c.Config.Recovery == config.RecoveryManual
-	if err = errors.Join(c.Heal(), c.Start(TargetAll)); err == nil {
-		err = c.waitUntilServing(ctx, needsRecovery)
+	isRestart := err == nil
+	if isRestart {
+		if err := c.Heal(); err != nil {
+			return err
+		}
+	}
+	if err = c.Start(TargetAll); err == nil {
+		err = c.waitUntilServing(ctx, isRestart && c.Config.Recovery == config.RecoveryManual)
 	}
 	switch {
 	case err == nil:
