@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pinecrest-freight/salvor/internal/fault"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
@@ -42,14 +44,22 @@ func (d *drill) damageSurvivably(names []string, damage *badSectorsStep) error {
 	if err := d.requireStopped(names); err != nil {
 		return err
 	}
-	var surveys []*diskSurvey
+	surveys := make([]*diskSurvey, len(names))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, name := range names {
+		group.Go(func() (err error) {
+			if surveys[index], err = d.surveyDisk(name); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
 	lastSequence := d.checkpointSequence
-	for _, name := range names {
-		survey, err := d.surveyDisk(name)
-		if err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
-		surveys = append(surveys, survey)
+	for _, survey := range surveys {
 		for _, sector := range survey.logSectors {
 			lastSequence = max(lastSequence, sector.sequence)
 		}

@@ -55,6 +55,8 @@ type drill struct {
 	selections map[string][]string
 	// stopped lists the processes that the drill has stopped, in that order.
 	stopped []string
+	// lastStopTime is when the drill last stopped a process.
+	lastStopTime time.Time
 	// startTimes holds the last restart of each process.
 	startTimes map[string]time.Time
 	// checkpointSequence is the load's last sequence at the end of the last checkpoint step.

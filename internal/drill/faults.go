@@ -25,7 +25,9 @@ func (d *drill) applyFault(ctx context.Context, s step) error {
 	applyStop := func(unresolved targets, action func(names ...string) error) error {
 		return apply(unresolved, func(names ...string) error {
 			d.stopped = append(d.stopped, removeNames(names, d.stopped)...)
-			return action(names...)
+			err := action(names...)
+			d.lastStopTime = time.Now()
+			return err
 		})
 	}
 	switch {

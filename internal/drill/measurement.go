@@ -38,6 +38,10 @@ type measurement struct {
 
 // waitUntilSettled returns the partitions once the metadata service has acted on every stopped node.
 func (d *drill) waitUntilSettled(ctx context.Context) (partitions []admin.Partition, err error) {
+	// Until a stopped primary's lease has expired, its partitions are dead even if a backup survives.
+	if err := waitForDuration(ctx, time.Until(d.lastStopTime.Add(d.cluster.Config.Settings.Lease*5/4))); err != nil {
+		return nil, err
+	}
 	err = d.waitUntil(ctx, settleInterval, func(ctx context.Context) error {
 		list, err := d.admin.GetPartitions(ctx)
 		if err != nil {

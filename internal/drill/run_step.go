@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
@@ -106,11 +107,13 @@ func (d *drill) checkExpectation(ctx context.Context, expected *expectStep) erro
 		}
 	}
 	minDead := max(expected.MinDead, int(math.Ceil(expected.MinDeadShare*float64(d.cluster.Config.Partitions))))
-	return d.waitUntil(ctx, pollInterval, func(ctx context.Context) error {
-		status, err := d.admin.GetStatus(ctx)
-		if err == nil && status.Partitions.Dead < minDead {
-			err = fmt.Errorf("%d partitions are dead, expected at least %d", status.Partitions.Dead, minDead)
-		}
-		return err
-	})
+	if minDead == 0 {
+		return nil
+	}
+	partitions, err := d.waitUntilSettled(ctx)
+	dead := slices.DeleteFunc(partitions, func(partition admin.Partition) bool { return partition.State != stateDead })
+	if err == nil && len(dead) < minDead {
+		err = fmt.Errorf("%d partitions are dead, expected at least %d", len(dead), minDead)
+	}
+	return err
 }
