@@ -30,13 +30,14 @@ func (m *Manager) handleRequest(from proto.NodeID, request *proto.BlockRequest) 
 		reply.Extents, bad, err = m.store.ReadExtents(partition, file, span)
 		return err
 	}, func(err error) {
-		// A file that was deleted, or deleted and fetched again, during the read is not damaged.
+		// The only corruption that fails the whole read is an absent file.
 		if table.AsCorruption(err) != nil {
 			reply.Presence = proto.FileAbsent
 		} else if err != nil {
 			slog.Warn("cannot serve table blocks", "table", table.GetKey(partition, file), "error", err)
 			return
 		}
+		// A file that was deleted during the read is not reported as damaged.
 		reply.Presence = min(reply.Presence, m.getPresence(partition, file))
 		m.host.SendBulk(from, reply)
 		if reply.Presence == proto.FileComplete {
