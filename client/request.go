@@ -106,7 +106,7 @@ func (c *Client) newResult(operation Operation, key []byte, response *proto.Resp
 	switch {
 	case operation == OperationGet && response.Found:
 		result.Value = bytes.Clone(response.Value)
-	case operation == OperationSet || operation == OperationDelete:
+	case proto.Operation(operation).IsWrite():
 		result.Receipt = Receipt{
 			Partition: c.PartitionForKey(key), Ballot: uint64(response.Ballot), Decree: uint64(response.Decree),
 		}

@@ -3,6 +3,7 @@ package resp
 import (
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,11 +25,8 @@ func TestScanReturnsEachMatchingKeyOnce(t *testing.T) {
 			}
 		}
 		for _, count := range []int64{0, 1, 50, 1 << 40} {
-			var actual []string
 			iterator := client.Scan(ctx, 0, "key*[7-9]", count).Iterator()
-			for iterator.Next(ctx) {
-				actual = append(actual, iterator.Val())
-			}
+			actual := slices.Collect(iterator.Vals(ctx))
 			require.NoError(t, iterator.Err())
 			require.ElementsMatch(t, expected, actual)
 		}

@@ -63,9 +63,7 @@ type Call struct {
 	queueElement listElement
 }
 
-func (c *Call) isWrite() bool {
-	return c.request.Operation == proto.OperationSet || c.request.Operation == proto.OperationDelete
-}
+func (c *Call) isWrite() bool { return c.request.Operation.IsWrite() }
 
 func (c *Call) getSize() int { return len(c.request.Key) + len(c.request.Value) }
 

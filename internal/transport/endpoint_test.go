@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 )
 
 const testTimeout = 20 * time.Second
@@ -86,6 +87,7 @@ func TestHandshakeNamesPeerAndConsumesNoPayload(t *testing.T) {
 }
 
 func TestBothSidesReportMismatch(t *testing.T) {
+	warningLimiter.SetLimit(rate.Inf)
 	server := startServer(t, "127.0.0.1:0")
 	for expected, greeting := range map[string]hello{
 		"protocol version 9": {9, ChannelLive, "cluster", "n0", "n1"},
