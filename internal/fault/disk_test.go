@@ -67,6 +67,26 @@ func TestLoseSyncedAboveTheLimitIsRefused(t *testing.T) {
 	require.ErrorContains(t, newFrozenDisk().CutPower(PowerCut{LoseSynced: 11 * time.Second}), "0s to 10s")
 }
 
+func TestLongestLoseSyncedIsExactAtEveryCompactionPhase(t *testing.T) {
+	for lastSecond := byte(10); lastSecond < 40; lastSecond++ {
+		var now time.Duration
+		disk := NewDisk(func() time.Duration { return now })
+		for second := range lastSecond + 1 {
+			now = time.Duration(second) * time.Second
+			require.NoError(t, vfs.WriteAtomic(disk.FS(), "a", []byte{second}))
+		}
+		require.NoError(t, disk.CutPower(PowerCut{LoseSynced: MaxLoseSynced}))
+		require.Equal(t, []byte{lastSecond - 10}, readAll(t, disk.FS(), "a"))
+	}
+}
+
+func TestReusedInodeNumberVoidsEarlierRecords(t *testing.T) {
+	scan := newDurabilityScan(0)
+	require.True(t, scan.needsUndo(record{kind: kindContent, sequence: 3, inode: 7, time: time.Second}))
+	require.False(t, scan.needsUndo(record{kind: kindNewInode, sequence: 2, inode: 7, time: time.Second}))
+	require.False(t, scan.needsUndo(record{kind: kindContent, sequence: 1, inode: 7}))
+}
+
 func TestSyncDoesNotCoverAWriteThatBeganAfterIt(t *testing.T) {
 	disk := newFrozenDisk()
 	file := createDurable(t, disk.FS(), "a", makeSectors(1)).(*faultFile)

@@ -163,3 +163,23 @@ func TestWipeLeavesNothingForAPowerCutToRestore(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, entries)
 }
+
+func TestIdleLayerReleasesExpiredParkedFiles(t *testing.T) {
+	t.Parallel()
+	process := getDirectories(t.TempDir())
+	d, err := openOSDevice(process.data, process.state)
+	require.NoError(t, err)
+	earlierRun, err := openFaultFS(d, func() time.Duration { return 0 }, func(operation) error { return nil }, func() {})
+	require.NoError(t, err)
+	for range 2 {
+		createDurable(t, earlierRun, "a", makeSectors(1))
+	}
+	require.NoError(t, earlierRun.stop())
+	require.Greater(t, measureState(t, d), int64(vfs.SectorSize))
+
+	process.openLayer(t)
+	require.Eventually(t, func() bool {
+		names, err := d.listState(parkedDirectory)
+		return err == nil && len(names) == 0
+	}, 10*time.Second, 10*time.Millisecond)
+}
