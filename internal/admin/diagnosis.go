@@ -96,6 +96,7 @@ type Event struct {
 	WriteSet []string `json:"write_set"`
 	// Primary is the primary or the lone reader after the change.
 	Primary       string     `json:"primary,omitempty"`
+	Rule          string     `json:"rule,omitempty"`
 	RecoveryPoint *Point     `json:"recovery_point,omitempty"`
 	Evidence      []Survivor `json:"evidence,omitempty"`
 	Operator      string     `json:"operator,omitempty"`

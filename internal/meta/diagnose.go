@@ -105,7 +105,7 @@ func (l *Leader) describeFinding(found *finding, historyLimit int) admin.Partiti
 	record, decision := found.record, &found.decision
 	// A node that was wiped or decommissioned has nothing to bring back.
 	waitingFor := slices.DeleteFunc(slices.Clone(decision.WaitingFor), func(node proto.NodeID) bool {
-		stored := l.state.getNode(node)
+		stored := l.state.GetNode(node)
 		return stored.Decommissioned || decision.GetVerdict() == recovery.VerdictUnproven && !record.Sealed &&
 			!slices.Contains(record.WriteSet, proto.Member{Node: node, Generation: stored.Generation})
 	})
@@ -215,7 +215,7 @@ func describeLoss(loss *StoredLoss, kept proto.Position) *admin.Loss {
 	}
 	for _, block := range loss.Blocks {
 		described.KeyRanges = append(described.KeyRanges, admin.KeyRange{
-			Start: block.Keys.Start, End: block.Keys.End, File: fmt.Sprintf("%d-%d", block.File.Ballot, block.File.Sequence), Block: block.Block,
+			Start: block.Keys.Start, End: block.Keys.End, File: fmt.Sprintf("%d-%d-%d", block.File.Ballot, block.File.Sequence, block.File.Part), Block: block.Block,
 		})
 	}
 	return described

@@ -65,7 +65,7 @@ func (l *Leader) startRenewals() {
 // getServiceEnd returns the time from which holder, which record no longer names as its server, certainly
 // serves nothing.
 func (l *Leader) getServiceEnd(record *proto.Record, holder proto.LeaseHolder) time.Duration {
-	node, session := l.state.getNode(holder.Member.Node), l.getSession(holder.Member.Node)
+	node, session := l.state.GetNode(holder.Member.Node), l.getSession(holder.Member.Node)
 	period := l.cluster.Settings.Lease
 	if holder.Unfenced {
 		period = l.cluster.Settings.IsolationTimeout

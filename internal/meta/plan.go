@@ -127,7 +127,7 @@ func newEpoch(record *proto.Record) *proto.Record {
 
 // grant gives role to the registered run of holder's node.
 func (l *Leader) grant(next *proto.Record, holder *proto.Copy, role proto.Role) {
-	node := l.state.getNode(holder.Node)
+	node := l.state.GetNode(holder.Node)
 	*holder = proto.Copy{Node: holder.Node, Role: role, Run: node.Address.Run, Generation: node.Generation, Since: next.Epoch}
 }
 

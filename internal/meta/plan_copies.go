@@ -13,7 +13,7 @@ const targetRetryInterval = 2 * time.Second
 
 // isAvailable reports whether node can join a write set and stay in it.
 func (l *Leader) isAvailable(node proto.NodeID) bool {
-	return l.canStoreEntries(node) && !l.state.getNode(node).Decommissioned
+	return l.canStoreEntries(node) && !l.state.GetNode(node).Decommissioned
 }
 
 // removeCopies forgets the copies that are deleted, or decommissioned and without a role. It reports whether
@@ -23,7 +23,7 @@ func (l *Leader) removeCopies(next *proto.Record) bool {
 	next.Copies = slices.DeleteFunc(next.Copies, func(holder proto.Copy) bool {
 		isFormer := holder.Role == proto.RoleNone || holder.Role == proto.RoleRetired
 		return holder.Role == proto.RoleRetired && l.partitions[next.Partition].findRequest(proto.ChangeDeleted, &holder) != nil ||
-			isFormer && l.state.getNode(holder.Node).Decommissioned
+			isFormer && l.state.GetNode(holder.Node).Decommissioned
 	})
 	return len(next.Copies) < count
 }
@@ -35,7 +35,7 @@ func (l *Leader) addReplacements(next *proto.Record) (added bool) {
 	var unavailableSince []time.Duration
 	for _, holder := range next.Copies {
 		switch {
-		case holder.Role == proto.RoleRetired || l.state.getNode(holder.Node).Decommissioned:
+		case holder.Role == proto.RoleRetired || l.state.GetNode(holder.Node).Decommissioned:
 		case l.canStoreEntries(holder.Node):
 			availableCount++
 		default:

@@ -110,7 +110,7 @@ func (l *Leader) planLearners(record *proto.Record) bool {
 	for index := range record.Copies {
 		switch holder := &record.Copies[index]; {
 		case holder.Role != proto.RolePrimary && holder.Role != proto.RoleBackup:
-		case !l.state.getNode(holder.Node).Decommissioned:
+		case !l.state.GetNode(holder.Node).Decommissioned:
 			memberCount++
 		case holder.Role == proto.RoleBackup:
 			leaving = append(leaving, holder)
@@ -168,12 +168,12 @@ func (l *Leader) planLimit(record *proto.Record, primary *proto.Copy) bool {
 // needsHandoff reports whether a healthy partition's primary should give way to a preferred backup.
 func (l *Leader) needsHandoff(record *proto.Record, primary *proto.Copy) bool {
 	preferred := slices.IndexFunc(record.Copies, func(holder proto.Copy) bool {
-		return (holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup) && !l.state.getNode(holder.Node).Decommissioned
+		return (holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup) && !l.state.GetNode(holder.Node).Decommissioned
 	})
 	if preferred < 0 || record.Copies[preferred].Node == primary.Node || len(record.WriteSet) < proto.ReplicaCount {
 		return false
 	}
-	if l.state.getNode(primary.Node).Decommissioned {
+	if l.state.GetNode(primary.Node).Decommissioned {
 		return len(record.WriteSet) > proto.ReplicaCount
 	}
 	spread := handoffDelay * time.Duration(record.Partition) / time.Duration(len(l.partitions))

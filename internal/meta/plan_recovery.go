@@ -73,7 +73,11 @@ func (l *Leader) collectEvidence(record *proto.Record, reason string) (decision 
 	}
 	round := state.round
 	// A run that has ended can no longer supply what its evidence describes.
-	round.answers = slices.DeleteFunc(round.answers, func(known answer) bool { return !l.getSession(known.node).live || known.run != l.getRun(known.node) })
+	hasEnded := func(known answer) bool { return !l.getSession(known.node).live || known.run != l.getRun(known.node) }
+	if record.Sealed && slices.ContainsFunc(round.answers, hasEnded) {
+		round.answers = nil // The assemblers may have copied from it since they answered.
+	}
+	round.answers = slices.DeleteFunc(round.answers, hasEnded)
 	var evidence []proto.Evidence
 	for _, holder := range record.Copies {
 		session := l.getSession(holder.Node)
@@ -109,7 +113,7 @@ func (l *Leader) planRecovery(record *proto.Record, reason string) {
 	for index := range record.Copies {
 		if holder := &record.Copies[index]; holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup {
 			hasLiveRole = hasLiveRole || l.holdsRole(holder)
-			hasLiveMember = hasLiveMember || l.getSession(holder.Node).live && l.state.getNode(holder.Node).Generation == holder.Generation
+			hasLiveMember = hasLiveMember || l.getSession(holder.Node).live && l.state.GetNode(holder.Node).Generation == holder.Generation
 		}
 	}
 	if state.advancing = hasLiveRole; !hasLiveMember || !hasLiveRole && !l.mayRecover(record.Partition) {
@@ -146,7 +150,7 @@ func (l *Leader) proposeSeal(record *proto.Record, decision *recovery.Decision, 
 		next.Copies[index] = proto.Copy{Node: holder.Node}
 	}
 	l.grantRole(next, proto.RoleAssembler)
-	event.Point, event.Evidence = decision.Point, summarizeSurvivors(decision.Survivors)
+	event.Rule, event.Point, event.Evidence = string(decision.Rule), decision.Point, summarizeSurvivors(decision.Survivors)
 	l.markProven(record.Partition, decision)
 	l.propose(next, event)
 }

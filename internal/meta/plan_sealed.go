@@ -85,7 +85,7 @@ func (l *Leader) planSealed(record *proto.Record) {
 // record. The lone reader comes first, because then no lease has to end.
 func (l *Leader) rankPrimary(state *partitionState, holder *proto.Copy) int {
 	switch {
-	case holder.Run == state.avoidPrimary && holder.Role != proto.RoleReader || l.state.getNode(holder.Node).Decommissioned:
+	case holder.Run == state.avoidPrimary && holder.Role != proto.RoleReader || l.state.GetNode(holder.Node).Decommissioned:
 		return 2
 	case holder.Role == proto.RoleReader:
 		return 0

@@ -108,7 +108,9 @@ func (l *Leader) Approve(partition proto.PartitionID, token, operator string, do
 			refuse(errStaleToken)
 		default:
 			pending := &approval{token: token, operator: operator, surveyed: findings[0]}
-			state.approval = pending
+			if state.approval = pending; state.round != nil {
+				state.round.answers = nil // The report must hold for evidence that is no older than the approval.
+			}
 			l.markDirty(partition)
 			l.startOperation(storeTimeout, &operation{
 				isComplete: func() bool { return pending.refusal != nil || l.findApproval(partition, token) != nil },
@@ -184,7 +186,7 @@ func (l *Leader) Decommission(names []string, done func(error)) {
 	}
 	l.command.Decommissions = append(l.command.Decommissions, nodes...)
 	isStored := func() bool {
-		return !slices.ContainsFunc(nodes, func(node proto.NodeID) bool { return !l.state.getNode(node).Decommissioned })
+		return !slices.ContainsFunc(nodes, func(node proto.NodeID) bool { return !l.state.GetNode(node).Decommissioned })
 	}
 	l.startOperation(storeTimeout, &operation{isComplete: isStored, finish: func(error) {
 		if isStored() {

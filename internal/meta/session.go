@@ -57,7 +57,7 @@ type session struct {
 func (l *Leader) getSession(node proto.NodeID) *session {
 	for int(node) >= len(l.sessions) {
 		created := &session{node: proto.NodeID(len(l.sessions)), unavailableSince: l.now, renewedAt: l.startedAt, formerRenewedAt: l.startedAt}
-		created.presumed, created.expiresAt = l.state.getNode(created.node).Address.Run != 0, l.addDrift(l.startedAt, l.cluster.Settings.Lease)
+		created.presumed, created.expiresAt = l.state.GetNode(created.node).Address.Run != 0, l.addDrift(l.startedAt, l.cluster.Settings.Lease)
 		l.sessions = append(l.sessions, created)
 	}
 	return l.sessions[node]
@@ -67,17 +67,17 @@ func (l *Leader) getNodeName(node proto.NodeID) string {
 	if int(node) < len(l.cluster.Nodes) {
 		return l.cluster.Nodes[node].Name
 	}
-	return l.state.getNode(node).Address.Name
+	return l.state.GetNode(node).Address.Name
 }
 
 func (l *Leader) getRack(node proto.NodeID) string {
 	if int(node) < len(l.cluster.Nodes) {
 		return l.cluster.Nodes[node].Rack
 	}
-	return l.state.getNode(node).Address.Rack
+	return l.state.GetNode(node).Address.Rack
 }
 
-func (l *Leader) getRun(node proto.NodeID) proto.RunID { return l.state.getNode(node).Address.Run }
+func (l *Leader) getRun(node proto.NodeID) proto.RunID { return l.state.GetNode(node).Address.Run }
 
 func (l *Leader) markNodeDirty(session *session) {
 	for _, partition := range session.partitions {
@@ -150,7 +150,7 @@ func (l *Leader) handleRegister(session *session, request *proto.Register) {
 func (l *Leader) finishRegistration(request *proto.Register) {
 	session := l.getSession(request.Address.Node)
 	session.registering = 0
-	if l.state.getNode(session.node).Index == l.state.Applied.Index {
+	if l.state.GetNode(session.node).Index == l.state.Applied.Index {
 		l.retiredBytesCopied += session.stats.BytesCopied
 		session.formerRenewedAt, session.stats = session.renewedAt, proto.NodeStats{}
 		session.applied, session.sent, session.requestedRenewal, session.renewal, session.fences = 0, 0, 0, 0, nil
@@ -161,7 +161,7 @@ func (l *Leader) finishRegistration(request *proto.Register) {
 }
 
 func (l *Leader) answerRegistration(request *proto.Register) {
-	node := l.state.getNode(request.Address.Node)
+	node := l.state.GetNode(request.Address.Node)
 	reply := &proto.Registered{Run: request.Address.Run, Generation: node.Generation}
 	if node.Address.Run != reply.Run {
 		reply.Refusal = "another run of the node has registered since"

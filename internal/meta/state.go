@@ -37,8 +37,8 @@ func (s *State) contains(revision proto.Revision) bool {
 	return revision.Index == 0 || revision.Index <= s.Applied.Index && count > 0 && s.Leaderships[count-1].Stamp == revision.Stamp
 }
 
-// getNode returns node's record, or the zero record when it has never registered.
-func (s *State) getNode(node proto.NodeID) *NodeRecord {
+// GetNode returns node's record, or the zero record when it has never registered.
+func (s *State) GetNode(node proto.NodeID) *NodeRecord {
 	if int(node) < len(s.Nodes) {
 		return &s.Nodes[node]
 	}

@@ -36,7 +36,7 @@ func (l *Leader) GetStatus() admin.Status {
 		status.Alarms = append(status.Alarms, l.CheckReady(nil).Error())
 	}
 	for _, session := range l.sessions {
-		node, name := l.state.getNode(session.node), l.getNodeName(session.node)
+		node, name := l.state.GetNode(session.node), l.getNodeName(session.node)
 		if name == "" {
 			continue
 		}
@@ -126,20 +126,16 @@ func (l *Leader) getDropHistory(partition proto.PartitionID, limit int) []admin.
 	return events
 }
 
-var eventKindNames = [...]string{
-	EventOpen: "open", EventDrop: "drop", EventAdd: "add", EventSeal: "seal", EventReader: "reader", EventApproval: "approval",
-}
-
 func (l *Leader) describeEvent(stored *Event) admin.Event {
 	event := admin.Event{
-		Epoch: stored.Epoch, Ballot: stored.Ballot, Time: toTime(stored.Time), Kind: eventKindNames[stored.Kind], Reason: stored.Reason,
+		Epoch: stored.Epoch, Ballot: stored.Ballot, Time: toTime(stored.Time), Kind: stored.Kind.String(), Reason: stored.Reason,
 		Dropped: l.getNodeNames(stored.Dropped), WriteSet: l.getNodeNames(stored.WriteSet), Operator: stored.Operator,
 	}
 	if stored.Kind != EventSeal && stored.Kind != EventApproval {
 		event.Primary = l.getNodeName(stored.Server)
 		return event
 	}
-	event.Evidence = l.describeSurvivors(stored.Evidence)
+	event.Rule, event.Evidence = stored.Rule, l.describeSurvivors(stored.Evidence)
 	if event.Loss = describeLoss(stored.Loss, stored.Point); stored.Loss == nil || stored.Loss.First != 0 {
 		event.RecoveryPoint = new(toPoint(stored.Point))
 	}

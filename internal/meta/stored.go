@@ -63,6 +63,11 @@ const (
 	EventApproval
 )
 
+// String returns the kind's name in operator output.
+func (k EventKind) String() string {
+	return [...]string{"open", "drop", "add", "seal", "reader", "approval"}[k]
+}
+
 // Event is one element of a partition's history.
 type Event struct {
 	Kind     EventKind
@@ -74,7 +79,8 @@ type Event struct {
 	WriteSet []proto.NodeID
 	// Server is the primary or lone reader, except after a seal.
 	Server proto.NodeID
-	// Point and Evidence belong to a seal or an approval.
+	// Rule, Point and Evidence belong to a seal or an approval.
+	Rule     string
 	Point    proto.Position
 	Evidence []SurvivorSummary
 	Operator string

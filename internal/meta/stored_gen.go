@@ -366,8 +366,8 @@ func (z *Command) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendUint64(o, uint64(z.Ballot))
@@ -382,6 +382,7 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.WriteSet[za0002]))
 	}
 	o = msgp.AppendUint32(o, uint32(z.Server))
+	o = msgp.AppendString(o, z.Rule)
 	o, err = z.Point.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Point")
@@ -531,6 +532,14 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Rule, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rule")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		bts, err = z.Point.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Point")
@@ -601,7 +610,7 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Event) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Reason) + msgp.ArrayHeaderSize + (len(z.Dropped) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.WriteSet) * (msgp.Uint32Size)) + msgp.Uint32Size + z.Point.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Reason) + msgp.ArrayHeaderSize + (len(z.Dropped) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.WriteSet) * (msgp.Uint32Size)) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Rule) + z.Point.Msgsize() + msgp.ArrayHeaderSize
 	for za0003 := range z.Evidence {
 		s += z.Evidence[za0003].Msgsize()
 	}

@@ -21,7 +21,7 @@ func (l *Leader) askLiveNodes(task *proto.Task, collect func(name string, reply 
 	for _, session := range l.sessions {
 		if session.live {
 			live = append(live, session.node)
-		} else if !l.state.getNode(session.node).Decommissioned {
+		} else if !l.state.GetNode(session.node).Decommissioned {
 			down = append(down, session.node)
 		}
 	}

@@ -33,7 +33,7 @@ type clientState struct {
 
 // HandleRequests starts the requests of one client connection. Each gets exactly one response.
 func (n *Node) HandleRequests(connection uint64, batch *proto.RequestBatch) {
-	isolated := replicaHost{n}.IsIsolated()
+	isolated := n.IsIsolated()
 	for index := range batch.Requests {
 		request := &batch.Requests[index]
 		caller := replica.Caller{Connection: connection, ID: request.ID, Size: len(request.Key) + len(request.Value) + requestOverhead}
@@ -60,7 +60,7 @@ func (n *Node) admitRequest(r *replica.Replica, request *proto.Request, isolated
 		return proto.StatusTryAgain, "the node is isolated from the metadata service"
 	case n.clients.pendingBytes > maxPendingBytes:
 		return proto.StatusTryAgain, "the node is overloaded: too many pending requests"
-	case isWrite && limit != 0 && r.GetMemorySize() >= limit:
+	case isWrite && limit != 0 && r.GetMemorySize() >= limit && r.HasUnflushedWrites(r.GetLastDecree()):
 		return proto.StatusTryAgain, "the node is overloaded: checkpoints lag behind the writes"
 	case isWrite && r.GetRole() == proto.RolePrimary && !n.log.HasSpace():
 		return proto.StatusTryAgain, "the primary's disk is full"
@@ -106,6 +106,9 @@ func (h replicaHost) Respond(caller replica.Caller, response proto.Response) {
 	batch := &clients.batches[index]
 	if batch.size >= maxBatchSize {
 		h.sendResponses(batch)
+	}
+	if len(response.Value) > requestOverhead && h.driver.IsCongested(caller.Connection) {
+		response = proto.Response{Status: proto.StatusTryAgain, Detail: "the client's connection is congested"}
 	}
 	response.ID = caller.ID
 	batch.message.Responses = append(batch.message.Responses, response)

@@ -32,12 +32,14 @@ type leaseState struct {
 	savedProgress map[proto.PartitionID]proto.Progress
 }
 
-func (h replicaHost) HasLease() bool {
-	return h.lease.renewed && h.driver.Now()-h.lease.renewedAt < h.options.Settings.Lease
+// HasLease reports whether the node may serve reads without asking its backups.
+func (n *Node) HasLease() bool {
+	return n.lease.renewed && n.driver.Now()-n.lease.renewedAt < n.options.Settings.Lease
 }
 
-func (h replicaHost) IsIsolated() bool {
-	return !h.lease.renewed || h.driver.Now()-h.lease.renewedAt >= h.options.Settings.IsolationTimeout
+// IsIsolated reports whether the node refuses all client requests for lack of a renewal.
+func (n *Node) IsIsolated() bool {
+	return !n.lease.renewed || n.driver.Now()-n.lease.renewedAt >= n.options.Settings.IsolationTimeout
 }
 
 // HandleMetaConnected reports a new connection to a metadata member.

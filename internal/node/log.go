@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -32,6 +33,8 @@ type logState struct {
 	waiters []syncWaiter
 	// damaged is set while the log's files have a bad sector. Rewriting them from memory repairs it.
 	damaged bool
+	// needsRetry is set when a group commit found no disk space. The next tick repeats it.
+	needsRetry bool
 
 	reclaiming, preallocating bool
 	reclaimAt, preallocateAt  time.Duration
@@ -65,7 +68,9 @@ func (n *Node) SyncLog() (prepared wal.LSN, more bool, err error) {
 // HandleSynced takes a result of SyncLog.
 func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 	log := &n.log
-	if err != nil {
+	if errors.Is(err, wal.ErrNoSpace) {
+		log.needsRetry = true
+	} else if err != nil {
 		n.fail(fmt.Errorf("the log failed, so the disk is out of service: %w", err))
 	}
 	if n.exited || prepared <= log.durable {
@@ -168,7 +173,7 @@ func (n *Node) limitMemory() {
 	})
 	slices.SortStableFunc(largest, func(a, b *replica.Replica) int { return cmp.Compare(b.GetMemorySize(), a.GetMemorySize()) })
 	for _, r := range largest {
-		if total <= limit {
+		if total <= limit && (n.clients.replicaSizeLimit == 0 || r.GetMemorySize() < n.clients.replicaSizeLimit) {
 			break
 		}
 		total -= r.GetMemorySize()

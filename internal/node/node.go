@@ -41,6 +41,8 @@ type Driver interface {
 	SendBulk(to proto.NodeID, message proto.Message)
 	SendMeta(message proto.Message)
 	SendClient(connection uint64, message proto.Message)
+	// IsCongested reports whether a client reads its responses too slowly to be sent more values.
+	IsCongested(connection uint64) bool
 
 	// Exit ends the run: err is nil after Stop, and otherwise the failure that takes the node out of service.
 	Exit(err error)
@@ -190,6 +192,10 @@ func (n *Node) isActive() bool { return n.identity.phase == phaseRegistered && !
 func (n *Node) Tick() {
 	now := n.driver.Now()
 	n.sendRegistration()
+	if n.log.needsRetry {
+		n.log.needsRetry = false
+		n.driver.RequestSync()
+	}
 	if n.isActive() {
 		for _, r := range n.replicas {
 			r.Tick(now)

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Ack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Ballot))
 	o = msgp.AppendUint64(o, uint64(z.Prepared))
@@ -21,6 +21,10 @@ func (z *Ack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Fetched)))
 	for za0001 := range z.Fetched {
 		o = msgp.AppendUint64(o, z.Fetched[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
+	for za0002 := range z.Damaged {
+		o = msgp.AppendUint64(o, z.Damaged[za0002])
 	}
 	o = msgp.AppendBool(o, z.Flush)
 	return
@@ -132,6 +136,27 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Damaged")
+			return
+		}
+		if cap(z.Damaged) >= int(zb0008) {
+			z.Damaged = (z.Damaged)[:zb0008]
+		} else {
+			z.Damaged = make([]uint64, zb0008)
+		}
+		for za0002 := range z.Damaged {
+			z.Damaged[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Flush, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Flush")
@@ -154,7 +179,7 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ack) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fetched) * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fetched) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Damaged) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 

@@ -42,6 +42,9 @@ type Manifest struct {
 	Gaps []Gap
 }
 
+// IsEmpty reports whether every key reads as absent.
+func (m *Manifest) IsEmpty() bool { return len(m.Files) == 0 && len(m.Gaps) == 0 }
+
 // Gap carries a lost block's key range forward after its file is gone. It hides that range in every
 // older table and gap.
 type Gap struct {

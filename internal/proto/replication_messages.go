@@ -39,6 +39,8 @@ type Ack struct {
 	Check          uint64
 	// Fetched lists the IDs of the offers whose tables the sender holds.
 	Fetched []uint64
+	// Damaged lists the IDs of the offers with a new table that no copy could supply whole.
+	Damaged []uint64
 	// Flush asks for a checkpoint, because the sender is short of memory.
 	Flush bool
 }

@@ -67,7 +67,8 @@ func reportLoss(record *proto.Record, decision *Decision, end bound, readable re
 
 // CompareBlocks orders lost blocks by file and index.
 func CompareBlocks(a, b proto.LostBlock) int {
-	return cmp.Or(cmp.Compare(a.File.Ballot, b.File.Ballot), cmp.Compare(a.File.Sequence, b.File.Sequence), cmp.Compare(a.Block, b.Block))
+	return cmp.Or(cmp.Compare(a.File.Ballot, b.File.Ballot), cmp.Compare(a.File.Sequence, b.File.Sequence),
+		cmp.Compare(a.File.Part, b.File.Part), cmp.Compare(a.Block, b.Block))
 }
 
 // listLostBlocks returns the sorted blocks that a survivor could not repair and that no approval covers.

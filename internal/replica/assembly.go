@@ -23,6 +23,15 @@ type assemblyState struct {
 	complete bool
 }
 
+func (s *assemblyState) isAsking(donor proto.NodeID) bool {
+	return !s.complete && len(s.donors) > 0 && s.donors[0] == donor
+}
+
+func (r *Replica) restartAssembly() {
+	r.assembly.donors, r.assembly.failureCount = nil, 0
+	r.continueAssembly()
+}
+
 func (r *Replica) becomeAssembler() {
 	r.assembly = &assemblyState{target: r.record.LastSeal().Position}
 	r.continueAssembly()
@@ -112,7 +121,7 @@ func (r *Replica) HandleEntryRequest(from proto.NodeID, request *proto.EntryRequ
 // HandleEntryReply uses the part of a donation that belongs to the sealed history.
 func (r *Replica) HandleEntryReply(from proto.NodeID, reply *proto.EntryReply) {
 	assembly := r.assembly
-	if assembly == nil || assembly.complete || reply.Epoch != r.grant.Since || len(assembly.donors) == 0 || assembly.donors[0] != from {
+	if assembly == nil || reply.Epoch != r.grant.Since || !assembly.isAsking(from) {
 		return
 	}
 	if reply.Checkpoint != nil && !r.record.IsVoid(reply.Checkpoint.Position) && reply.Checkpoint.Position.Decree > r.log.getIntactEnd() {
@@ -127,13 +136,19 @@ func (r *Replica) HandleEntryReply(from proto.NodeID, reply *proto.EntryReply) {
 	}
 	result := r.acceptEntries(entries)
 	r.env.CountCopied(result.size)
-	if result.size > 0 {
-		assembly.failureCount = 0
-	} else {
-		assembly.donors = assembly.donors[1:]
-		if assembly.failureCount++; assembly.failureCount >= len(r.record.Copies) {
-			return // Every donor has been asked; tickAssembly starts over.
-		}
+	if result.size == 0 {
+		r.skipDonor()
+		return
 	}
+	assembly.failureCount = 0
 	r.continueAssembly()
+}
+
+// skipDonor asks the next donor. Once every one has been asked in vain, tickAssembly starts over.
+func (r *Replica) skipDonor() {
+	assembly := r.assembly
+	assembly.donors = assembly.donors[1:]
+	if assembly.failureCount++; assembly.failureCount < len(r.record.Copies) {
+		r.continueAssembly()
+	}
 }

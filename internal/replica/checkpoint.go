@@ -114,6 +114,16 @@ func (r *Replica) advanceCheckpoints() {
 	}
 }
 
+// withdrawOffers abandons the jobs whose output was damaged before a follower had fetched it. They start again.
+func (r *Replica) withdrawOffers(ids []uint64) {
+	state := &r.primary.checkpoints
+	for _, slot := range []**tableJob{&state.flush, &state.compaction} {
+		if *slot != nil && slices.Contains(ids, (*slot).offer.ID) {
+			*slot, state.retryAt = nil, r.env.Now()+jobRetryInterval
+		}
+	}
+}
+
 func (r *Replica) isFetchedByAll(job *tableJob) bool {
 	return job != nil && job.offer.Manifest != nil && !slices.ContainsFunc(r.primary.followers, func(follower *progress) bool {
 		return follower.awaited && !slices.Contains(follower.fetched, job.offer.ID)

@@ -12,7 +12,7 @@ func (r *Replica) GetEvidence(epoch proto.Epoch, member proto.Member) proto.Evid
 		Partition: r.partition, Epoch: epoch, Member: member,
 		Promised:   r.promised,
 		Checkpoint: log.manifest.Position, CheckpointTime: log.manifest.Time,
-		Committed:     log.getPrefixPosition(log.countThrough(r.committed)),
+		Committed:     r.GetCommitted(),
 		Tail:          r.env.Identity.GetTail(r.tailEpoch),
 		PrimaryBallot: r.primaryBallot,
 		LostBlocks:    r.getLostBlocks(),

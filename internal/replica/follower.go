@@ -59,7 +59,9 @@ func (r *Replica) sendAck() {
 	ack.Partition, ack.Ballot, ack.Prepared, ack.Received = r.partition, r.grantBallot, r.prepared, r.log.getIntactEnd()
 	ack.DamagedThrough = r.log.getDamagedThrough()
 	for _, offer := range r.tables.offers {
-		if offer.done {
+		if offer.done && r.addsLostBlocks(offer.manifest) {
+			ack.Damaged = append(ack.Damaged, offer.id)
+		} else if offer.done {
 			ack.Fetched = append(ack.Fetched, offer.id)
 		}
 	}

@@ -165,6 +165,7 @@ func (r *Replica) HandleAck(from proto.NodeID, run proto.RunID, ack *proto.Ack) 
 	if !wasCurrent && r.isPromotable(follower) {
 		r.env.ScheduleChanges(r)
 	}
+	r.withdrawOffers(ack.Damaged)
 	if ack.Flush {
 		r.RequestCheckpoint()
 	}
@@ -200,6 +201,9 @@ func (r *Replica) maybeCommit() {
 
 // HandlePeerFailure reports that the connection to node broke.
 func (r *Replica) HandlePeerFailure(node proto.NodeID) {
+	if r.assembly != nil && r.assembly.isAsking(node) {
+		r.skipDonor()
+	}
 	if r.primary == nil {
 		return
 	}

@@ -58,7 +58,7 @@ func (r *Replica) lookUpKey(key []byte, through proto.Decree, done func(value []
 	if position, found := index.positions[string(key)]; found {
 		entry := &r.log.entries[position]
 		done(entry.Value, entry.Kind == proto.EntrySet, nil)
-	} else if len(r.log.manifest.Files) == 0 {
+	} else if r.log.manifest.IsEmpty() {
 		done(nil, false, nil)
 	} else {
 		r.env.Tables.Get(r.partition, r.log.manifest, key, done)

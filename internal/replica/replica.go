@@ -72,6 +72,14 @@ func (r *Replica) GetMemorySize() int64 { return r.log.getPrefixSize(len(r.log.e
 // GetLastDecree returns the decree of the last entry, committed or not.
 func (r *Replica) GetLastDecree() proto.Decree { return r.log.getLast().Decree }
 
+// GetPrepared returns the end of the log's intact, durable prefix.
+func (r *Replica) GetPrepared() proto.Decree { return r.prepared }
+
+// GetCommitted returns the position of the last entry that the replica knows to be committed.
+func (r *Replica) GetCommitted() proto.Position {
+	return r.log.getPrefixPosition(r.log.countThrough(r.committed))
+}
+
 // CountDamagedEntries returns the number of entries whose values no copy has supplied yet.
 func (r *Replica) CountDamagedEntries() int { return len(r.log.damaged) }
 
@@ -106,6 +114,8 @@ func (r *Replica) ApplyRecord(record *proto.Record) {
 	if r.primary != nil {
 		r.updateFollowers()
 		r.assignBlockedWrites()
+	} else if sameGrant && r.assembly != nil && !r.assembly.complete {
+		r.restartAssembly() // A new donor may have joined.
 	}
 }
 
@@ -181,7 +191,7 @@ func (r *Replica) clipLog() {
 
 // discardLog empties the replica, checkpoint included.
 func (r *Replica) discardLog(truncation proto.Truncation) {
-	if len(r.log.manifest.Files) > 0 {
+	if !r.log.manifest.IsEmpty() {
 		truncation.Manifest = r.log.manifest
 	}
 	r.truncateLog(truncation)

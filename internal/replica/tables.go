@@ -80,7 +80,17 @@ func (r *Replica) cancelFetches() {
 }
 
 func isSameManifest(a, b *proto.Manifest) bool {
-	return a.Position == b.Position && slices.EqualFunc(a.Files, b.Files, func(a, b proto.TableFile) bool { return a.ID == b.ID })
+	return a.Position == b.Position && slices.EqualFunc(a.Files, b.Files, func(a, b proto.TableFile) bool { return a.ID == b.ID }) &&
+		slices.EqualFunc(a.Gaps, b.Gaps, func(a, b proto.Gap) bool { return a.Accepted == b.Accepted })
+}
+
+// addsLostBlocks reports whether a table that manifest adds to the current ones has a lost block. Switching to
+// it would discard intact entries or tables that hold the same keys.
+func (r *Replica) addsLostBlocks(manifest *proto.Manifest) bool {
+	added := &proto.Manifest{Files: slices.DeleteFunc(slices.Clone(manifest.Files), func(file proto.TableFile) bool {
+		return slices.Contains(r.log.manifest.Files, file)
+	})}
+	return len(r.env.Tables.GetLostBlocks(r.partition, added)) > 0
 }
 
 // fetchCheckpoint adopts another copy's committed checkpoint, and then calls resume.

@@ -230,6 +230,11 @@ func (s *nodeServer) SendClient(connection uint64, message proto.Message) {
 	}
 }
 
+func (s *nodeServer) IsCongested(connection uint64) bool {
+	conn := s.clients[connection]
+	return conn != nil && conn.QueuedBytes() > transport.MaxQueuedBytes/4
+}
+
 func (s *nodeServer) serveConn(raw net.Conn, peerName string, channel transport.Channel) {
 	conn := transport.NewConn(raw)
 	defer conn.Close()

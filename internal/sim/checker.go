@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// LossSample compares one approved report with the acknowledged writes that the approval really lost.
+type LossSample struct {
+	Source string
+	// ReportedCount is the length of the report's decree range.
+	ReportedCount int
+	LostCount     int
+}
+
+// decision is a stored seal.
+type decision struct {
+	fence proto.Ballot
+	point proto.Decree
+	// loss and sample are nil for a proven seal.
+	loss   *meta.StoredLoss
+	sample *LossSample
+}
+
+// partitionTruth is what the checker has observed of one partition.
+type partitionTruth struct {
+	epoch     proto.Epoch
+	decisions []decision
+	// acknowledged holds the receipts that no approval has given up.
+	acknowledged []proto.Position
+	// highestAcknowledged is the highest decree in acknowledged.
+	highestAcknowledged proto.Decree
+	// committed maps each decree that a serving replica has committed to its digest.
+	committed map[proto.Decree]proto.Digest
+}
+
+// checker holds the state of the safety checks. It shares no logic with the code under test.
+type checker struct {
+	partitions []partitionTruth
+	samples    []*LossSample
+	err        error
+}
+
+// Err returns the first violation of safety, or nil.
+func (c *Cluster) Err() error { return c.checker.err }
+
+// GetLossSamples returns one sample for each approved loss of decrees.
+func (c *Cluster) GetLossSamples() []*LossSample { return c.checker.samples }
+
+func (c *Cluster) failf(format string, arguments ...any) {
+	c.checkError(fmt.Errorf(format, arguments...))
+}
+
+func (c *Cluster) checkError(err error) {
+	if err != nil && c.checker.err == nil {
+		c.checker.err = fmt.Errorf("at %v: %w", c.now, err)
+	}
+}
+
+// isLostBy reports whether stored excludes the acknowledged write at receipt. Only an approval that reported
+// the write may do that (P1).
+func (c *Cluster) isLostBy(partition proto.PartitionID, stored decision, receipt proto.Position) bool {
+	if receipt.Ballot >= stored.fence || receipt.Decree <= stored.point {
+		return false
+	}
+	if stored.loss == nil {
+		c.failf("P1: partition %d was sealed at decree %d without approval, and decree %d of ballot %d is acknowledged", partition, stored.point, receipt.Decree, receipt.Ballot)
+	} else if stored.sample.LostCount++; receipt.Decree < stored.loss.First || receipt.Decree > stored.loss.Last {
+		c.failf("P1: partition %d lost acknowledged decree %d outside the reported range %d to %d", partition, receipt.Decree, stored.loss.First, stored.loss.Last)
+	}
+	return true
+}
+
+func (c *Cluster) checkAcknowledgement(call *Call) {
+	truth := &c.checker.partitions[call.Partition]
+	receipt := proto.Position{Ballot: call.Response.Ballot, Decree: call.Response.Decree}
+	if !slices.ContainsFunc(truth.decisions, func(stored decision) bool { return c.isLostBy(call.Partition, stored, receipt) }) {
+		truth.acknowledged, truth.highestAcknowledged = append(truth.acknowledged, receipt), max(truth.highestAcknowledged, receipt.Decree)
+	}
+}
+
+// checkRecords examines the changes of the entry that has just been committed.
+func (c *Cluster) checkRecords() {
+	for index, partition := range c.GetState().Partitions {
+		record, truth := partition.Record, &c.checker.partitions[index]
+		if record.Epoch == truth.epoch {
+			continue
+		}
+		truth.epoch = record.Epoch
+		c.tracef("record p%d epoch %d ballot %d sealed=%v at %d, write set %v, copies %v, holders %d", index, record.Epoch, record.Ballot,
+			record.Sealed, record.LastSeal().Position.Decree, record.WriteSet, describeCopies(record), len(record.LeaseHolders))
+		if !record.Sealed && len(record.WriteSet) < 2 {
+			c.failf("I1: partition %d is open with the write set %v", index, record.WriteSet)
+		}
+		if count := len(partition.History); count > 0 && partition.History[count-1].Epoch == record.Epoch {
+			c.checkEvent(record, &partition.History[count-1])
+		}
+	}
+}
+
+func describeCopies(record *proto.Record) (descriptions []string) {
+	for _, holder := range record.Copies {
+		descriptions = append(descriptions, fmt.Sprintf("n%d:%c", holder.Node, "-PBLARX"[holder.Role]))
+	}
+	return descriptions
+}
+
+func (c *Cluster) checkEvent(record *proto.Record, event *meta.Event) {
+	c.tracef("  %s %+v", event.Reason, event.Evidence)
+	stored := decision{fence: record.Ballot, point: event.Point.Decree, loss: event.Loss}
+	switch {
+	case event.Kind == meta.EventSeal:
+		c.Coverage["rule "+event.Rule]++
+	case event.Kind == meta.EventApproval:
+		if c.Coverage["approval "+event.Loss.Source]++; event.Loss.First == 0 {
+			return
+		}
+		stored.sample = &LossSample{Source: event.Loss.Source, ReportedCount: int(event.Loss.Last + 1 - event.Loss.First)}
+		c.checker.samples = append(c.checker.samples, stored.sample)
+	default:
+		c.Coverage["event "+event.Kind.String()]++
+		return
+	}
+	truth := &c.checker.partitions[record.Partition]
+	truth.decisions = append(truth.decisions, stored)
+	truth.acknowledged = slices.DeleteFunc(truth.acknowledged, func(receipt proto.Position) bool { return c.isLostBy(record.Partition, stored, receipt) })
+	if stored.loss != nil {
+		truth.committed, truth.highestAcknowledged = nil, 0
+		for _, receipt := range truth.acknowledged {
+			truth.highestAcknowledged = max(truth.highestAcknowledged, receipt.Decree)
+		}
+	}
+}
+
+// checkReplicas compares every running replica with the committed record.
+func (c *Cluster) checkReplicas() {
+	for index, partition := range c.GetState().Partitions {
+		record, truth := partition.Record, &c.checker.partitions[index]
+		server := record.FindServer()
+		for _, node := range c.Nodes {
+			r := node.GetReplica(record.Partition)
+			if r == nil {
+				continue
+			}
+			role, grant := r.GetRole(), record.FindCopy(node.ID)
+			isServer, isGranted := role == proto.RolePrimary || role == proto.RoleReader, grant != nil && grant.Run == node.run.id
+			if isServer && server != nil && server.Run != node.run.id && node.run.node.HasLease() {
+				c.failf("P3: n%d serves partition %d under a lease, and the record names n%d", node.ID, index, server.Node)
+			}
+			if isGranted && !record.Sealed && (grant.Role == proto.RolePrimary || grant.Role == proto.RoleBackup) && r.GetPrepared() < truth.highestAcknowledged {
+				c.failf("I2: n%d is in the write set of partition %d with decree %d prepared, and %d is acknowledged", node.ID, index, r.GetPrepared(), truth.highestAcknowledged)
+			}
+			if role == proto.RolePrimary && r.GetRecord().Ballot == record.Ballot && r.GetLastDecree() > record.DecreeLimit {
+				c.failf("I4: partition %d has decree %d above its limit %d", index, r.GetLastDecree(), record.DecreeLimit)
+			}
+			if role != proto.RoleNone && role != proto.RoleRetired && r.GetRecord().Ballot == record.Ballot {
+				c.checkCommitted(truth, node, record.Partition, r.GetCommitted())
+			}
+		}
+	}
+}
+
+func (c *Cluster) checkCommitted(truth *partitionTruth, node *Node, partition proto.PartitionID, committed proto.Position) {
+	if digest, known := truth.committed[committed.Decree]; known && digest != committed.Digest {
+		c.failf("P6: n%d has committed another history than its peers at decree %d of partition %d", node.ID, committed.Decree, partition)
+	} else if !known {
+		if truth.committed == nil {
+			truth.committed = make(map[proto.Decree]proto.Digest)
+		}
+		truth.committed[committed.Decree] = committed.Digest
+	}
+}

@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/history"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// clientTimeout is how long a synchronous client call waits.
+const clientTimeout = 5 * time.Second
+
+// Call is one client request. Its outcome is unknown until Answered is set.
+type Call struct {
+	Operation proto.Operation
+	Key       string
+	Partition proto.PartitionID
+	// Value identifies what a set wrote or what a get returned. It is 0 for an absent key.
+	Value    uint64
+	Answered bool
+	Response proto.Response
+
+	final              bool
+	sentAt, answeredAt time.Duration
+}
+
+// IsOK reports whether the request succeeded.
+func (call *Call) IsOK() bool { return call.Answered && call.Response.Status == proto.StatusOK }
+
+type clientState struct {
+	// routes is the newest routing that the leader has published.
+	routes []proto.Route
+	// calls is indexed by request ID.
+	calls []*Call
+	// valueSize is the size of the next value, at least 8.
+	valueSize int
+}
+
+// SetValueSize sets the size of later values.
+func (c *Cluster) SetValueSize(size int) { c.clients.valueSize = size }
+
+func encodeValue(id uint64, size int) []byte {
+	value := make([]byte, 0, size+8)
+	for state := id; len(value) < max(size, 8); state = state*6364136223846793005 + 1442695040888963407 {
+		value = binary.LittleEndian.AppendUint64(value, state)
+	}
+	return value
+}
+
+// Send sends a request to node, and does not wait for it.
+func (c *Cluster) Send(node proto.NodeID, operation proto.Operation, key string) *Call {
+	call := &Call{Operation: operation, Key: key, Partition: proto.PartitionForKey([]byte(key), c.Config.Partitions), sentAt: c.now}
+	request := proto.Request{ID: uint64(len(c.clients.calls)), Operation: operation, Partition: call.Partition, Key: []byte(key)}
+	if operation == proto.OperationSet {
+		call.Value = request.ID + 1
+		request.Value = encodeValue(call.Value, c.clients.valueSize)
+	}
+	c.clients.calls = append(c.clients.calls, call)
+	if run := c.Nodes[node].run; run != nil {
+		run.after(c.drawLatency(networkLatency), func() { run.node.HandleRequests(0, &proto.RequestBatch{Requests: []proto.Request{request}}) })
+	} else {
+		c.handleResponse(proto.Response{ID: request.ID, Status: proto.StatusWrongNode, Detail: "connection refused"})
+	}
+	return call
+}
+
+// Request sends a request to node, and runs the cluster until its answer or clientTimeout.
+func (c *Cluster) Request(node proto.NodeID, operation proto.Operation, key string) *Call {
+	call := c.Send(node, operation, key)
+	c.RunUntil(clientTimeout, func() bool { return call.Answered })
+	return call
+}
+
+// RouteRequest is Request to the partition's server, repeated for up to clientTimeout while it is certainly
+// not applied and may succeed later.
+func (c *Cluster) RouteRequest(operation proto.Operation, key string) *Call {
+	partition := proto.PartitionForKey([]byte(key), c.Config.Partitions)
+	for deadline := c.now + clientTimeout; ; c.Run(20 * time.Millisecond) {
+		call := c.Request(c.clients.routes[partition].Node, operation, key)
+		if status := call.Response.Status; status != proto.StatusWrongNode && status != proto.StatusTryAgain || c.now >= deadline || c.Err() != nil {
+			return call
+		}
+	}
+}
+
+// Put writes a new value to key.
+func (c *Cluster) Put(key string) *Call { return c.RouteRequest(proto.OperationSet, key) }
+
+// Get reads key.
+func (c *Cluster) Get(key string) *Call { return c.RouteRequest(proto.OperationGet, key) }
+
+func (c *Cluster) handleResponse(response proto.Response) {
+	call := c.clients.calls[response.ID]
+	if call.Answered {
+		c.failf("request %d was answered twice", response.ID)
+	}
+	call.Answered, call.Response, call.answeredAt = true, response, c.now+1
+	if call.IsOK() && call.Operation == proto.OperationGet && response.Found {
+		if call.Value = binary.LittleEndian.Uint64(response.Value); !bytes.Equal(response.Value, encodeValue(call.Value, len(response.Value))) {
+			c.failf("a read of %q returned a corrupt value", call.Key)
+		}
+	}
+	call.Response.Value = nil
+	if c.options.Trace != nil && response.Status != proto.StatusWrongNode {
+		c.tracef("operation %d on %s (p%d) value %d: status %d at %d/%d %s",
+			call.Operation, call.Key, call.Partition, call.Value, response.Status, response.Ballot, response.Decree, response.Detail)
+	}
+	if call.IsOK() && call.Operation.IsWrite() {
+		c.checkAcknowledgement(call)
+	}
+}
+
+// listOperations returns the calls in the form of the history checker.
+func (c *Cluster) listOperations() []history.Operation {
+	kinds := map[proto.Operation]history.Kind{proto.OperationGet: history.Get, proto.OperationSet: history.Put, proto.OperationDelete: history.Delete}
+	operations := make([]history.Operation, len(c.clients.calls))
+	for index, call := range c.clients.calls {
+		operation := history.Operation{Key: call.Key, Kind: kinds[call.Operation], Final: call.final, Call: int64(call.sentAt), Return: int64(call.answeredAt)}
+		if call.Value != 0 {
+			operation.Value = history.ValueID{Writer: 1, Sequence: call.Value}
+		}
+		if call.IsOK() {
+			operation.Outcome = history.OK
+			operation.Receipt = history.Receipt{Partition: call.Partition, Ballot: call.Response.Ballot, Decree: call.Response.Decree}
+		} else if call.Answered && call.Response.Status != proto.StatusUnknown {
+			operation.Outcome = history.Failed
+		}
+		operations[index] = operation
+	}
+	return operations
+}
+
+// VerifyHistory reads every key that was written, and checks the whole history. Only approved losses are tolerated.
+func (c *Cluster) VerifyHistory() (*history.Result, error) {
+	read := make(map[string]bool)
+	for _, written := range c.clients.calls {
+		if written.Operation.IsWrite() && !read[written.Key] {
+			read[written.Key] = true
+			call := c.Get(written.Key)
+			if call.final = true; !call.IsOK() && c.Err() == nil {
+				return nil, fmt.Errorf("the final read of %q failed: status %d: %s", written.Key, call.Response.Status, call.Response.Detail)
+			}
+		}
+	}
+	if c.Err() != nil {
+		return nil, c.Err()
+	}
+	options := history.Options{PartitionCount: c.Config.Partitions}
+	for partition := range proto.PartitionID(c.Config.Partitions) {
+		for _, approval := range c.GetLeader().GetHistory(partition).Approvals {
+			options.Losses = append(options.Losses, history.Loss{Partition: partition, Report: *approval.Loss})
+		}
+	}
+	result := history.Check(c.listOperations(), options)
+	return result, result.GetError()
+}

@@ -1,0 +1,245 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/fault"
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// machineTruth is what really happened to one machine.
+type machineTruth struct {
+	// hasReplacedDisk is set once the disk was wiped or restored, or lied.
+	hasReplacedDisk bool
+	hasLostPower    bool
+	// hasDamagedLog and hasDamagedTables are set by bad sectors.
+	hasDamagedLog, hasDamagedTables bool
+	// losesPowerOnExit is set while a power cut is to interrupt the next I/O.
+	losesPowerOnExit bool
+	hasIOError       bool
+	// image is a copy of the disk, taken in the run imageRun.
+	image    *fault.Image
+	imageRun proto.RunID
+}
+
+// faultKinds is the fault model. Each element injects one fault, about node if it concerns one.
+var faultKinds = []func(*schedule, *Node){
+	(*schedule).killNode, (*schedule).stopNode, (*schedule).cutPower, (*schedule).cutPowerOfMany, (*schedule).cutPowerDuringIO,
+	(*schedule).loseSyncedWrites, (*schedule).wipeNode, (*schedule).restoreImage, (*schedule).pauseNode,
+	(*schedule).isolateNode, (*schedule).cutOneWay, (*schedule).cutFromMeta,
+	(*schedule).damageLog, (*schedule).damageTables, (*schedule).failIO, (*schedule).fillDisk, (*schedule).shiftWallClock,
+	(*schedule).replaceLeader, (*schedule).pauseLeader, (*schedule).approveLoss, (*schedule).runOperatorCommand,
+}
+
+func (s *schedule) restartLater(node *Node) {
+	s.during(s.drawPause()*time.Duration(1+s.random.IntN(2)), func() {
+		if node.Start(); !node.IsRunning() {
+			s.restartLater(node)
+		}
+	})
+}
+
+func (s *schedule) handleExit(node *Node) {
+	if s.machines[node.ID].losesPowerOnExit {
+		s.cutPower(node)
+	} else {
+		s.restartLater(node)
+	}
+}
+
+func (s *schedule) killNode(node *Node) {
+	node.Kill()
+	s.restartLater(node)
+}
+
+func (s *schedule) stopNode(node *Node) { node.Stop() }
+
+func (s *schedule) applyPowerCut(node *Node, loseSynced time.Duration) {
+	s.machines[node.ID].hasLostPower, s.machines[node.ID].losesPowerOnExit, s.machines[node.ID].hasIOError = true, true, false
+	node.CutPower(fault.PowerCut{Torn: s.random.IntN(2) == 0, LoseSynced: loseSynced, Seed: s.random.Uint64()})
+	s.restartLater(node)
+}
+
+func (s *schedule) cutPower(node *Node) { s.applyPowerCut(node, 0) }
+
+// cutPowerOfMany is the power event. The lying disk may be among its victims.
+func (s *schedule) cutPowerOfMany(spared *Node) {
+	if s.random.IntN(2) == 0 {
+		spared = nil
+	}
+	for _, node := range s.Nodes {
+		switch {
+		case node == spared:
+		case node == s.liar && s.random.IntN(2) == 0:
+			s.loseSyncedWrites(node)
+		default:
+			s.cutPower(node)
+		}
+	}
+}
+
+func (s *schedule) cutPowerDuringIO(node *Node) {
+	node.Start()
+	s.countFault("power cut during I/O", node.Address())
+	s.machines[node.ID].losesPowerOnExit = true
+	node.Disk.FailFromMutation(1 + s.random.IntN(12))
+	s.sendRequests(2)
+}
+
+func (s *schedule) loseSyncedWrites(*Node) {
+	s.machines[s.liar.ID].hasReplacedDisk = true
+	s.applyPowerCut(s.liar, 1+s.drawPause())
+}
+
+func (s *schedule) wipeNode(node *Node) {
+	s.machines[node.ID].hasReplacedDisk = true
+	node.Wipe()
+	s.restartLater(node)
+}
+
+// restoreImage takes an image of a disk, and later restores it. Unless a later run has registered meanwhile,
+// that is a lying disk.
+func (s *schedule) restoreImage(node *Node) {
+	truth := &s.machines[node.ID]
+	if truth.image == nil && node.run != nil && s.GetState().GetNode(node.ID).Address.Run == node.run.id {
+		truth.image, truth.imageRun = new(node.Disk.Snapshot()), node.run.id
+		s.during(s.drawPause(), func() { s.restoreImage(node) })
+	} else if truth.image != nil && (node == s.liar || s.GetState().GetNode(node.ID).Address.Run != truth.imageRun) {
+		node.Restore(*truth.image)
+		truth.image, truth.hasReplacedDisk = nil, true
+		s.restartLater(node)
+	}
+}
+
+func (s *schedule) pauseNode(node *Node) {
+	node.Pause()
+	s.during(2*s.drawPause(), func() {
+		node.Resume()
+		s.sendRequests(2)
+	})
+}
+
+func (s *schedule) healLater() {
+	s.during(3*s.drawPause(), func() {
+		if s.random.IntN(2) == 0 {
+			s.BreakStalledLinks()
+		}
+		s.Heal()
+	})
+}
+
+func (s *schedule) isolateNode(node *Node) {
+	s.Isolate(node.Address())
+	s.healLater()
+}
+
+func (s *schedule) cutOneWay(node *Node) {
+	ends := [2]Address{node.Address(), Address(s.random.IntN(len(s.Nodes)+1) - 1)}
+	first := s.random.IntN(2)
+	s.Block(ends[first], ends[1-first])
+	s.healLater()
+}
+
+// cutFromMeta leaves some nodes connected to each other but not to the metadata service.
+func (s *schedule) cutFromMeta(spared *Node) {
+	for _, node := range s.Nodes {
+		if node != spared && s.random.IntN(4) != 0 {
+			s.Block(Meta, node.Address())
+			s.Block(node.Address(), Meta)
+		}
+	}
+	s.healLater()
+}
+
+func (s *schedule) corrupt(node *Node, files string, sectorCount int) {
+	mode := fault.Modes[s.random.IntN(len(fault.Modes))]
+	if sectors, err := node.Disk.Corrupt(fault.Corruption{Sectors: sectorCount, Mode: mode, Files: files, Seed: s.random.Uint64()}); err == nil && len(sectors) > 0 {
+		s.countFault("bad "+files+" sector "+mode, []any{node.Address(), sectors})
+	}
+}
+
+// damageLog damages one sector of an honest disk. Two could be a tail frame and its identifiers: a lie.
+func (s *schedule) damageLog(node *Node) {
+	if truth := &s.machines[node.ID]; node == s.liar {
+		truth.hasDamagedLog, truth.hasReplacedDisk = true, true
+		s.corrupt(node, "log", 1+s.random.IntN(12))
+	} else if !truth.hasDamagedLog {
+		truth.hasDamagedLog = true
+		s.corrupt(node, "log", 1)
+	}
+	if s.random.IntN(2) == 0 {
+		s.cutPowerOfMany(nil)
+	}
+}
+
+func (s *schedule) damageTables(*Node) {
+	for _, node := range s.Nodes {
+		if s.random.IntN(4) != 0 {
+			s.machines[node.ID].hasDamagedTables = true
+			s.corrupt(node, "table", 1+s.random.IntN(6))
+		}
+	}
+}
+
+func (s *schedule) failIO(node *Node) {
+	s.machines[node.ID].hasIOError = true
+	switch countdown := 1 + s.random.IntN(6); s.random.IntN(3) {
+	case 0:
+		s.countFault("write error", node.Address())
+		node.Disk.FailWrite(countdown)
+	case 1:
+		s.countFault("fsync error", node.Address())
+		node.Disk.FailSync(countdown)
+	default:
+		s.countFault("disk failure", node.Address())
+		node.Disk.Fail()
+	}
+}
+
+func (s *schedule) fillDisk(node *Node) {
+	s.countFault("full disk", node.Address())
+	node.Disk.SetFreeBytes(new(s.random.Int64N(64 << 10)))
+	s.during(3*s.drawPause(), func() { node.Disk.SetFreeBytes(nil) })
+}
+
+func (s *schedule) shiftWallClock(node *Node) {
+	node.ShiftWallClock(s.drawDuration(-time.Hour, time.Hour))
+}
+
+func (s *schedule) replaceLeader(*Node) {
+	s.DeposeLeader(s.drawPause() * time.Duration(s.random.IntN(2)))
+	s.during(s.drawPause(), s.ElectLeader)
+}
+
+func (s *schedule) pauseLeader(*Node) {
+	s.PauseLeader(s.drawPause())
+	if s.random.IntN(2) == 0 {
+		s.DeposeLeader(4 * time.Second)
+		s.during(s.drawPause(), s.ElectLeader)
+	}
+}
+
+// approveLoss is an operator who approves, after a pause, whatever a diagnosis reports.
+func (s *schedule) approveLoss(*Node) {
+	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Diagnosis, error)) { leader.Diagnose(nil, done) }, func(diagnosis admin.Diagnosis, _ error) {
+		for _, partition := range slices.DeleteFunc(diagnosis.Partitions, func(p admin.PartitionDiagnosis) bool { return p.Loss == nil }) {
+			s.during(s.drawPause()/4, func() {
+				StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Recovery, error)) {
+					leader.Approve(partition.ID, partition.Loss.Token, "operator", done)
+				}, func(admin.Recovery, error) {})
+			})
+		}
+	})
+}
+
+func (s *schedule) runOperatorCommand(*Node) {
+	if choice := s.random.IntN(3); choice == 0 {
+		StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Recovery, error)) { leader.Recover(nil, done) }, func(admin.Recovery, error) {})
+	} else {
+		kind, id := [...]proto.TaskKind{1: proto.TaskCheckpoint, 2: proto.TaskScrub}[choice], s.random.Uint64()
+		StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.TaskState, error)) { leader.PollTask(kind, id, done) }, func(admin.TaskState, error) {})
+	}
+}

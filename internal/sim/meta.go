@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+const commitLatency = time.Millisecond
+
+type logEntry struct {
+	revision proto.Revision
+	command  []byte
+}
+
+// metaGroup models the metadata members' consensus.
+type metaGroup struct {
+	log  []logEntry
+	term uint64
+	// leader is the only leader that can commit, or nil.
+	leader *metaLeader
+	// archive is a follower that applies each entry as it commits.
+	archive *meta.Service
+	// commitsHeld stops proposals from committing.
+	commitsHeld bool
+}
+
+// metaLeader implements meta.Driver for one leadership.
+type metaLeader struct {
+	*process
+	service *meta.Service
+	term    uint64
+	// proposals holds the commands that have not been committed.
+	proposals [][]byte
+	// appliedCount is the number of log entries that service has applied.
+	appliedCount int
+	conns        map[proto.NodeID]*nodeRun
+}
+
+// followerDriver is the meta.Driver of a follower, which only publishes routes.
+type followerDriver struct{ meta.Driver }
+
+func (followerDriver) PublishRoutes(*proto.RoutingReply) {}
+
+func (c *Cluster) newArchive() *meta.Service {
+	archive := meta.NewService(followerDriver{}, c.Config, c.logger)
+	for _, entry := range c.meta.log {
+		c.checkError(archive.Apply(entry.revision, entry.command))
+	}
+	return archive
+}
+
+// GetState returns the committed metadata.
+func (c *Cluster) GetState() *meta.State { return c.meta.archive.GetState() }
+
+// GetRecord returns partition's committed record, or nil before it is created.
+func (c *Cluster) GetRecord(partition proto.PartitionID) *proto.Record {
+	if state := c.GetState(); int(partition) < len(state.Partitions) {
+		return state.Partitions[partition].Record
+	}
+	return nil
+}
+
+// GetLeader returns the newest leader's state machine, or nil.
+func (c *Cluster) GetLeader() *meta.Leader {
+	if c.meta.leader == nil {
+		return nil
+	}
+	return c.meta.leader.service.GetLeader()
+}
+
+// DeposeLeader leaves the service without a leader. Some of the old leader's proposals may commit after all.
+// It keeps running for lingerFor, unaware, and crashes at once if that is 0.
+func (c *Cluster) DeposeLeader(lingerFor time.Duration) {
+	leader := c.meta.leader
+	if leader == nil {
+		return
+	}
+	if !c.meta.commitsHeld {
+		c.commitProposals(c.random.IntN(len(leader.proposals) + 1))
+	}
+	c.meta.leader = nil
+	end := func() {
+		leader.service.BecomeFollower()
+		leader.ended = true
+	}
+	if lingerFor == 0 {
+		c.countFault("metadata leader crash", leader.term)
+		end()
+	} else {
+		c.countFault("deposed metadata leader", leader.term)
+		c.After(lingerFor, end)
+	}
+}
+
+// ElectLeader starts a leader of a new term from a snapshot, after a crash of the present one.
+func (c *Cluster) ElectLeader() {
+	c.DeposeLeader(0)
+	c.meta.term++
+	leader := &metaLeader{process: c.newProcess(Meta), term: c.meta.term, appliedCount: len(c.meta.log), conns: make(map[proto.NodeID]*nodeRun)}
+	c.tracef("elect the leader of term %d", leader.term)
+	leader.service = meta.NewService(leader, c.Config, c.logger)
+	c.checkError(leader.service.Restore(c.meta.archive.Snapshot()()))
+	leader.service.BecomeLeader(leader.term, c.random.Uint64())
+	leader.flush, c.meta.leader = leader.service.Flush, leader
+	leader.startTicks(meta.TickInterval, leader.service.Tick)
+	for _, node := range c.Nodes {
+		if node.run != nil {
+			node.run.connectToLeader()
+		}
+	}
+}
+
+// PauseLeader freezes the leader for duration.
+func (c *Cluster) PauseLeader(duration time.Duration) {
+	if leader := c.meta.leader; leader != nil {
+		c.countFault("metadata leader pause", leader.term)
+		leader.paused = true
+		c.After(duration, leader.resume)
+	}
+}
+
+// HoldCommits stops or resumes the commit of the leader's proposals. Held proposals die with their leader.
+func (c *Cluster) HoldCommits(held bool) {
+	if c.meta.commitsHeld = held; !held && c.meta.leader != nil {
+		c.commitProposals(len(c.meta.leader.proposals))
+	}
+}
+
+// CountProposals returns the number of the leader's proposals that have not been committed.
+func (c *Cluster) CountProposals() int { return len(c.meta.leader.proposals) }
+
+// GetLogLength returns the number of committed metadata entries.
+func (c *Cluster) GetLogLength() int { return len(c.meta.log) }
+
+// RollBack crashes the leader and restores every member to the first length entries, and to their last term.
+func (c *Cluster) RollBack(length int) {
+	c.DeposeLeader(0)
+	c.countFault("metadata rollback", length)
+	c.meta.log, c.meta.term = c.meta.log[:length:length], 0
+	c.meta.archive = c.newArchive()
+	c.meta.term = c.GetState().Applied.Term
+}
+
+func (c *Cluster) commitProposals(count int) {
+	leader := c.meta.leader
+	for _, command := range leader.proposals[:count] {
+		entry := logEntry{proto.Revision{Term: leader.term, Index: uint64(len(c.meta.log) + 1)}, command}
+		c.meta.log = append(c.meta.log, entry)
+		c.checkError(c.meta.archive.Apply(entry.revision, entry.command))
+		c.meta.archive.Flush()
+		c.checkRecords()
+		leader.after(c.drawLatency(commitLatency/10), func() {
+			next := c.meta.log[leader.appliedCount]
+			leader.appliedCount++
+			c.checkError(leader.service.Apply(next.revision, next.command))
+		})
+	}
+	leader.proposals = leader.proposals[count:]
+}
+
+func (l *metaLeader) Propose(_ uint64, command []byte) {
+	c := l.cluster
+	l.proposals = append(l.proposals, command)
+	c.After(c.drawLatency(commitLatency), func() {
+		if c.meta.leader == l && !c.meta.commitsHeld {
+			c.commitProposals(min(1, len(l.proposals)))
+		}
+	})
+}
+
+func (l *metaLeader) ConfirmLeadership(_ uint64, done func(bool)) {
+	if l.cluster.meta.leader == l {
+		l.after(l.cluster.drawLatency(2*networkLatency), func() { done(true) })
+	}
+}
+
+func (l *metaLeader) SendNode(node proto.NodeID, message proto.Message) {
+	if run := l.conns[node]; run != nil {
+		l.cluster.send(l.getLink(run.process, false, func() { run.after(0, run.reconnect) }), message, func(received proto.Message) {
+			if run.leader == l {
+				run.node.HandleMetaMessage(received)
+			}
+		})
+	}
+}
+
+func (l *metaLeader) PublishRoutes(reply *proto.RoutingReply) {
+	for _, route := range reply.Routes {
+		if l.cluster.meta.leader == l {
+			l.cluster.clients.routes[route.Partition] = route
+		}
+	}
+}
+
+func (l *metaLeader) handleNodeMessage(run *nodeRun, message proto.Message) {
+	// A run's messages may arrive after those of its successor, whose connection then stays the current one.
+	if current := l.conns[run.machine.ID]; current == nil || current.startedAt <= run.startedAt {
+		l.conns[run.machine.ID] = run
+		l.service.GetLeader().HandleNodeMessage(run.machine.ID, message)
+	}
+}
+
+func (l *metaLeader) handleDisconnect(run *nodeRun) {
+	if l.conns[run.machine.ID] == run {
+		l.service.GetLeader().HandleDisconnect(run.machine.ID)
+	}
+}

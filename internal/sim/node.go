@@ -1,0 +1,288 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/fault"
+	"github.com/pinecrest-freight/salvor/internal/node"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/replica"
+	"github.com/pinecrest-freight/salvor/internal/wal"
+)
+
+const (
+	diskLatency = 300 * time.Microsecond
+	// tableBlockSize gives small tables several blocks.
+	tableBlockSize = 4096
+)
+
+// memoryMark is a node.Mark in a simulated machine's memory.
+type memoryMark struct {
+	run proto.RunID
+	lsn wal.LSN
+}
+
+func (m *memoryMark) Load() (proto.RunID, wal.LSN)       { return m.run, m.lsn }
+func (m *memoryMark) Store(run proto.RunID, lsn wal.LSN) { m.run, m.lsn = run, lsn }
+
+// Node is a simulated machine with one storage node.
+type Node struct {
+	ID   proto.NodeID
+	Disk *fault.Disk
+	// TrustFsync applies from the next start.
+	TrustFsync bool
+	// ExitErr is why the last run failed, or nil.
+	ExitErr error
+	// OnExit, if not nil, runs after a run has ended by itself.
+	OnExit func()
+
+	cluster *Cluster
+	mark    memoryMark
+	run     *nodeRun
+	// poweredOff is set while the machine does not even refuse connections.
+	poweredOff bool
+}
+
+// nodeRun implements node.Driver.
+type nodeRun struct {
+	*process
+	machine *Node
+	id      proto.RunID
+	node    *node.Node
+	// leader is the metadata leader that the run is connected to, or nil.
+	leader  *metaLeader
+	syncing bool
+}
+
+// Address returns the node's network address.
+func (n *Node) Address() Address { return Address(n.ID) }
+
+// IsRunning reports whether the node's process exists.
+func (n *Node) IsRunning() bool { return n.run != nil }
+
+// GetReplica returns the running node's copy of partition, or nil.
+func (n *Node) GetReplica(partition proto.PartitionID) *replica.Replica {
+	if n.run == nil {
+		return nil
+	}
+	return n.run.node.GetReplica(partition)
+}
+
+// Start starts the node's process, unless it runs.
+func (n *Node) Start() {
+	if n.run != nil {
+		return
+	}
+	c := n.cluster
+	c.tracef("start n%d", n.ID)
+	run := &nodeRun{process: c.newProcess(n.Address()), machine: n, id: proto.RunID(c.random.Uint64() | 1)}
+	self := c.Config.Nodes[n.ID]
+	run.node, n.ExitErr = node.Start(run, node.Options{
+		ClusterID: c.Config.ID, PartitionCount: c.Config.Partitions, Settings: c.Config.Settings, FS: n.Disk.FS(), Mark: &n.mark,
+		Address: proto.NodeAddress{Node: n.ID, Name: self.Name, Rack: self.Rack}, NewRun: run.id, TrustFsync: n.TrustFsync,
+		TableBlockSize: tableBlockSize, Logger: c.logger,
+	})
+	if n.poweredOff = false; n.ExitErr != nil {
+		c.tracef("n%d failed to start: %v", n.ID, n.ExitErr)
+		run.ended = true
+		n.Disk.Crash()
+		return
+	}
+	n.run, run.flush = run, run.node.Flush
+	run.startTicks(node.TickInterval, run.node.Tick)
+	run.connectToLeader()
+}
+
+// endRun ends the process. If closesConnections is set, its peers notice.
+func (n *Node) endRun(closesConnections bool) {
+	run := n.run
+	if run == nil {
+		return
+	}
+	n.run, run.ended = nil, true
+	n.Disk.Crash()
+	_ = run.node.Close() // Its files already fail; this only releases memory.
+	if !closesConnections {
+		return
+	}
+	for _, peer := range n.cluster.Nodes {
+		if peer.run != nil {
+			if index := slices.IndexFunc(peer.run.links, func(l *link) bool { return l.to == run.process && !l.isBulk }); index >= 0 {
+				peer.run.links[index].onBreak()
+			}
+		}
+	}
+	if leader := run.leader; leader != nil {
+		n.cluster.transmit(run.getMetaLink(), false, func() { leader.handleDisconnect(run) })
+	}
+}
+
+// Kill is SIGKILL.
+func (n *Node) Kill() {
+	n.cluster.countFault("process crash", n.Address())
+	n.endRun(true)
+}
+
+// Stop begins a clean shutdown.
+func (n *Node) Stop() {
+	if run := n.run; run != nil {
+		n.cluster.countFault("clean stop", n.Address())
+		run.after(0, run.node.Stop)
+	}
+}
+
+// CutPower ends the process silently, and loses the shared memory and what cut describes.
+func (n *Node) CutPower(cut fault.PowerCut) {
+	kind := "power cut"
+	if cut.LoseSynced > 0 {
+		kind = "lying disk"
+	} else if cut.Torn {
+		kind = "torn power cut"
+	}
+	n.cluster.countFault(kind, n.Address())
+	n.endRun(false)
+	n.mark, n.poweredOff = memoryMark{}, true
+	if err := n.Disk.CutPower(cut); err != nil {
+		panic(err)
+	}
+}
+
+// Reboot loses the shared memory of a stopped node.
+func (n *Node) Reboot() { n.CutPower(fault.PowerCut{}) }
+
+// Wipe kills the process and empties its disk.
+func (n *Node) Wipe() {
+	n.cluster.countFault("wipe", n.Address())
+	n.endRun(true)
+	n.Disk.Wipe()
+}
+
+// Restore kills the process and replaces its disk with image.
+func (n *Node) Restore(image fault.Image) {
+	n.cluster.countFault("restored image", n.Address())
+	n.endRun(true)
+	n.Disk.Restore(image)
+}
+
+// Pause freezes the process.
+func (n *Node) Pause() {
+	if n.run != nil {
+		n.cluster.countFault("pause", n.Address())
+		n.run.paused = true
+	}
+}
+
+// Resume thaws the process.
+func (n *Node) Resume() {
+	if n.run != nil && n.run.paused {
+		n.cluster.tracef("resume n%d", n.ID)
+		n.run.resume()
+	}
+}
+
+// ShiftWallClock makes the running node's wall clock jump.
+func (n *Node) ShiftWallClock(offset time.Duration) {
+	if n.run != nil {
+		n.cluster.countFault("wall clock jump", n.Address())
+		n.run.wallOffset += offset
+	}
+}
+
+func (r *nodeRun) Exit(err error) {
+	r.cluster.tracef("n%d exits: %v", r.machine.ID, err)
+	r.cluster.After(0, func() {
+		if machine := r.machine; machine.run == r {
+			machine.ExitErr = err
+			if machine.endRun(true); machine.OnExit != nil {
+				machine.OnExit()
+			}
+		}
+	})
+}
+
+func (r *nodeRun) Go(work, done func()) {
+	r.after(r.cluster.drawLatency(diskLatency), func() {
+		work()
+		r.after(r.cluster.drawLatency(diskLatency), done)
+	})
+}
+
+func (r *nodeRun) RequestSync() {
+	if r.syncing {
+		r.after(diskLatency, r.RequestSync)
+		return
+	}
+	r.syncing = true
+	var prepared wal.LSN
+	var more bool
+	var err error
+	r.Go(func() { prepared, more, err = r.node.SyncLog() }, func() {
+		r.syncing = false
+		if r.node.HandleSynced(prepared, err); more {
+			r.RequestSync()
+		}
+	})
+}
+
+func (r *nodeRun) SetPeer(proto.NodeAddress) {}
+
+func (r *nodeRun) SendLive(to proto.NodeID, message proto.Message) { r.sendPeer(to, false, message) }
+func (r *nodeRun) SendBulk(to proto.NodeID, message proto.Message) { r.sendPeer(to, true, message) }
+
+func (r *nodeRun) sendPeer(to proto.NodeID, isBulk bool, message proto.Message) {
+	reportFailure := func() {
+		if !isBulk {
+			r.after(r.cluster.drawLatency(networkLatency), func() { r.node.HandlePeerFailure(to) })
+		}
+	}
+	if machine := r.cluster.Nodes[to]; machine.run != nil {
+		target := machine.run
+		r.cluster.send(r.getLink(target.process, isBulk, reportFailure), message, func(received proto.Message) {
+			target.node.HandlePeerMessage(r.machine.ID, received)
+		})
+	} else if !machine.poweredOff {
+		reportFailure()
+	}
+}
+
+func (r *nodeRun) getMetaLink() *link { return r.getLink(r.leader.process, false, r.reconnect) }
+
+func (r *nodeRun) SendMeta(message proto.Message) {
+	if leader := r.leader; leader != nil {
+		r.cluster.send(r.getMetaLink(), message, func(received proto.Message) { leader.handleNodeMessage(r, received) })
+	}
+}
+
+// reconnect models a broken connection to the metadata leader.
+func (r *nodeRun) reconnect() {
+	if leader := r.leader; leader != nil {
+		leader.after(0, func() { leader.handleDisconnect(r) })
+	}
+	r.leader = nil
+	r.connectToLeader()
+}
+
+// connectToLeader connects the run to the newest leader, as soon as the two can reach each other.
+func (r *nodeRun) connectToLeader() {
+	c := r.cluster
+	r.after(c.drawLatency(10*networkLatency), func() {
+		leader := c.meta.leader
+		switch {
+		case leader == nil || leader == r.leader:
+		case leader.paused || c.isBlocked(r.address, Meta) || c.isBlocked(Meta, r.address):
+			r.after(50*time.Millisecond, r.connectToLeader)
+		default:
+			r.leader = leader
+			r.node.HandleMetaConnected()
+		}
+	})
+}
+
+func (r *nodeRun) IsCongested(uint64) bool { return false }
+
+func (r *nodeRun) SendClient(_ uint64, message proto.Message) {
+	for _, response := range copyMessage(message).(*proto.ResponseBatch).Responses {
+		r.cluster.handleResponse(response)
+	}
+}
