@@ -242,8 +242,10 @@ func (g *testGroup) commit(command string) string {
 	g.t.Helper()
 	for {
 		leader, term := g.waitForLeader()
-		leader.Propose(term, []byte(command))
 		isApplied := func() bool { return slices.Contains(leader.machine.getCommands(), command) }
+		if !isApplied() { // the proposal of an ended term may have been committed
+			leader.Propose(term, []byte(command))
+		}
 		waitUntil(g.t, "the proposal is applied or its term ends", func() bool { return isApplied() || leader.machine.getLeaderTerm() != term })
 		if isApplied() {
 			return leader.config.Name

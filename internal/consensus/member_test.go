@@ -36,7 +36,7 @@ func TestLargeCommandsAreReplicated(t *testing.T) {
 	g.commit(strings.Repeat("bcd", maxAppendBytes/3+1))
 	g.start("m2")
 	g.waitForConvergence()
-	require.Len(t, g.getHistory(), 3)
+	require.Equal(t, 3, len(g.getHistory()))
 }
 
 func TestLargeLogTriggersASnapshot(t *testing.T) {
