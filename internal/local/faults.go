@@ -23,6 +23,7 @@ func (c *Cluster) CutPower(cut fault.PowerCut, targets ...string) error {
 		return err
 	}
 	return c.applyToTargets(targets, func(names []string) error {
+		cut.KilledAt = time.Now()
 		if err := c.killProcesses(names); err != nil {
 			return err
 		}

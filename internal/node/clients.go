@@ -62,7 +62,7 @@ func (n *Node) admitRequest(r *replica.Replica, request *proto.Request, isolated
 		return proto.StatusTryAgain, "the node is overloaded: too many pending requests"
 	case isWrite && limit != 0 && r.GetMemorySize() >= limit && r.HasUnflushedWrites(r.GetLastDecree()):
 		return proto.StatusTryAgain, "the node is overloaded: checkpoints lag behind the writes"
-	case isWrite && r.GetRole() == proto.RolePrimary && !n.log.HasSpace():
+	case isWrite && r.GetRole() == proto.RolePrimary && !n.HasSpace():
 		return proto.StatusTryAgain, "the primary's disk is full"
 	default:
 		return proto.StatusOK, ""

@@ -132,7 +132,7 @@ func (n *Node) handleFence(fence *proto.Fence) {
 func (n *Node) tickHeartbeat(now time.Duration) {
 	if now >= n.lease.nextHeartbeatAt {
 		n.sendHeartbeat(now)
-	} else if n.lease.diskFull == n.log.HasSpace() {
+	} else if n.lease.diskFull == n.HasSpace() {
 		n.lease.reportDue = true
 	}
 }
@@ -190,6 +190,6 @@ func (n *Node) getStats() proto.NodeStats {
 	tables := n.env.Tables.GetStats()
 	return proto.NodeStats{
 		BytesCopied: n.entryBytesCopied + tables.BytesCopied, BytesRemaining: tables.BytesRemaining, TableBytes: tables.TableBytes,
-		DiskFull: !n.log.HasSpace(), Alarms: n.alarms,
+		DiskFull: !n.HasSpace(), Alarms: n.alarms,
 	}
 }

@@ -12,8 +12,12 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wal"
 )
 
-// logRetryInterval is the pause after a reclamation or preallocation that failed.
-const logRetryInterval = time.Second
+const (
+	// logRetryInterval is the pause after a reclamation or preallocation that failed.
+	logRetryInterval = time.Second
+	// tableSpaceRetryInterval is how long the disk counts as full after a table found no space.
+	tableSpaceRetryInterval = 5 * time.Second
+)
 
 // syncWaiter is a callback that awaits a log record.
 type syncWaiter struct {
@@ -35,6 +39,8 @@ type logState struct {
 	damaged bool
 	// needsRetry is set when a group commit found no disk space. The next tick repeats it.
 	needsRetry bool
+	// tablesFullUntil is nonzero after a table found no space.
+	tablesFullUntil time.Duration
 
 	reclaiming, preallocating bool
 	reclaimAt, preallocateAt  time.Duration
@@ -49,7 +55,13 @@ func (h replicaHost) Append(r *replica.Replica, header *proto.LogHeader, payload
 	return log.appended
 }
 
-func (h replicaHost) HasSpace() bool { return h.log.HasSpace() }
+// HasSpace reports whether the disk has room for entries and for their tables.
+func (n *Node) HasSpace() bool {
+	if n.log.tablesFullUntil != 0 && n.driver.Now() >= n.log.tablesFullUntil {
+		n.log.tablesFullUntil = 0
+	}
+	return n.log.tablesFullUntil == 0 && n.log.HasSpace()
+}
 
 func (n *Node) requestSync() {
 	if n.log.requested < n.log.appended {

@@ -7,8 +7,11 @@ package node
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/config"
@@ -279,6 +282,12 @@ func (h replicaHost) RaiseAlarm(text string) {
 
 func (h replicaHost) ReportError(partition proto.PartitionID, err error) {
 	h.options.Logger.Warn("replica operation failed", "partition", partition, "error", err)
+	switch {
+	case errors.Is(err, syscall.ENOSPC):
+		h.log.tablesFullUntil = h.driver.Now() + tableSpaceRetryInterval
+	case errors.Is(err, syscall.EIO) && !errors.Is(err, transfer.ErrDamaged):
+		h.fail(fmt.Errorf("partition %d: the disk is out of service: %w", partition, err))
+	}
 }
 
 var (

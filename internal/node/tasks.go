@@ -99,7 +99,7 @@ func (n *Node) startCheckpoint(started *task) {
 		}
 		if done {
 			started.finish(nil)
-		} else if !n.log.HasSpace() {
+		} else if !n.HasSpace() {
 			started.finish(errors.New("the disk is full"))
 		}
 	}

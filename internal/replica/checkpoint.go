@@ -61,6 +61,12 @@ func (s *checkpointState) isOverdue(follower *progress, now time.Duration) bool 
 	return false
 }
 
+// isBlocking reports whether follower has lacked the output of the flush for timeout.
+func (s *checkpointState) isBlocking(follower *progress, now, timeout time.Duration) bool {
+	flush := s.flush
+	return flush != nil && flush.offer.Manifest != nil && now-max(flush.offeredAt, follower.awaitedAt) > timeout && !slices.Contains(follower.fetched, flush.offer.ID)
+}
+
 // RequestCheckpoint asks for the committed entries to be flushed to tables. A backup passes the request to
 // its primary.
 func (r *Replica) RequestCheckpoint() {

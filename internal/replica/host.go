@@ -45,7 +45,7 @@ type Host interface {
 
 	// RaiseAlarm reports evidence of a fault outside the fault model, or of a lossy recovery's extent.
 	RaiseAlarm(text string)
-	// ReportError logs a failure that the replica will retry.
+	// ReportError reports a failure that the replica will retry, unless it takes the node out of service.
 	ReportError(partition proto.PartitionID, err error)
 	// CountCopied adds to the entry bytes received for assembly and catch-up.
 	CountCopied(bytes int64)

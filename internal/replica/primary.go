@@ -33,6 +33,8 @@ type progress struct {
 	suspected bool
 	// advancedAt is when the follower last advanced or had nothing to do. probedAt is the last probe.
 	advancedAt, probedAt time.Duration
+	// awaitedAt is when a learner became awaited.
+	awaitedAt time.Duration
 }
 
 // primaryState is the state of the primary role.
@@ -160,7 +162,8 @@ func (r *Replica) HandleAck(from proto.NodeID, run proto.RunID, ack *proto.Ack) 
 		}
 	}
 	if !follower.awaited && follower.streaming && follower.prepared >= r.log.getBase() && r.log.getSize(follower.prepared, r.committed) < nearlyCurrentSize {
-		follower.awaited, follower.offersChanged, follower.advancedAt = true, true, r.env.Now()
+		follower.awaited, follower.offersChanged = true, true
+		follower.advancedAt, follower.awaitedAt = r.env.Now(), r.env.Now()
 	}
 	if !wasCurrent && r.isPromotable(follower) {
 		r.env.ScheduleChanges(r)
@@ -228,7 +231,7 @@ func (r *Replica) tickPrimary(now time.Duration) {
 		if !behind && follower.awaited {
 			follower.advancedAt = now
 		}
-		if now-follower.advancedAt > r.env.StallTimeout {
+		if now-follower.advancedAt > r.env.StallTimeout || primary.checkpoints.isBlocking(follower, now, r.env.IsolationTimeout) {
 			r.suspectFollower(follower)
 		}
 		needsProbe := now-follower.advancedAt > retryInterval || follower.awaited && primary.checkpoints.isOverdue(follower, now)

@@ -3,7 +3,6 @@ package resp
 import (
 	"fmt"
 	"path"
-	"slices"
 	"strings"
 	"testing"
 
@@ -25,9 +24,12 @@ func TestScanReturnsEachMatchingKeyOnce(t *testing.T) {
 			}
 		}
 		for _, count := range []int64{0, 1, 50, 1 << 40} {
-			iterator := client.Scan(ctx, 0, "key*[7-9]", count).Iterator()
-			actual := slices.Collect(iterator.Vals(ctx))
-			require.NoError(t, iterator.Err())
+			var actual []string
+			for cursor, isFirst := uint64(0), true; isFirst || cursor != 0; isFirst = false {
+				keys, next, err := client.Scan(ctx, cursor, "key*[7-9]", count).Result()
+				require.NoError(t, err)
+				actual, cursor = append(actual, keys...), next
+			}
 			require.ElementsMatch(t, expected, actual)
 		}
 	}

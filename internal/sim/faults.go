@@ -58,7 +58,7 @@ func (s *schedule) killNode(node *Node) {
 func (s *schedule) stopNode(node *Node) { node.Stop() }
 
 func (s *schedule) applyPowerCut(node *Node, loseSynced time.Duration) {
-	s.machines[node.ID].hasLostPower, s.machines[node.ID].losesPowerOnExit, s.machines[node.ID].hasIOError = true, true, false
+	s.machines[node.ID].hasLostPower, s.machines[node.ID].losesPowerOnExit = true, false
 	node.CutPower(fault.PowerCut{Torn: s.random.IntN(2) == 0, LoseSynced: loseSynced, Seed: s.random.Uint64()})
 	s.restartLater(node)
 }
@@ -84,7 +84,7 @@ func (s *schedule) cutPowerOfMany(spared *Node) {
 func (s *schedule) cutPowerDuringIO(node *Node) {
 	node.Start()
 	s.countFault("power cut during I/O", node.Address())
-	s.machines[node.ID].losesPowerOnExit = true
+	s.machines[node.ID].losesPowerOnExit, s.machines[node.ID].hasIOError = true, true
 	node.Disk.FailFromMutation(1 + s.random.IntN(12))
 	s.sendRequests(2)
 }
