@@ -109,11 +109,18 @@ func (l *Leader) describeFinding(found *finding, historyLimit int) admin.Partiti
 		return stored.Decommissioned || decision.GetVerdict() == recovery.VerdictUnproven && !record.Sealed &&
 			!slices.Contains(record.WriteSet, proto.Member{Node: node, Generation: stored.Generation})
 	})
+	diagnosis := DescribeDecision(record, decision, l.getNodeName)
+	diagnosis.State, diagnosis.Reason = l.GetPartitionState(record.Partition).String(), l.explainDecision(record, decision)
+	diagnosis.WaitingFor, diagnosis.DropHistory = l.getNodeNames(waitingFor), l.getDropHistory(record.Partition, historyLimit)
+	diagnosis.Loss = describeLoss(l.completeLoss(record, decision.Loss), decision.Point)
+	return diagnosis
+}
+
+// DescribeDecision returns the fields of a diagnosis that need neither a leader nor the partition's history.
+func DescribeDecision(record *proto.Record, decision *recovery.Decision, getNodeName func(proto.NodeID) string) admin.PartitionDiagnosis {
 	diagnosis := admin.PartitionDiagnosis{
-		ID: record.Partition, State: l.GetPartitionState(record.Partition).String(), Verdict: decision.GetVerdict(), Rule: string(decision.Rule),
-		Reason: l.explainDecision(record, decision), Sealed: record.Sealed, WaitingFor: l.getNodeNames(waitingFor),
-		DropHistory: l.getDropHistory(record.Partition, historyLimit), Survivors: l.describeSurvivors(summarizeSurvivors(decision.Survivors)),
-		Loss: describeLoss(l.completeLoss(record, decision.Loss), decision.Point),
+		ID: record.Partition, Verdict: decision.GetVerdict(), Rule: string(decision.Rule), Sealed: record.Sealed,
+		Survivors: describeSurvivors(summarizeSurvivors(decision.Survivors), getNodeName), Loss: describeLoss((*StoredLoss)(decision.Loss), decision.Point),
 	}
 	if decision.Problem == recovery.ProblemNone {
 		diagnosis.RecoveryPoint = new(toPoint(decision.Point))
@@ -149,6 +156,8 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 		reason = fmt.Sprintf("no copy is reachable; the last write set is %s", join(members))
 	case decision.Problem == recovery.ProblemNoWitness:
 		reason = fmt.Sprintf("%s; the last write set is %s, and no witness from it has answered", strings.Join(others, "; "), join(members))
+	case decision.Problem == recovery.ProblemMissingCopy:
+		reason = "the record was rebuilt from the replicas, and a copy that may hold later writes is absent or was wiped"
 	case decision.Problem == recovery.ProblemLoneWitness:
 		reason = fmt.Sprintf("%s is the only witness, and it lost power, so its disk may have dropped acknowledged writes; a second member of %s would prove it", witnesses[0], join(members))
 	case decision.Problem == recovery.ProblemBelowFloor:
@@ -161,6 +170,8 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 		return fmt.Sprintf("%d table blocks are intact on no reachable copy; the partition's other keys are complete", len(decision.Loss.Blocks))
 	case decision.Rule == recovery.RuleSeal:
 		return fmt.Sprintf("the history is sealed at decree %d, and the survivors hold all of it", point)
+	case decision.Rule == recovery.RuleAllCopies:
+		return fmt.Sprintf("the record was rebuilt from the replicas, every copy has answered, and the longest ends at decree %d", point)
 	case decision.Rule == recovery.RuleVerifiedTail:
 		return fmt.Sprintf("a witness with a verified tail (%s) holds every committed write, through decree %d", join(verified), point)
 	default:
@@ -221,11 +232,11 @@ func describeLoss(loss *StoredLoss, kept proto.Position) *admin.Loss {
 	return described
 }
 
-func (l *Leader) describeSurvivors(summaries []SurvivorSummary) []admin.Survivor {
+func describeSurvivors(summaries []SurvivorSummary, getNodeName func(proto.NodeID) string) []admin.Survivor {
 	survivors := make([]admin.Survivor, len(summaries))
 	for index, summary := range summaries {
 		survivors[index] = admin.Survivor{
-			Node: l.getNodeName(summary.Node), Ballot: summary.Ballot, Committed: summary.Committed, Prepared: summary.Prepared,
+			Node: getNodeName(summary.Node), Ballot: summary.Ballot, Committed: summary.Committed, Prepared: summary.Prepared,
 			Witness: summary.Witness, TailVerified: summary.TailVerified, DamagedEntries: summary.DamagedEntries,
 		}
 	}

@@ -135,7 +135,7 @@ func (l *Leader) describeEvent(stored *Event) admin.Event {
 		event.Primary = l.getNodeName(stored.Server)
 		return event
 	}
-	event.Rule, event.Evidence = stored.Rule, l.describeSurvivors(stored.Evidence)
+	event.Rule, event.Evidence = stored.Rule, describeSurvivors(stored.Evidence, l.getNodeName)
 	if event.Loss = describeLoss(stored.Loss, stored.Point); stored.Loss == nil || stored.Loss.First != 0 {
 		event.RecoveryPoint = new(toPoint(stored.Point))
 	}
