@@ -22,6 +22,7 @@ const (
 	PathScrub            = "/v1/scrub"             // Takes TaskID. Returns TaskState.
 	PathQuarantineList   = "/v1/quarantine/list"   // Returns QuarantineList.
 	PathQuarantineExport = "/v1/quarantine/export" // Takes Node, Name and Cursor. Returns QuarantinePage.
+	PathRebuildMeta      = "/v1/meta/rebuild"      // Takes the Nodes that are gone for good. Returns MetaRebuild.
 	PathDecommission     = "/v1/decommission"      // Takes Nodes. Returns an empty object.
 )
 
@@ -112,6 +113,14 @@ type Recovery struct {
 type Recovered struct {
 	ID            proto.PartitionID `json:"id"`
 	RecoveryPoint Point             `json:"recovery_point"`
+}
+
+// MetaRebuild counts the partitions of a rebuilt metadata service.
+type MetaRebuild struct {
+	// Complete partitions have a record on each of their copies, and recover without approval.
+	Complete int `json:"complete"`
+	// Incomplete partitions have a wiped or absent copy, and need an approval.
+	Incomplete int `json:"incomplete"`
 }
 
 // TaskState is the state of a task on all live nodes.

@@ -25,7 +25,8 @@ type PartitionDiagnosis struct {
 	State string            `json:"state"`
 	// Verdict is "proven", "unproven" or "damaged".
 	Verdict string `json:"verdict"`
-	// Rule is the row of the decision table that matched: "seal", "verified_tail", "two_witnesses" or "none".
+	// Rule is the row of the decision table that matched: "seal", "verified_tail", "two_witnesses",
+	// "all_copies" or "none".
 	Rule          string     `json:"rule"`
 	Reason        string     `json:"reason"`
 	Sealed        bool       `json:"sealed"`

@@ -78,6 +78,7 @@ func newMetaCommand() *cobra.Command {
 				return server.RunMeta(ctx, server.MetaOptions{Process: process, AdminListener: adminListener, Restored: *restored})
 			})
 	}
+	command.AddCommand(newMetaRebuildCommand())
 	return command
 }
 

@@ -186,7 +186,7 @@ func (l *Leader) flush() {
 		}
 		l.dirty = l.dirty[:0]
 	}
-	if command := &l.command; command.Rollback != "" ||
+	if command := &l.command; command.Rollback != "" || command.Rebuild != nil ||
 		len(command.Registrations)+len(command.Decommissions)+len(command.Changes)+len(command.Limits)+len(command.Progress) > 0 {
 		command.Stamp = l.stamp
 		l.driver.Propose(l.term, encodeVersioned(command))
@@ -203,12 +203,8 @@ func (l *Leader) flush() {
 // createPartitions proposes each partition as sealed at the empty history, from where it opens like any other.
 func (l *Leader) createPartitions() {
 	l.bootstrapped = true
-	racks := make([]string, len(l.cluster.Nodes))
-	for index, node := range l.cluster.Nodes {
-		racks[index] = node.Rack
-	}
-	ballot := proto.Ballot(l.term * proto.BallotsPerTerm)
-	for partition, nodes := range placement.Place(racks, l.cluster.Partitions) {
+	ballot := l.getBallotBase()
+	for partition, nodes := range l.placePartitions() {
 		record := &proto.Record{
 			Partition: proto.PartitionID(partition), Epoch: 1, Ballot: ballot, Sealed: true,
 			Seals: []proto.Seal{{Fence: ballot, Time: l.driver.GetWallTime()}},
@@ -219,6 +215,14 @@ func (l *Leader) createPartitions() {
 		l.grantRole(record, proto.RoleAssembler)
 		l.command.Changes = append(l.command.Changes, Change{Record: record})
 	}
+}
+
+func (l *Leader) placePartitions() [][proto.ReplicaCount]proto.NodeID {
+	racks := make([]string, len(l.cluster.Nodes))
+	for index, node := range l.cluster.Nodes {
+		racks[index] = node.Rack
+	}
+	return placement.Place(racks, l.cluster.Partitions)
 }
 
 type timer struct {

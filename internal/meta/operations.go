@@ -12,6 +12,9 @@ import (
 // ErrNotLeader ends an operation whose leadership has ended. The operation may be repeated on the next leader.
 var ErrNotLeader = errors.New("the metadata member is not the leader")
 
+// ErrRolledBack refuses an operation of a service that has lost entries.
+var ErrRolledBack = errors.New("the metadata service was rolled back or lost, and decides nothing")
+
 // operation is an operator's request that waits for nodes or for the Raft log.
 type operation struct {
 	deadline time.Duration
@@ -99,7 +102,7 @@ func (l *Leader) abortOperations() {
 func (l *Leader) CheckReady(partition *proto.PartitionID) error {
 	switch {
 	case l.state.Rollback != "":
-		return fmt.Errorf("the metadata service was rolled back and decides nothing: %s; run `salvor meta rebuild`", l.state.Rollback)
+		return fmt.Errorf("%w: %s; run `salvor meta rebuild`", ErrRolledBack, l.state.Rollback)
 	case partition != nil && int(*partition) >= l.cluster.Partitions:
 		return fmt.Errorf("partition %d does not exist: the cluster has partitions 0 to %d", *partition, l.cluster.Partitions-1)
 	case l.halted || !l.settled || len(l.partitions) == 0:
@@ -115,6 +118,17 @@ func (l *Leader) getNodeNames(nodes []proto.NodeID) []string {
 		names[index] = l.getNodeName(node)
 	}
 	return names
+}
+
+func (l *Leader) findNodes(names []string) (nodes []proto.NodeID, err error) {
+	for _, name := range names {
+		session, err := l.findNode(name)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, session.node)
+	}
+	return nodes, nil
 }
 
 func (l *Leader) findNode(name string) (*session, error) {

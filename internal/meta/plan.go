@@ -79,7 +79,7 @@ func (l *Leader) plan(partition proto.PartitionID) {
 // holdsRole reports whether grant's run is the registered one, and is not known to be dead.
 func (l *Leader) holdsRole(grant *proto.Copy) bool {
 	session := l.getSession(grant.Node)
-	return grant.Role != proto.RoleNone && grant.Run == l.getRun(grant.Node) && (session.live || session.presumed)
+	return grant.Role != proto.RoleNone && grant.Run != 0 && grant.Run == l.getRun(grant.Node) && (session.live || session.presumed)
 }
 
 // canStoreEntries reports whether node is alive and has disk space.
@@ -107,10 +107,15 @@ func (l *Leader) mayRecover(partition proto.PartitionID) bool {
 	return l.cluster.Recovery != config.RecoveryManual || l.operations.permits(partition)
 }
 
+// getBallotBase returns a ballot above those of every earlier term, and below those of this one.
+func (l *Leader) getBallotBase() proto.Ballot {
+	return proto.Ballot((l.term + l.state.TermOffset) * proto.BallotsPerTerm)
+}
+
 // issueBallot returns a ballot above every one that any leader has issued for record's partition.
 func (l *Leader) issueBallot(record *proto.Record) proto.Ballot {
 	state := &l.partitions[record.Partition]
-	state.lastBallot = max(state.lastBallot, record.Ballot, proto.Ballot(l.term*proto.BallotsPerTerm)) + 1
+	state.lastBallot = max(state.lastBallot, record.Ballot, l.getBallotBase()) + 1
 	if state.lastBallot%proto.BallotsPerTerm == 0 {
 		panic("the term has no ballots left, so another member must lead")
 	}
@@ -148,7 +153,7 @@ func (l *Leader) grantRole(next *proto.Record, role proto.Role) (granted bool) {
 func (l *Leader) propose(next *proto.Record, event *Event) {
 	record, state := l.getRecord(next.Partition), &l.partitions[next.Partition]
 	server, nextServer := record.FindServer(), next.FindServer()
-	if server != nil && (nextServer == nil || nextServer.Run != server.Run) && (record.Sealed || !state.round.hasAnswered(server.Run)) {
+	if server != nil && server.Run != 0 && (nextServer == nil || nextServer.Run != server.Run) && (record.Sealed || !state.round.hasAnswered(server.Run)) {
 		holder := proto.LeaseHolder{Member: server.GetMember(), Run: server.Run, Unfenced: !record.Sealed && !state.round.hasMemberOf(record.WriteSet)}
 		next.LeaseHolders = append(slices.Clip(next.LeaseHolders), holder)
 	}

@@ -142,7 +142,7 @@ func (l *Leader) proposeSeal(record *proto.Record, decision *recovery.Decision, 
 		seal.Approved = seal.Approved || subsumed && earlier.Approved
 		return subsumed
 	})
-	next.Seals, next.Sealed, next.Ballot = append(next.Seals, seal), true, fence
+	next.Seals, next.Sealed, next.Ballot, next.Rebuilt = append(next.Seals, seal), true, fence, false
 	if event.Loss != nil {
 		next.LostThrough, next.AcceptedBlocks = max(record.LostThrough, event.Loss.Last), acceptBlocks(record, event.Loss.Blocks)
 	}

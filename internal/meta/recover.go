@@ -175,14 +175,10 @@ func acceptBlocks(record *proto.Record, blocks []proto.LostBlock) []proto.LostBl
 
 // Decommission records that the named nodes are gone for good. Their copies are replaced without delay.
 func (l *Leader) Decommission(names []string, done func(error)) {
-	var nodes []proto.NodeID
-	for _, name := range names {
-		session, err := l.findNode(name)
-		if err != nil {
-			done(err)
-			return
-		}
-		nodes = append(nodes, session.node)
+	nodes, err := l.findNodes(names)
+	if err != nil {
+		done(err)
+		return
 	}
 	l.command.Decommissions = append(l.command.Decommissions, nodes...)
 	isStored := func() bool {

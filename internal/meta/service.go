@@ -65,7 +65,12 @@ func (s *Service) Apply(revision proto.Revision, data []byte) error {
 	for _, change := range command.Changes {
 		s.routes.markChanged(change.Record.Partition)
 	}
-	if s.leader != nil {
+	if leader := s.leader; command.Rebuild != nil && leader != nil {
+		s.BecomeFollower()
+		s.BecomeLeader(leader.term, leader.stamp)
+	} else if command.Rebuild != nil {
+		s.markAllRoutes()
+	} else if s.leader != nil {
 		s.leader.handleApplied(command)
 	}
 	return s.checkPartitionCount()

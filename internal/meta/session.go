@@ -218,7 +218,9 @@ func (l *Leader) handleHeartbeat(session *session, heartbeat *proto.Heartbeat) {
 		return
 	}
 	l.markHeard(session)
-	session.applied = max(session.applied, heartbeat.Applied.Index)
+	if heartbeat.Applied.Term > l.state.TermOffset {
+		session.applied = max(session.applied, heartbeat.Applied.Index)
+	}
 	if session.sent = max(session.sent, session.applied); heartbeat.Resume {
 		session.sent = session.applied
 		l.scheduleAssignment(session)

@@ -31,10 +31,10 @@ func (s *State) clone() *State {
 	return &clone
 }
 
-// contains reports whether revision is an entry of this log.
+// contains reports whether revision is an entry of this log, or precedes the last rebuild.
 func (s *State) contains(revision proto.Revision) bool {
 	count, _ := slices.BinarySearchFunc(s.Leaderships, revision.Index+1, func(first proto.Revision, index uint64) int { return cmp.Compare(first.Index, index) })
-	return revision.Index == 0 || revision.Index <= s.Applied.Index && count > 0 && s.Leaderships[count-1].Stamp == revision.Stamp
+	return revision.Term <= s.TermOffset || revision.Index <= s.Applied.Index && count > 0 && s.Leaderships[count-1].Stamp == revision.Stamp
 }
 
 // GetNode returns node's record, or the zero record when it has never registered.
@@ -54,10 +54,17 @@ func (s *State) getOrCreateNode(node proto.NodeID) *NodeRecord {
 
 // apply executes the command at revision.
 func (s *State) apply(revision proto.Revision, command *Command) {
+	if command.Rebuild != nil {
+		*s = *command.Rebuild
+	}
+	revision.Term += s.TermOffset
 	if revision.Stamp = command.Stamp; len(s.Leaderships) == 0 || s.Applied.Stamp != revision.Stamp {
 		s.Leaderships = append(s.Leaderships, revision)
 	}
 	s.Applied, s.Rollback = revision, cmp.Or(s.Rollback, command.Rollback)
+	if command.Rebuild != nil {
+		s.stampAll()
+	}
 	for index := range command.Registrations {
 		s.register(&command.Registrations[index])
 	}
@@ -78,6 +85,16 @@ func (s *State) apply(revision proto.Revision, command *Command) {
 		if partition := &s.Partitions[progress.Partition]; !partition.Record.Sealed && partition.Record.Ballot == progress.Ballot {
 			partition.Committed = max(partition.Committed, progress.Committed)
 		}
+	}
+}
+
+// stampAll makes every node and record part of the entry being applied.
+func (s *State) stampAll() {
+	for index := range s.Nodes {
+		s.Nodes[index].Index = s.Applied.Index
+	}
+	for _, partition := range s.Partitions {
+		partition.Record.Revision = s.Applied
 	}
 }
 

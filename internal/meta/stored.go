@@ -105,6 +105,8 @@ type State struct {
 	Rollback   string
 	Nodes      []NodeRecord
 	Partitions []Partition
+	// TermOffset is added to each Raft term. A rebuild raises it above every term of the cluster's past.
+	TermOffset uint64
 }
 
 // Change replaces the record whose epoch precedes Record's.
@@ -130,4 +132,6 @@ type Command struct {
 	Changes  []Change
 	Limits   []LimitChange
 	Progress []proto.Progress
+	// Rebuild replaces a state that was rolled back.
+	Rebuild *State
 }

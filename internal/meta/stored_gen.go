@@ -111,8 +111,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendString(o, z.Rollback)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Registrations)))
@@ -148,6 +148,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Progress[za0005].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Progress", za0005)
+			return
+		}
+	}
+	if z.Rebuild == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Rebuild.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rebuild")
 			return
 		}
 	}
@@ -334,6 +343,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Rebuild = nil
+		} else {
+			if z.Rebuild == nil {
+				z.Rebuild = new(State)
+			}
+			bts, err = z.Rebuild.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rebuild")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -359,6 +387,11 @@ func (z *Command) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize + (len(z.Limits) * (23 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0005 := range z.Progress {
 		s += z.Progress[za0005].Msgsize()
+	}
+	if z.Rebuild == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Rebuild.Msgsize()
 	}
 	return
 }
@@ -934,8 +967,8 @@ func (z *Partition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -966,6 +999,7 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.TermOffset)
 	return
 }
 
@@ -1057,6 +1091,14 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TermOffset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TermOffset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1083,6 +1125,7 @@ func (z *State) Msgsize() (s int) {
 	for za0003 := range z.Partitions {
 		s += z.Partitions[za0003].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

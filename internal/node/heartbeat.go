@@ -57,6 +57,10 @@ func (n *Node) HandleMetaMessage(message proto.Message) {
 	if reply, isRegistered := message.(*proto.Registered); isRegistered && !n.exited {
 		n.handleRegistered(reply)
 	}
+	if task, isTask := message.(*proto.Task); isTask && task.Kind == proto.TaskDumpRecords && !n.exited {
+		n.driver.SendMeta(&proto.TaskReply{ID: task.ID, Done: true, Dump: n.dumpRecords()})
+		return
+	}
 	if !n.isActive() {
 		return
 	}
@@ -80,7 +84,7 @@ func (n *Node) handleAssignment(assignment *proto.Assignment) {
 		lease.reportDue, lease.resume = true, true
 		return
 	}
-	if assignment.Revision.Index >= lease.applied.Index {
+	if !lease.applied.IsAfter(assignment.Revision) {
 		for _, address := range assignment.Nodes {
 			n.driver.SetPeer(address)
 		}

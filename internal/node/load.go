@@ -50,7 +50,7 @@ func load(driver Driver, options Options, openLog func(visit func(wal.Record) er
 	}
 	for _, r := range n.replicas {
 		r.FinishReplay(replay.LastLSN)
-		if record := r.GetRecord(); record != nil && record.Revision.Index > n.identity.newest.Index {
+		if record := r.GetRecord(); record != nil && record.Revision.IsAfter(n.identity.newest) {
 			n.identity.newest = record.Revision
 		}
 	}

@@ -115,3 +115,19 @@ func (n *Node) tickTasks(now time.Duration) {
 	}
 	n.tickScrub(now)
 }
+
+// dumpRecords returns what a rebuild of the metadata service needs from this node.
+func (n *Node) dumpRecords() *proto.RecordDump {
+	identity := &n.identity.current
+	dump := &proto.RecordDump{Address: n.options.Address, Generation: identity.Generation, HighestTerm: max(n.identity.newest.Term, n.lease.applied.Term)}
+	if dump.Address.Run = identity.LastRun; identity.Registered {
+		dump.Address.Run = identity.Run
+	}
+	for _, r := range n.replicas {
+		dump.HighestTerm = max(dump.HighestTerm, uint64(r.GetPromised()/proto.BallotsPerTerm))
+		if record := r.GetRecord(); record != nil {
+			dump.Records = append(dump.Records, record)
+		}
+	}
+	return dump
+}

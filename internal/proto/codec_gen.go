@@ -4219,8 +4219,8 @@ func (z *Quarantined) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 3
@@ -4272,6 +4272,7 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Rebuilt)
 	return
 }
 
@@ -4499,6 +4500,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Rebuilt, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rebuilt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4532,6 +4541,128 @@ func (z *Record) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0005 := range z.AcceptedBlocks {
 		s += z.AcceptedBlocks[za0005].Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Address.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address")
+		return
+	}
+	o = msgp.AppendUint32(o, uint32(z.Generation))
+	o = msgp.AppendUint64(o, z.HighestTerm)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0001 := range z.Records {
+		if z.Records[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Records[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0001)
+				return
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Address.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Address")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = Generation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HighestTerm, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HighestTerm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if cap(z.Records) >= int(zb0003) {
+			z.Records = (z.Records)[:zb0003]
+		} else {
+			z.Records = make([]*Record, zb0003)
+		}
+		for za0001 := range z.Records {
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Records[za0001] = nil
+			} else {
+				if z.Records[za0001] == nil {
+					z.Records[za0001] = new(Record)
+				}
+				bts, err = z.Records[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0001)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RecordDump) Msgsize() (s int) {
+	s = 1 + z.Address.Msgsize() + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Records {
+		if z.Records[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Records[za0001].Msgsize()
+		}
 	}
 	return
 }
@@ -6325,8 +6456,8 @@ func (z TaskKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TaskReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendBool(o, z.Done)
 	o = msgp.AppendString(o, z.Error)
@@ -6352,6 +6483,15 @@ func (z *TaskReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.Cursor)
+	if z.Dump == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Dump.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Dump")
+			return
+		}
+	}
 	return
 }
 
@@ -6446,6 +6586,25 @@ func (z *TaskReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Dump = nil
+		} else {
+			if z.Dump == nil {
+				z.Dump = new(RecordDump)
+			}
+			bts, err = z.Dump.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dump")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6469,6 +6628,11 @@ func (z *TaskReply) Msgsize() (s int) {
 		s += z.Entries[za0002].Msgsize()
 	}
 	s += msgp.BytesPrefixSize + len(z.Cursor)
+	if z.Dump == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Dump.Msgsize()
+	}
 	return
 }
 

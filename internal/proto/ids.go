@@ -54,10 +54,16 @@ type Position struct {
 
 // Revision identifies an entry of the metadata service's Raft log.
 type Revision struct {
+	// Term is the Raft term plus the cluster generation's offset, so it also rises across a rebuild.
 	Term  uint64
 	Index uint64
 	// Stamp is random for each leadership, so a log that was rolled back cannot repeat a Revision.
 	Stamp uint64
+}
+
+// IsAfter reports whether r is newer than other.
+func (r Revision) IsAfter(other Revision) bool {
+	return r.Term > other.Term || r.Term == other.Term && r.Index > other.Index
 }
 
 // Member names one continuous disk of one node.

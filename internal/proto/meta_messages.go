@@ -1,7 +1,7 @@
 package proto
 
 //msgp:vartuple Register Registered Redirect Progress NodeStats Heartbeat ChangeRequest Assignment
-//msgp:vartuple FenceItem Fence FenceReply Task TaskReply QuarantineItem ScrubCounts
+//msgp:vartuple RecordDump FenceItem Fence FenceReply Task TaskReply QuarantineItem ScrubCounts
 
 // Register is a node's idempotent compare-and-swap of its run (I5).
 type Register struct {
@@ -149,6 +149,8 @@ const (
 	TaskListQuarantine
 	// TaskExportQuarantine reads one page of the quarantine item Name, from Cursor on.
 	TaskExportQuarantine
+	// TaskDumpRecords returns the records that the node holds. A node answers it before it is registered.
+	TaskDumpRecords
 )
 
 // Task starts a task or, when its ID is known to the node, asks for its state.
@@ -182,6 +184,16 @@ type QuarantineItem struct {
 	TableBytes int64
 }
 
+// RecordDump is what one node knows of the metadata service's state.
+type RecordDump struct {
+	// Address has the last run that the node tried to register.
+	Address    NodeAddress
+	Generation Generation
+	// HighestTerm is at or above the term of every revision and ballot that the node has seen.
+	HighestTerm uint64
+	Records     []*Record
+}
+
 // TaskReply is the state of a Task.
 type TaskReply struct {
 	ID    uint64
@@ -193,4 +205,5 @@ type TaskReply struct {
 	Entries []Entry
 	// Cursor starts the next page, and is empty after the last.
 	Cursor []byte
+	Dump   *RecordDump
 }

@@ -76,6 +76,8 @@ type Record struct {
 	LeaseHolders []LeaseHolder
 	// AcceptedBlocks lists the lost blocks whose loss an operator approved.
 	AcceptedBlocks []LostBlock
+	// Rebuilt is set for an open record that was taken from a replica, and so may miss the last changes.
+	Rebuilt bool
 }
 
 // LastSeal returns the newest seal.

@@ -20,6 +20,8 @@ const (
 	RuleVerifiedTail Rule = "verified_tail"
 	// RuleTwoWitnesses: at most one disk of a write set lies, so one of two witnesses is complete.
 	RuleTwoWitnesses Rule = "two_witnesses"
+	// RuleAllCopies: the record was rebuilt from the replicas, so only the longest of all copies is safe.
+	RuleAllCopies Rule = "all_copies"
 	// RuleNone: nothing but the decree limit bounds the history.
 	RuleNone Rule = "none"
 )
@@ -34,6 +36,8 @@ const (
 	ProblemNoWitness
 	// ProblemLoneWitness: the only witness may have lost the end of its log.
 	ProblemLoneWitness
+	// ProblemMissingCopy: the record was rebuilt, and a copy that may hold a later history is absent or was wiped.
+	ProblemMissingCopy
 	// ProblemBelowFloor: the witnesses end before a decree that is known to be committed.
 	ProblemBelowFloor
 	// ProblemSealNotReached: no survivor's log reaches the seal.
@@ -151,6 +155,11 @@ func findBound(record *proto.Record, survivors []Survivor) (bound, Problem) {
 	}
 	compareDecrees := func(a, b proto.Position) int { return cmp.Compare(a.Decree, b.Decree) }
 	switch {
+	case record.Rebuilt && (len(survivors) < len(record.Copies) || len(prepared) < 2):
+		return bound{rule: RuleNone}, ProblemMissingCopy
+	case record.Rebuilt:
+		longest := slices.MaxFunc(survivors, func(a, b Survivor) int { return compareDecrees(a.GetPrepared(), b.GetPrepared()) })
+		return bound{RuleAllCopies, longest.GetPrepared(), longest.GetPrepared()}, ProblemNone
 	case len(verified) > 0:
 		lowest := slices.MinFunc(verified, compareDecrees)
 		return bound{RuleVerifiedTail, lowest, lowest}, ProblemNone
@@ -171,7 +180,7 @@ func listUsefulNodes(record *proto.Record, decision *Decision) []proto.NodeID {
 		answered := slices.ContainsFunc(decision.Survivors, func(s Survivor) bool { return s.Member.Node == holder.Node })
 		inWriteSet := slices.ContainsFunc(record.WriteSet, func(m proto.Member) bool { return m.Node == holder.Node })
 		mayReachSeal := record.Sealed && (holder.Role == proto.RoleReader || holder.Role == proto.RoleAssembler)
-		if !answered && (inWriteSet || mayReachSeal || decision.GetVerdict() == VerdictDamaged) {
+		if !answered && (inWriteSet || mayReachSeal || record.Rebuilt || decision.GetVerdict() == VerdictDamaged) {
 			nodes = append(nodes, holder.Node)
 		}
 	}

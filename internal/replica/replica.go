@@ -72,6 +72,9 @@ func (r *Replica) GetMemorySize() int64 { return r.log.getPrefixSize(len(r.log.e
 // GetLastDecree returns the decree of the last entry, committed or not.
 func (r *Replica) GetLastDecree() proto.Decree { return r.log.getLast().Decree }
 
+// GetPromised returns the highest ballot that the replica has accepted.
+func (r *Replica) GetPromised() proto.Ballot { return r.promised }
+
 // GetPrepared returns the end of the log's intact, durable prefix.
 func (r *Replica) GetPrepared() proto.Decree { return r.prepared }
 

@@ -63,11 +63,15 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	handleAdmin(mux, s, admin.PathDecommission, func(leader *meta.Leader, request *admin.Request, done func(struct{}, error)) {
 		leader.Decommission(request.Nodes, func(err error) { done(struct{}{}, err) })
 	})
+	handleAdmin(mux, s, admin.PathRebuildMeta, func(leader *meta.Leader, request *admin.Request, done func(admin.MetaRebuild, error)) {
+		leader.Rebuild(request.Nodes, done)
+	})
 	// A web page must not be able to make the operator's browser send a command.
 	return http.NewCrossOriginProtection().Handler(mux)
 }
 
 func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, operation adminOperation[Result]) {
+	worksAfterRollback := path == admin.PathStatus || path == admin.PathRebuildMeta
 	mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, httpRequest *http.Request) {
 		var request admin.Request
 		if err := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxAdminRequestSize)).Decode(&request); err != nil {
@@ -80,7 +84,7 @@ func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, ope
 			leader := s.service.GetLeader()
 			if leader == nil {
 				finished <- meta.ErrNotLeader
-			} else if err := leader.CheckReady(request.Partition); err != nil && (path != admin.PathStatus || errors.Is(err, meta.ErrNotLeader)) {
+			} else if err := leader.CheckReady(request.Partition); err != nil && (!worksAfterRollback || !errors.Is(err, meta.ErrRolledBack)) {
 				finished <- err
 			} else {
 				operation(leader, &request, func(value Result, err error) {

@@ -42,6 +42,8 @@ type checker struct {
 	partitions []partitionTruth
 	samples    []*LossSample
 	err        error
+	// minTermOffset is above the state's from a rollback until the rebuild. Meanwhile the records say nothing about the replicas.
+	minTermOffset uint64
 }
 
 // Err returns the first violation of safety, or nil.
@@ -137,6 +139,9 @@ func (c *Cluster) checkEvent(record *proto.Record, event *meta.Event) {
 
 // checkReplicas compares every running replica with the committed record.
 func (c *Cluster) checkReplicas() {
+	if c.GetState().TermOffset < c.checker.minTermOffset {
+		return
+	}
 	for index, partition := range c.GetState().Partitions {
 		record, truth := partition.Record, &c.checker.partitions[index]
 		server := record.FindServer()
@@ -147,7 +152,7 @@ func (c *Cluster) checkReplicas() {
 			}
 			role, grant := r.GetRole(), record.FindCopy(node.ID)
 			isServer, isGranted := role == proto.RolePrimary || role == proto.RoleReader, grant != nil && grant.Run == node.run.id
-			if isServer && server != nil && server.Run != node.run.id && node.run.node.HasLease() {
+			if isServer && server != nil && server.Run != 0 && server.Run != node.run.id && node.run.node.HasLease() {
 				c.failf("P3: n%d serves partition %d under a lease, and the record names n%d", node.ID, index, server.Node)
 			}
 			if isGranted && !record.Sealed && (grant.Role == proto.RolePrimary || grant.Role == proto.RoleBackup) && r.GetPrepared() < truth.highestAcknowledged {

@@ -24,6 +24,8 @@ type metaGroup struct {
 	archive *meta.Service
 	// commitsHeld stops proposals from committing.
 	commitsHeld bool
+	// rebuilding lets operator requests through to a service that was rolled back.
+	rebuilding bool
 }
 
 // metaLeader implements meta.Driver for one leadership.
@@ -140,7 +142,7 @@ func (c *Cluster) RollBack(length int) {
 	c.countFault("metadata rollback", length)
 	c.meta.log, c.meta.term = c.meta.log[:length:length], 0
 	c.meta.archive = c.newArchive()
-	c.meta.term = c.GetState().Applied.Term
+	c.meta.term, c.checker.minTermOffset = c.GetState().Applied.Term-c.GetState().TermOffset, c.GetState().TermOffset+1
 }
 
 func (c *Cluster) commitProposals(count int) {

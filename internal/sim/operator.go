@@ -21,7 +21,7 @@ func StartCommand[Result any](c *Cluster, start func(*meta.Leader, func(Result, 
 		return
 	}
 	leader.handle(func() {
-		if err := leader.service.GetLeader().CheckReady(nil); err != nil {
+		if err := leader.service.GetLeader().CheckReady(nil); err != nil && (!c.meta.rebuilding || !errors.Is(err, meta.ErrRolledBack)) {
 			done(zero, err)
 		} else {
 			start(leader.service.GetLeader(), done)
@@ -61,6 +61,13 @@ func (c *Cluster) Approve(partition proto.PartitionID, token string) (admin.Reco
 	return RunCommand(c, func(leader *meta.Leader, done func(admin.Recovery, error)) {
 		leader.Approve(partition, token, "operator", done)
 	})
+}
+
+// RebuildMeta is `salvor meta rebuild`.
+func (c *Cluster) RebuildMeta(goneNodes ...string) (admin.MetaRebuild, error) {
+	c.meta.rebuilding = true
+	defer func() { c.meta.rebuilding = false }()
+	return RunCommand(c, func(leader *meta.Leader, done func(admin.MetaRebuild, error)) { leader.Rebuild(goneNodes, done) })
 }
 
 // RunTask is `salvor checkpoint` or `salvor scrub`.

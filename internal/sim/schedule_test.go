@@ -17,7 +17,8 @@ import (
 
 var (
 	firstSeed     = flag.Uint64("seed", 0, "first seed of TestRandomSchedules")
-	scheduleCount = flag.Uint64("schedules", 1500, "number of seeds of TestRandomSchedules; 1 prints the trace")
+	scheduleCount = flag.Uint64("schedules", 1500, "number of seeds of TestRandomSchedules")
+	printsTrace   = flag.Bool("trace", false, "print every fault, record change and client result")
 )
 
 // maxReportedFailures stops a run early, since one bug fails many seeds.
@@ -30,11 +31,14 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestRandomSchedules(t *testing.T) {
-	var trace func(string)
-	if *scheduleCount == 1 {
-		trace = func(line string) { fmt.Println(line) }
+func getTrace() func(string) {
+	if *printsTrace {
+		return func(line string) { fmt.Println(line) }
 	}
+	return nil
+}
+
+func TestRandomSchedules(t *testing.T) {
 	var mutex sync.Mutex
 	var started, failureCount atomic.Uint64
 	var workers sync.WaitGroup
@@ -42,7 +46,7 @@ func TestRandomSchedules(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for index := started.Add(1) - 1; index < *scheduleCount && failureCount.Load() < maxReportedFailures; index = started.Add(1) - 1 {
-				result := RunSchedule(*firstSeed+index, trace)
+				result := RunSchedule(*firstSeed+index, getTrace())
 				if result.Err != nil {
 					failureCount.Add(1)
 					t.Errorf("seed %d: %v", *firstSeed+index, result.Err)
