@@ -30,7 +30,7 @@ func Check(operations []Operation, options Options) *Result {
 	operationsByKey, writers := map[string][]*Operation{}, map[uint64]bool{}
 	for index := range operations {
 		operation := &operations[index]
-		if operation.Kind == Get && operation.Outcome != OK {
+		if operation.Kind == Get && operation.Outcome != OK && !operation.Final {
 			continue
 		}
 		operationsByKey[operation.Key] = append(operationsByKey[operation.Key], operation)
@@ -39,7 +39,7 @@ func Check(operations []Operation, options Options) *Result {
 		}
 		if operation.isAcknowledgedWrite() {
 			result.AcknowledgedWriteCount++
-		} else if operation.Outcome == Unknown {
+		} else if operation.Kind != Get && operation.Outcome == Unknown {
 			result.UnknownWriteCount++
 		}
 	}

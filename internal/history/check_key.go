@@ -2,7 +2,7 @@ package history
 
 import "slices"
 
-// keyCheck holds one key's writes and successful gets.
+// keyCheck holds one key's writes, successful gets and failed final reads.
 type keyCheck struct {
 	key        string
 	operations []*Operation
@@ -19,11 +19,14 @@ type keyResult struct {
 }
 
 func (c *keyCheck) checkKey() keyResult {
+	lastAttempt := c.findLastFinalRead()
+	c.operations = slices.DeleteFunc(c.operations, func(operation *Operation) bool { return operation.Kind == Get && operation.Outcome != OK })
 	if finding := c.findUnexplainedValue(); finding != nil {
 		return keyResult{finding: finding}
 	}
 	c.operations = slices.DeleteFunc(c.operations, func(operation *Operation) bool { return operation.Outcome == Failed })
 	result := c.checkFinalRead()
+	result.isUnverified = result.isUnverified || lastAttempt != nil && lastAttempt.Outcome != OK
 	if result.finding != nil {
 		return result
 	}
@@ -62,37 +65,44 @@ func (c *keyCheck) findUnexplainedValue() *Finding {
 	return inconclusive
 }
 
-// checkFinalRead compares the acknowledged writes with the key's last final read, and with the losses.
-func (c *keyCheck) checkFinalRead() keyResult {
-	var finalRead, lastWrite *Operation
-	for _, operation := range c.operations {
-		if operation.Kind == Get && operation.Final && (finalRead == nil || operation.Call > finalRead.Call) {
-			finalRead = operation
-		}
-		if operation.isAcknowledgedWrite() && (lastWrite == nil || isLaterWrite(operation, lastWrite)) {
-			lastWrite = operation
+func (c *keyCheck) findLastFinalRead() (last *Operation) {
+	for _, read := range c.operations {
+		if read.Kind == Get && read.Final && (last == nil || read.Call > last.Call) {
+			last = read
 		}
 	}
+	return last
+}
+
+// checkFinalRead compares the acknowledged writes with the key's last final read, and with the losses.
+func (c *keyCheck) checkFinalRead() keyResult {
 	var result keyResult
+	var lastWrite *Operation
+	finalRead := c.findLastFinalRead()
 	sources := c.listSources(finalRead)
 	for _, write := range c.operations {
 		if !write.isAcknowledgedWrite() {
 			continue
 		}
-		isVerified := finalRead != nil && write.Return < finalRead.Call
-		isLost := isVerified && !slices.ContainsFunc(sources, func(source *Operation) bool { return !source.precedes(write) })
-		result.isUnverified = result.isUnverified || !isVerified
-		isCovered := c.losses.covers(write)
-		if write == lastWrite && isCovered && (isLost || !isVerified) {
-			result.resend = write
+		if lastWrite == nil || isLaterWrite(write, lastWrite) {
+			lastWrite = write
 		}
-		if isLost && isCovered {
+		switch {
+		case finalRead == nil || write.Return >= finalRead.Call:
+			result.isUnverified = true
+		case slices.ContainsFunc(sources, func(source *Operation) bool { return !source.precedes(write) }):
+			// The final read reflects write, or a write that can be later.
+		case c.losses.covers(write):
 			result.toleratedLossCount++
-		} else if isLost {
+		default:
 			if result.lostWriteCount++; result.finding == nil {
 				result.finding = newFinding(LostWrite, write, finalRead)
 			}
 		}
+	}
+	// A final read that found lastWrite does not exempt it, because the read may predate the loss.
+	if lastWrite != nil && c.losses.covers(lastWrite) {
+		result.resend = lastWrite
 	}
 	return result
 }

@@ -111,9 +111,11 @@ func TestCheckCountsKeysWithoutFinalRead(t *testing.T) {
 	result := Check([]Operation{
 		setKey(newPut(1, 0, 1), "never read"),
 		newPut(2, 0, 1), newFinalGet(2, 2), newPut(3, 4, 5),
+		setKey(newPut(4, 0, 1), "unavailable"), setKey(newFinalGet(4, 2), "unavailable"),
+		setKey(setOutcome(newFinalGet(0, 4), Failed), "unavailable"),
 	}, Options{})
 	require.Equal(t, VerdictPassed, result.Verdict)
-	require.Equal(t, 2, result.UnverifiedKeyCount)
+	require.Equal(t, 3, result.UnverifiedKeyCount)
 }
 
 func TestTimeoutIsInconclusive(t *testing.T) {

@@ -22,7 +22,7 @@ func TestLossReportToleratesExactlyItsLosses(t *testing.T) {
 	}{
 		"lost inside":             {decrees, []Operation{before, inside, newGet(2, 22, 23), newFinalGet(1, 50)}, "", []string{"put 1.2"}},
 		"before any final read":   {decrees, []Operation{before, inside}, "", []string{"put 1.2"}},
-		"survived inside":         {decrees, []Operation{before, inside, newFinalGet(2, 50)}, "", nil},
+		"read before the loss":    {decrees, []Operation{before, inside, newFinalGet(2, 50)}, "", []string{"put 1.2"}},
 		"superseded":              {decrees, []Operation{before, inside, newGet(1, 30, 31), after}, "", nil},
 		"lost before the range":   {decrees, []Operation{before, inside, newFinalGet(0, 50)}, LostWrite, []string{"put 1.2"}},
 		"lost after the range":    {decrees, []Operation{before, inside, after, newFinalGet(2, 50)}, LostWrite, nil},

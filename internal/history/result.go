@@ -89,7 +89,8 @@ type Result struct {
 	KeyCount               int    `json:"keys"`
 	AcknowledgedWriteCount int    `json:"acknowledged_writes"`
 	UnknownWriteCount      int    `json:"unknown_writes"`
-	// UnverifiedKeyCount counts the keys with an acknowledged write that no final read follows.
+	// UnverifiedKeyCount counts the keys with an acknowledged write that no final read follows, and
+	// those whose last final read failed.
 	UnverifiedKeyCount int `json:"unverified_keys"`
 	// LostWriteCount counts the lost acknowledged writes that no loss report covers.
 	LostWriteCount int `json:"lost_writes"`

@@ -1,0 +1,128 @@
+package drill
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+)
+
+// writerFunc adapts a function to io.Writer.
+type writerFunc func(text string)
+
+func (f writerFunc) Write(data []byte) (int, error) {
+	f(string(data))
+	return len(data), nil
+}
+
+// requireCleanedUp requires that directory is gone, and that no process has it in its command line.
+func requireCleanedUp(t *testing.T, directory string) {
+	require.NoDirExists(t, directory)
+	paths, err := filepath.Glob("/proc/[0-9]*/cmdline")
+	require.NoError(t, err)
+	for _, path := range paths {
+		commandLine, _ := os.ReadFile(path) // The process may have exited.
+		require.False(t, bytes.Contains(commandLine, []byte(directory)), "%q", commandLine)
+	}
+}
+
+func runSmallDrill(ctx context.Context, t *testing.T, scenario *Scenario, executable string, progress io.Writer) (*Report, error) {
+	scenario.Cluster.Nodes, scenario.Cluster.Racks, scenario.Cluster.Partitions = 5, 5, 40
+	scenario.Load.Rate, scenario.Load.KeyCount = 1000, 4000
+	directory := filepath.Join(t.TempDir(), "cluster")
+	defer requireCleanedUp(t, directory)
+	return Run(ctx, scenario, Options{Seed: 1, Directory: directory, Executable: executable, Progress: progress})
+}
+
+func parseTestScenario(t *testing.T, text string) *Scenario {
+	scenario, err := parseScenario("test", []byte(text))
+	require.NoError(t, err)
+	return scenario
+}
+
+func TestDrillsOnRealProcesses(t *testing.T) {
+	executable := filepath.Join(t.TempDir(), "salvor")
+	output, err := exec.Command("go", "build", "-o", executable, "../../cmd/salvor").CombinedOutput()
+	require.NoError(t, err, string(output))
+	tests := map[string]func(*testing.T, string){
+		"demo": testDemo, "unmet expectation": testUnmetExpectation, "unproven partitions": testUnprovenPartitions, "interrupt": testInterrupt,
+	}
+	for _, name := range ListBuiltIns() {
+		tests[name] = func(t *testing.T, executable string) {
+			scenario, err := LoadScenario(name)
+			require.NoError(t, err)
+			for index, current := range scenario.Steps {
+				if scenario.Steps[index].Sleep /= 2; current.Roll != nil {
+					current.Roll.Gap /= 2
+				}
+			}
+			report, err := runSmallDrill(t.Context(), t, scenario, executable, t.Output())
+			require.NoError(t, err)
+			require.True(t, report.Passed, report.Failures)
+			require.Equal(t, scenario.Load.KeyCount, report.Check.KeyCount)
+			require.Zero(t, report.Check.UnverifiedKeyCount)
+			if report.Recovery != nil {
+				require.Positive(t, report.Recovery.DeadCount)
+				require.Equal(t, report.Recovery.DeadCount, report.Recovery.RecoveredCount)
+				require.NotNil(t, report.Recovery.Writable)
+			}
+		}
+	}
+	// The drills mostly wait, so they run at once whatever the number of cores.
+	var group sync.WaitGroup
+	for name, test := range tests {
+		group.Go(func() { t.Run(name, func(t *testing.T) { test(t, executable) }) })
+	}
+	group.Wait()
+}
+
+func testDemo(t *testing.T, executable string) {
+	var verdicts []string
+	report, err := RunDemo(t.Context(), DemoOptions{
+		Output: t.Output(), Executable: executable,
+		PrintDiagnosis: func(diagnosis *admin.Diagnosis) { require.NotEmpty(t, diagnosis.Partitions) },
+		PrintPartition: func(partition admin.PartitionDiagnosis) { verdicts = append(verdicts, partition.Verdict) },
+	})
+	require.NoError(t, err)
+	require.True(t, report.Passed, report.Failures)
+	require.Equal(t, []string{"unproven", "proven"}, verdicts)
+}
+
+func testUnmetExpectation(t *testing.T, executable string) {
+	scenario := parseTestScenario(t, "steps: [{kill: [r0]}, {expect: {min_dead: 1}}]")
+	report, err := runSmallDrill(t.Context(), t, scenario, executable, t.Output())
+	require.NoError(t, err)
+	require.False(t, report.Passed)
+	require.Contains(t, report.Failures[0], "0 partitions are dead, expected at least 1")
+}
+
+func testUnprovenPartitions(t *testing.T, executable string) {
+	scenario := parseTestScenario(t, "steps: [{fill: {}}, {kill: [nodes]}, {wipe: [nodes]}, {probe: {}}, {start: {targets: [nodes]}}]")
+	report, err := runSmallDrill(t.Context(), t, scenario, executable, t.Output())
+	require.NoError(t, err)
+	require.False(t, report.Passed)
+	require.Equal(t, scenario.Load.KeyCount, report.Check.UnverifiedKeyCount)
+	require.Zero(t, report.Recovery.RecoveredShare)
+	require.Nil(t, report.Recovery.Writable)
+}
+
+func testInterrupt(t *testing.T, executable string) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	scenario := parseTestScenario(t, "steps: [{pause: [r0]}, {sleep: 1h}]")
+	_, err := runSmallDrill(ctx, t, scenario, executable, writerFunc(func(line string) {
+		if strings.Contains(line, "sleep") {
+			cancel()
+		}
+	}))
+	require.ErrorContains(t, err, "interrupted")
+}
