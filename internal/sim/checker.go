@@ -113,10 +113,10 @@ func describeCopies(record *proto.Record) (descriptions []string) {
 func (c *Cluster) checkEvent(record *proto.Record, event *meta.Event) {
 	c.tracef("  %s %+v", event.Reason, event.Evidence)
 	stored := decision{fence: record.Ballot, point: event.Point.Decree, loss: event.Loss}
-	switch {
-	case event.Kind == meta.EventSeal:
+	switch event.Kind {
+	case meta.EventSeal:
 		c.Coverage["rule "+event.Rule]++
-	case event.Kind == meta.EventApproval:
+	case meta.EventApproval:
 		if c.Coverage["approval "+event.Loss.Source]++; event.Loss.First == 0 {
 			return
 		}
