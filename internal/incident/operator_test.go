@@ -65,6 +65,7 @@ func (s *scenario) approveLoss(partition proto.PartitionID, loss *admin.Loss) {
 // getLastSeal returns the newest seal that `salvor history` shows.
 func (s *scenario) getLastSeal() admin.Event {
 	s.t.Helper()
+	s.waitUntil("the leader has applied the log", func() bool { return s.GetLeader().GetState().Applied == s.GetState().Applied })
 	seals := s.GetLeader().GetHistory(0).Seals
 	require.NotEmpty(s.t, seals)
 	return seals[len(seals)-1]

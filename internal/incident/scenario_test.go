@@ -42,6 +42,8 @@ type scenario struct {
 	*sim.Cluster
 	t    *testing.T
 	seed uint64
+	// description identifies the run within its test, besides the seed.
+	description string
 	// a is the first primary, and b and c are its backups.
 	a, b, c *sim.Node
 	// keyCount is the number of key names that have been used.
@@ -78,7 +80,7 @@ func runScenario(t *testing.T, options sim.Options, script func(*scenario)) {
 	s := &scenario{Cluster: sim.NewCluster(options), t: t, seed: options.Seed}
 	defer func() {
 		if s.Close(); t.Failed() {
-			t.Logf("seed %d, safety violation: %v\n%s", s.seed, s.Err(), strings.Join(trace, "\n"))
+			t.Logf("seed %d %s, safety violation: %v\n%s", s.seed, s.description, s.Err(), strings.Join(trace, "\n"))
 		}
 	}()
 	s.waitUntilHealthy()

@@ -32,10 +32,7 @@ func (s *scenario) findLogSectors(node *sim.Node, key string) (selected []fault.
 	var content []byte
 	for _, sector := range s.listSectors(node, "log/") {
 		if sector.File != name {
-			var err error
-			name = sector.File
-			content, err = vfs.ReadFile(node.Disk.FS(), name)
-			require.NoError(s.t, err)
+			name, content = sector.File, s.readFile(node, sector.File)
 		}
 		if bytes.Contains(content[sector.Offset:][:vfs.SectorSize], []byte(key)) {
 			selected = append(selected, sector)
@@ -62,4 +59,11 @@ func (s *scenario) listFiles(node *sim.Node, directory string) []string {
 	names, err := node.Disk.FS().List(directory)
 	require.NoError(s.t, err)
 	return names
+}
+
+func (s *scenario) readFile(node *sim.Node, name string) []byte {
+	s.t.Helper()
+	content, err := vfs.ReadFile(node.Disk.FS(), name)
+	require.NoError(s.t, err)
+	return content
 }
