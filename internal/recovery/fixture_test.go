@@ -1,0 +1,166 @@
+package recovery
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+const (
+	testPartition proto.PartitionID = 7
+	testEpoch     proto.Epoch       = 5
+	// openBallot is the ballot of newRecord's primary, and of every entry that newEvidence describes.
+	openBallot  proto.Ballot = 11
+	decreeLimit proto.Decree = 1024
+	sealTime    int64        = 9_000_000
+)
+
+// getPosition returns a position whose digest is unique to ballot and decree.
+func getPosition(ballot proto.Ballot, decree proto.Decree) proto.Position {
+	if decree == 0 {
+		return proto.Position{}
+	}
+	position := proto.Position{Ballot: ballot, Decree: decree}
+	binary.BigEndian.PutUint64(position.Digest[:], uint64(ballot))
+	binary.BigEndian.PutUint64(position.Digest[8:], uint64(decree))
+	return position
+}
+
+func getEntryTime(decree proto.Decree) int64 { return int64(decree) * 1000 }
+
+func getEntryKey(decree proto.Decree) []byte { return fmt.Appendf(nil, "key%03d", decree) }
+
+// newRecord returns an open record whose write set is the nodes 0 to 2. Node 3 has a former copy.
+func newRecord() *proto.Record {
+	return &proto.Record{
+		Partition: testPartition, Epoch: testEpoch, Ballot: openBallot, DecreeLimit: decreeLimit, Seals: []proto.Seal{{Fence: openBallot - 1}},
+		WriteSet: []proto.Member{{Node: 0, Generation: 1}, {Node: 1, Generation: 1}, {Node: 2, Generation: 1}},
+		Copies:   []proto.Copy{{Node: 0, Role: proto.RolePrimary}, {Node: 1, Role: proto.RoleBackup}, {Node: 2, Role: proto.RoleBackup}, {Node: 3}},
+	}
+}
+
+// newSealedRecord returns newRecord after a seal at decree.
+func newSealedRecord(decree proto.Decree) *proto.Record {
+	record := newRecord()
+	record.Sealed, record.Ballot = true, openBallot+1
+	record.Seals = append(record.Seals, proto.Seal{Position: getPosition(openBallot, decree), Fence: record.Ballot, Time: sealTime})
+	for index := range record.Copies {
+		record.Copies[index].Role = proto.RoleNone
+	}
+	return record
+}
+
+// newReopenedRecord returns newSealedRecord after it has opened under openBallot+2.
+func newReopenedRecord(decree proto.Decree) *proto.Record {
+	record := newRecord()
+	record.Seals, record.Ballot = newSealedRecord(decree).Seals, openBallot+2
+	return record
+}
+
+func newRebuiltRecord() *proto.Record {
+	record := newRecord()
+	record.Rebuilt = true
+	return record
+}
+
+// testLog is a survivor's copy, from which getEvidence derives what a replica would report.
+type testLog struct {
+	member proto.Member
+	// entries holds the position of every decree from 1, including those that the checkpoint covers.
+	entries               []proto.Position
+	checkpoint, committed proto.Decree
+	damaged               map[proto.Decree]bool
+	tail                  proto.Tail
+	primaryBallot         proto.Ballot
+	lostBlocks            []proto.LostBlock
+}
+
+// newLog returns node's copy of generation 1, with an unverified tail and entries of openBallot through prepared.
+func newLog(node proto.NodeID, prepared proto.Decree) testLog {
+	return testLog{member: proto.Member{Node: node, Generation: 1}}.withEntries(openBallot, prepared)
+}
+
+// withEntries extends the log with entries of ballot up to the decree through.
+func (l testLog) withEntries(ballot proto.Ballot, through proto.Decree) testLog {
+	l.entries = l.entries[:len(l.entries):len(l.entries)]
+	for decree := proto.Decree(len(l.entries)) + 1; decree <= through; decree++ {
+		l.entries = append(l.entries, getPosition(ballot, decree))
+	}
+	return l
+}
+
+func (l testLog) withTail(tail proto.Tail) testLog {
+	l.tail = tail
+	return l
+}
+
+func (l testLog) withGeneration(generation proto.Generation) testLog {
+	l.member.Generation = generation
+	return l
+}
+
+func (l testLog) withCommitted(decree proto.Decree) testLog {
+	l.committed = decree
+	return l
+}
+
+func (l testLog) withCheckpoint(decree proto.Decree) testLog {
+	l.checkpoint, l.committed = decree, max(l.committed, decree)
+	return l
+}
+
+// withPrimaryRun marks a run that was the primary of ballot and has never stopped.
+func (l testLog) withPrimaryRun(ballot proto.Ballot) testLog {
+	l.primaryBallot, l.tail = ballot, proto.TailVerified
+	return l
+}
+
+func (l testLog) withDamage(decrees ...proto.Decree) testLog {
+	l.damaged = make(map[proto.Decree]bool)
+	for _, decree := range decrees {
+		l.damaged[decree] = true
+	}
+	return l
+}
+
+func (l testLog) withLostBlocks(blocks ...proto.LostBlock) testLog {
+	l.lostBlocks = blocks
+	return l
+}
+
+func (l testLog) getPosition(decree proto.Decree) proto.Position {
+	if decree == 0 {
+		return proto.Position{}
+	}
+	return l.entries[decree-1]
+}
+
+func (l testLog) getEvidence() proto.Evidence {
+	evidence := proto.Evidence{
+		Partition: testPartition, Epoch: testEpoch, Member: l.member, Checkpoint: l.getPosition(l.checkpoint), CheckpointTime: getEntryTime(l.checkpoint),
+		Committed: l.getPosition(l.committed), Tail: l.tail, PrimaryBallot: l.primaryBallot, LostBlocks: l.lostBlocks,
+	}
+	for _, entry := range l.entries[l.checkpoint:] {
+		last, damaged := len(evidence.Spans)-1, l.damaged[entry.Decree]
+		if last < 0 || evidence.Spans[last].Last.Ballot != entry.Ballot || evidence.Spans[last].Damaged != damaged {
+			evidence.Spans, last = append(evidence.Spans, proto.Span{First: entry.Decree, Damaged: damaged}), last+1
+		}
+		evidence.Spans[last].Last, evidence.Spans[last].Time = entry, getEntryTime(entry.Decree)
+		if damaged || len(evidence.Keys) > 0 {
+			evidence.Keys = append(evidence.Keys, proto.KnownKey{Ballot: entry.Ballot, Decree: entry.Decree, Key: getEntryKey(entry.Decree)})
+		}
+	}
+	return evidence
+}
+
+func listEvidence(logs ...testLog) (evidence []proto.Evidence) {
+	for _, log := range logs {
+		evidence = append(evidence, log.getEvidence())
+	}
+	return evidence
+}
+
+func newLostBlock(sequence uint64, block int64) proto.LostBlock {
+	return proto.LostBlock{File: proto.FileID{Ballot: openBallot, Sequence: sequence}, Block: block}
+}
