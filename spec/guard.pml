@@ -1,0 +1,8 @@
+/* -DREMOVED_GUARD=NAME removes one guard from a model. */
+#ifndef REMOVED_GUARD
+#define REMOVED_GUARD NO_GUARD
+#endif
+#define has_guard(name) (REMOVED_GUARD != name)
+
+/* Asserts condition through the variable property, so that the verifier prints the property's name. */
+#define check_property(property, condition) property = (condition); assert(property)
