@@ -79,6 +79,9 @@ func runScenario(t *testing.T, options sim.Options, script func(*scenario)) {
 	}
 	s := &scenario{Cluster: sim.NewCluster(options), t: t, seed: options.Seed}
 	defer func() {
+		if cause := recover(); cause != nil {
+			defer t.Fatalf("panic: %v\n%s", cause, debug.Stack())
+		}
 		if s.Close(); t.Failed() {
 			t.Logf("seed %d %s, safety violation: %v\n%s", s.seed, s.description, s.Err(), strings.Join(trace, "\n"))
 		}
