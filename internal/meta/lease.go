@@ -56,6 +56,7 @@ func (l *Leader) startRenewals() {
 		for _, granted := range batch {
 			if session := granted.session; confirmed && granted.sequence != 0 && granted.run == l.getRun(session.node) {
 				session.renewal, session.renewedAt = granted.sequence, max(session.renewedAt, granted.heardAt)
+				session.unreceivedCount++
 				l.scheduleAssignment(session)
 			}
 		}

@@ -85,7 +85,7 @@ func (l *Leader) holdsRole(grant *proto.Copy) bool {
 // canStoreEntries reports whether node is alive and has disk space.
 func (l *Leader) canStoreEntries(node proto.NodeID) bool {
 	session := l.getSession(node)
-	return (session.live || session.presumed) && !session.stats.DiskFull
+	return (session.live || session.presumed) && !session.stats.DiskUnusable
 }
 
 // getActiveServer returns the primary or lone reader that serves partition now, or nil.
@@ -140,7 +140,7 @@ func (l *Leader) grant(next *proto.Record, holder *proto.Copy, role proto.Role) 
 func (l *Leader) grantRole(next *proto.Record, role proto.Role) (granted bool) {
 	for index := range next.Copies {
 		holder := &next.Copies[index]
-		if l.getSession(holder.Node).live && !l.holdsRole(holder) && (role == proto.RoleAssembler || l.isAvailable(holder.Node)) {
+		if l.getSession(holder.Node).live && !l.holdsRole(holder) && (role != proto.RoleLearner || l.isAvailable(holder.Node)) {
 			l.grant(next, holder, role)
 			granted = true
 		}

@@ -16,14 +16,16 @@ func (l *Leader) isAvailable(node proto.NodeID) bool {
 	return l.canStoreEntries(node) && !l.state.GetNode(node).Decommissioned
 }
 
-// removeCopies forgets the copies that are deleted, or decommissioned and without a role. It reports whether
+// removeCopies forgets the copies that are deleted, or without a role on a dead, decommissioned node. It reports whether
 // there was one.
 func (l *Leader) removeCopies(next *proto.Record) bool {
 	count := len(next.Copies)
 	next.Copies = slices.DeleteFunc(next.Copies, func(holder proto.Copy) bool {
-		isFormer := holder.Role == proto.RoleNone || holder.Role == proto.RoleRetired
-		return holder.Role == proto.RoleRetired && l.partitions[next.Partition].findRequest(proto.ChangeDeleted, &holder) != nil ||
-			isFormer && l.state.GetNode(holder.Node).Decommissioned
+		if holder.Role == proto.RoleRetired && l.partitions[next.Partition].findRequest(proto.ChangeDeleted, &holder) != nil {
+			return true
+		}
+		session := l.getSession(holder.Node)
+		return holder.Role == proto.RoleNone && l.state.GetNode(holder.Node).Decommissioned && !session.live && !session.presumed
 	})
 	return len(next.Copies) < count
 }

@@ -68,8 +68,8 @@ func (l *Leader) findFailure(state *partitionState, member *proto.Copy) (string,
 		return "stopped", session.unavailableSince
 	case !l.holdsRole(member):
 		return "is down", session.unavailableSince
-	case session.stats.DiskFull:
-		return "has a full disk", session.unavailableSince
+	case session.stats.DiskUnusable:
+		return "has a full or stalled disk", session.unavailableSince
 	default:
 		return "", 0
 	}

@@ -69,10 +69,10 @@ func (l *Leader) mergeDumps(dumps []*proto.RecordDump) (*State, admin.MetaRebuil
 		}
 		stored.Address, stored.Generation = dump.Address, max(stored.Generation, dump.Generation)
 		state.TermOffset = max(state.TermOffset, dump.HighestTerm)
+		dump.Records = slices.DeleteFunc(dump.Records, func(record *proto.Record) bool {
+			return record == nil || int(record.Partition) >= len(holders) || len(record.Seals) == 0
+		})
 		for _, record := range dump.Records {
-			if record == nil || int(record.Partition) >= len(holders) || len(record.Seals) == 0 {
-				continue
-			}
 			holders[record.Partition] = append(holders[record.Partition], proto.NodeID(node))
 			if partition := &state.Partitions[record.Partition]; partition.Record == nil || record.Revision.IsAfter(partition.Record.Revision) {
 				partition.Record = record
@@ -81,6 +81,14 @@ func (l *Leader) mergeDumps(dumps []*proto.RecordDump) (*State, admin.MetaRebuil
 				named := state.getOrCreateNode(member.Node)
 				named.Generation = max(named.Generation, member.Generation)
 			}
+		}
+	}
+	for node, dump := range dumps {
+		if dump != nil && slices.ContainsFunc(dump.Records, func(record *proto.Record) bool {
+			server := record.FindServer()
+			return server != nil && server.Run == dump.Address.Run && state.Partitions[record.Partition].Record.FindCopy(server.Node) == nil
+		}) {
+			state.Nodes[node].ExpelledRun = dump.Address.Run
 		}
 	}
 	for index := range state.Nodes {

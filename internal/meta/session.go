@@ -15,6 +15,9 @@ const (
 	disconnectTimeout = 50 * time.Millisecond
 	// stallThreshold is a gap between ticks that shows the leader itself to have been stalled.
 	stallThreshold = 200 * time.Millisecond
+	// maxUnreceivedRenewals is the number of renewals, one lease's worth, after which the heartbeats of a node
+	// that has received none of them stop counting as life.
+	maxUnreceivedRenewals = 5
 )
 
 // session is the leader's view of one node's registered run.
@@ -43,6 +46,9 @@ type session struct {
 	registering proto.RunID
 	// requestedRenewal is the newest heartbeat that awaits a leadership confirmation.
 	requestedRenewal uint64
+	// renewalReceived is the newest renewal that the run has reported, and unreceivedCount the renewals granted since.
+	renewalReceived uint64
+	unreceivedCount int
 
 	// The next flush sends these, if queued is set.
 	queued        bool
@@ -155,28 +161,25 @@ func (l *Leader) finishRegistration(request *proto.Register) {
 		session.formerRenewedAt, session.stats = session.renewedAt, proto.NodeStats{}
 		session.applied, session.sent, session.requestedRenewal, session.renewal, session.fences = 0, 0, 0, 0, nil
 		l.markDead(session)
-		session.left = false
+		session.left, session.renewalReceived, session.unreceivedCount = false, 0, 0
 	}
 	l.answerRegistration(request)
 }
 
 func (l *Leader) answerRegistration(request *proto.Register) {
 	node := l.state.GetNode(request.Address.Node)
-	reply := &proto.Registered{Run: request.Address.Run, Generation: node.Generation}
-	if node.Address.Run != reply.Run {
-		reply.Refusal = "another run of the node has registered since"
-	}
+	reply := &proto.Registered{Run: request.Address.Run, Generation: node.Generation, Current: node.Address.Run}
 	l.driver.SendNode(request.Address.Node, reply)
-	if reply.Refusal == "" && !request.Stored {
+	if reply.Current == reply.Run && !request.Stored {
 		l.markHeard(l.getSession(request.Address.Node))
 	}
 }
 
 func (l *Leader) markHeard(session *session) {
-	if session.left {
+	if session.heardAt = l.now; session.left || session.unreceivedCount > maxUnreceivedRenewals {
 		return
 	}
-	session.heardAt, session.expiresAt = l.now, l.addDrift(l.now, l.cluster.Settings.Lease)
+	session.expiresAt = l.addDrift(l.now, l.cluster.Settings.Lease)
 	if !session.live {
 		session.live, session.presumed = true, false
 		l.markNodeDirty(session)
@@ -213,9 +216,15 @@ func (l *Leader) handleHeartbeat(session *session, heartbeat *proto.Heartbeat) {
 	if l.checkRollback(session.node, heartbeat.Applied); l.halted {
 		return
 	}
-	if heartbeat.Run != l.getRun(session.node) {
-		l.answerRegistration(&proto.Register{Address: proto.NodeAddress{Node: session.node, Run: heartbeat.Run}})
+	if node := l.state.GetNode(session.node); heartbeat.Run != node.Address.Run {
+		l.driver.SendNode(session.node, &proto.Registered{Run: heartbeat.Run, Refusal: "another run of the node has registered since"})
 		return
+	} else if heartbeat.Run == node.ExpelledRun {
+		l.driver.SendNode(session.node, &proto.Registered{Run: heartbeat.Run, Refusal: "the node was decommissioned while it was unreachable"})
+		return
+	}
+	if heartbeat.Renewed > session.renewalReceived {
+		session.renewalReceived, session.unreceivedCount = heartbeat.Renewed, 0
 	}
 	l.markHeard(session)
 	if heartbeat.Applied.Term > l.state.TermOffset {
@@ -225,7 +234,7 @@ func (l *Leader) handleHeartbeat(session *session, heartbeat *proto.Heartbeat) {
 		session.sent = session.applied
 		l.scheduleAssignment(session)
 	}
-	if heartbeat.Stats.DiskFull != session.stats.DiskFull {
+	if heartbeat.Stats.DiskUnusable != session.stats.DiskUnusable {
 		session.unavailableSince = l.now
 		l.markNodeDirty(session)
 	}
@@ -264,7 +273,7 @@ func (l *Leader) scheduleAssignment(session *session) {
 // flushSession sends a node its changed records, and then its fences.
 func (l *Leader) flushSession(session *session) {
 	run := l.getRun(session.node)
-	if session.live && !l.halted && session.assignmentDue {
+	if (session.live || session.renewal != 0) && !l.halted && session.assignmentDue && run != l.state.GetNode(session.node).ExpelledRun {
 		assignment := &proto.Assignment{
 			Run: run, After: session.sent, Revision: l.state.Applied, Renewal: session.renewal, Probe: session.probe,
 		}

@@ -102,13 +102,13 @@ func (s *State) stampAll() {
 func (s *State) register(request *proto.Register) {
 	node := s.getOrCreateNode(request.Address.Node)
 	continuous := node.Address.Run != 0 && node.Address.Run == request.LastRun
-	if node.Address.Run == request.Address.Run || node.PreviousRun == request.Address.Run || request.Stored && !continuous {
+	if node.Address.Run == request.Address.Run || !continuous && (request.Stored || request.Replaces != node.Address.Run) {
 		return
 	}
 	if !continuous {
 		node.Generation++
 	}
-	node.PreviousRun, node.Address, node.Index = node.Address.Run, request.Address, s.Applied.Index
+	node.Address, node.Index = request.Address, s.Applied.Index
 }
 
 func (s *State) applyChange(change Change) {
@@ -119,6 +119,13 @@ func (s *State) applyChange(change Change) {
 		return
 	}
 	partition := &s.Partitions[record.Partition]
+	if partition.Record != nil {
+		for _, holder := range partition.Record.Copies {
+			if node := s.GetNode(holder.Node); holder.Role != proto.RoleRetired && record.FindCopy(holder.Node) == nil {
+				node.ExpelledRun = node.Address.Run
+			}
+		}
+	}
 	record.Revision, partition.Record = s.Applied, record
 	if record.Sealed {
 		partition.Committed = record.LastSeal().Position.Decree // An approval lowers it.

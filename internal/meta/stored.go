@@ -20,8 +20,8 @@ const formatVersion = 1
 // NodeRecord is a node's registration. Address.Run is 0 until the node has registered.
 type NodeRecord struct {
 	Address proto.NodeAddress
-	// PreviousRun identifies a delayed repeat of the previous registration.
-	PreviousRun    proto.RunID
+	// ExpelledRun is a run that lost a copy without being told, so it must never get a lease again.
+	ExpelledRun    proto.RunID
 	Generation     proto.Generation
 	Decommissioned bool
 	// Index is the Raft entry that last changed Address.

@@ -768,7 +768,7 @@ func (z *NodeRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Address")
 		return
 	}
-	o = msgp.AppendUint64(o, uint64(z.PreviousRun))
+	o = msgp.AppendUint64(o, uint64(z.ExpelledRun))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendBool(o, z.Decommissioned)
 	o = msgp.AppendUint64(o, z.Index)
@@ -796,10 +796,10 @@ func (z *NodeRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0002 uint64
 			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PreviousRun")
+				err = msgp.WrapError(err, "ExpelledRun")
 				return
 			}
-			z.PreviousRun = proto.RunID(zb0002)
+			z.ExpelledRun = proto.RunID(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break

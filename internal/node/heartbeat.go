@@ -18,28 +18,28 @@ type leaseState struct {
 	// sequence is the last renewal requested. sentAt holds the send times of the newest ones, by sequence.
 	sequence uint64
 	sentAt   [64]time.Duration
-	// renewedAt is the send time of the newest renewed heartbeat, if renewed is set.
+	// renewed is the newest renewed heartbeat, or 0, and renewedAt is its send time.
+	renewed   uint64
 	renewedAt time.Duration
-	renewed   bool
 
 	nextHeartbeatAt, nextProgressAt time.Duration
 	// reportDue is set when the leader awaits a heartbeat.
 	reportDue bool
 	// resume is set when an Assignment may have been lost.
-	resume   bool
-	diskFull bool
+	resume       bool
+	diskUnusable bool
 	// savedProgress holds the last progress reported for each partition.
 	savedProgress map[proto.PartitionID]proto.Progress
 }
 
 // HasLease reports whether the node may serve reads without asking its backups.
 func (n *Node) HasLease() bool {
-	return n.lease.renewed && n.driver.Now()-n.lease.renewedAt < n.options.Settings.Lease
+	return n.lease.renewed != 0 && n.driver.Now()-n.lease.renewedAt < n.options.Settings.Lease
 }
 
 // IsIsolated reports whether the node refuses all client requests for lack of a renewal.
 func (n *Node) IsIsolated() bool {
-	return !n.lease.renewed || n.driver.Now()-n.lease.renewedAt >= n.options.Settings.IsolationTimeout
+	return n.lease.renewed == 0 || n.driver.Now()-n.lease.renewedAt >= n.options.Settings.IsolationTimeout
 }
 
 // HandleMetaConnected reports a new connection to a metadata member.
@@ -94,8 +94,8 @@ func (n *Node) handleAssignment(assignment *proto.Assignment) {
 		lease.applied = assignment.Revision
 	}
 	// The run has applied the renewal's revision, so the renewal counts, from the heartbeat's send time.
-	if sequence := assignment.Renewal; sequence != 0 && lease.sequence-sequence < uint64(len(lease.sentAt)) {
-		lease.renewed, lease.renewedAt = true, max(lease.renewedAt, lease.sentAt[sequence%uint64(len(lease.sentAt))])
+	if sequence := assignment.Renewal; sequence > lease.renewed && lease.sequence-sequence < uint64(len(lease.sentAt)) {
+		lease.renewed, lease.renewedAt = sequence, lease.sentAt[sequence%uint64(len(lease.sentAt))]
 	}
 }
 
@@ -136,7 +136,7 @@ func (n *Node) handleFence(fence *proto.Fence) {
 func (n *Node) tickHeartbeat(now time.Duration) {
 	if now >= n.lease.nextHeartbeatAt {
 		n.sendHeartbeat(now)
-	} else if n.lease.diskFull == n.HasSpace() {
+	} else if n.lease.diskUnusable != n.isDiskUnusable() {
 		n.lease.reportDue = true
 	}
 }
@@ -157,11 +157,11 @@ func (n *Node) sendHeartbeat(now time.Duration) {
 }
 
 func (n *Node) newHeartbeat(replicas []*replica.Replica) *proto.Heartbeat {
-	heartbeat := &proto.Heartbeat{Node: n.env.Node, Run: n.identity.current.Run, Applied: n.lease.applied, Resume: n.lease.resume, Stats: n.getStats()}
+	heartbeat := &proto.Heartbeat{Node: n.env.Node, Run: n.identity.current.Run, Renewed: n.lease.renewed, Applied: n.lease.applied, Resume: n.lease.resume, Stats: n.getStats()}
 	for _, r := range replicas {
 		heartbeat.Changes = r.AppendChanges(heartbeat.Changes)
 	}
-	n.lease.diskFull, n.lease.resume = heartbeat.Stats.DiskFull, false
+	n.lease.diskUnusable, n.lease.resume = heartbeat.Stats.DiskUnusable, false
 	return heartbeat
 }
 
@@ -194,6 +194,6 @@ func (n *Node) getStats() proto.NodeStats {
 	tables := n.env.Tables.GetStats()
 	return proto.NodeStats{
 		BytesCopied: n.entryBytesCopied + tables.BytesCopied, BytesRemaining: tables.BytesRemaining, TableBytes: tables.TableBytes,
-		DiskFull: !n.HasSpace(), Alarms: n.alarms,
+		DiskUnusable: n.isDiskUnusable(), Alarms: n.alarms,
 	}
 }

@@ -43,7 +43,9 @@ type identityState struct {
 	// stored is the identity that the run found on disk, and current is its own.
 	stored, current proto.Identity
 	// newest is the newest revision in the log when the run started.
-	newest           proto.Revision
+	newest proto.Revision
+	// replaces is the registered run that this one does not continue, once that is known.
+	replaces         proto.RunID
 	unidentifiedLoss bool
 	writing          bool
 }
@@ -83,7 +85,7 @@ func deriveIdentity(stored proto.Identity, options *Options, replay wal.Replay, 
 	case stored.Version == 0 || replay.UnidentifiedLoss:
 	case stored.Stopped:
 		verified = wal.LSN(stored.LastLSN) <= replay.LastLSN
-	case markRun == stored.Run:
+	case markRun != 0 && (markRun == stored.Run || markRun == stored.LastRun):
 		verified = markLSN <= replay.LastLSN
 	default:
 		verified = stored.TrustFsync
@@ -134,6 +136,10 @@ func (n *Node) beginRegistration() {
 
 func (n *Node) storeRegistration() {
 	n.identity.phase = phaseStoring
+	if current := &n.identity.current; current.TailEpoch == n.identity.stored.TailEpoch {
+		// A crash on either side of the write finds a mark of one of the identity's two runs.
+		n.options.Mark.Store(current.LastRun, n.log.durable)
+	}
 	n.writeIdentity(func() {
 		n.options.Mark.Store(n.identity.current.Run, n.log.durable)
 		n.identity.phase = phaseRegistering
@@ -151,7 +157,10 @@ func (n *Node) sendRegistration() {
 	default:
 		return
 	}
-	request := &proto.Register{Address: n.options.Address, LastRun: identity.LastRun, Stored: n.identity.phase == phaseCompleting, Newest: n.identity.newest}
+	request := &proto.Register{
+		Address: n.options.Address, LastRun: identity.LastRun, Replaces: n.identity.replaces,
+		Stored: n.identity.phase == phaseCompleting, Newest: n.identity.newest,
+	}
 	request.Address.Run = identity.Run
 	n.driver.SendMeta(request)
 }
@@ -164,6 +173,9 @@ func (n *Node) handleRegistered(reply *proto.Registered) {
 	case reply.Run != state.current.Run:
 	case reply.Refusal != "":
 		n.fail(fmt.Errorf("the metadata service refused this run: %s", reply.Refusal))
+	case state.phase == phaseRegistering && reply.Current != reply.Run:
+		state.replaces = reply.Current
+		n.sendRegistration()
 	case state.phase == phaseRegistering:
 		state.phase, state.current.Generation, state.current.Registered = phaseRegistered, reply.Generation, true
 		n.options.Logger.Info("registered", "generation", reply.Generation, "replicas", len(n.replicas), "tail_verified", state.current.TailEpoch == state.stored.TailEpoch)

@@ -41,6 +41,8 @@ type logState struct {
 	needsRetry bool
 	// tablesFullUntil is nonzero after a table found no space.
 	tablesFullUntil time.Duration
+	// stalledTickCount counts the ticks since a group commit with work last finished.
+	stalledTickCount int
 
 	reclaiming, preallocating bool
 	reclaimAt, preallocateAt  time.Duration
@@ -61,6 +63,11 @@ func (n *Node) HasSpace() bool {
 		n.log.tablesFullUntil = 0
 	}
 	return n.log.tablesFullUntil == 0 && n.log.HasSpace()
+}
+
+// isDiskUnusable reports whether the disk is full, or has finished no group commit for two stall timeouts.
+func (n *Node) isDiskUnusable() bool {
+	return !n.HasSpace() || time.Duration(n.log.stalledTickCount)*TickInterval > 2*n.env.StallTimeout
 }
 
 func (n *Node) requestSync() {
@@ -90,7 +97,7 @@ func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 	}
 	// The mark precedes every acknowledgement of these records.
 	n.options.Mark.Store(n.identity.current.Run, prepared)
-	log.durable = prepared
+	log.durable, log.stalledTickCount = prepared, 0
 	awaiting := log.awaiting
 	log.awaiting = make([]*replica.Replica, 0, len(awaiting))
 	for _, r := range awaiting {

@@ -195,6 +195,9 @@ func (n *Node) isActive() bool { return n.identity.phase == phaseRegistered && !
 func (n *Node) Tick() {
 	now := n.driver.Now()
 	n.sendRegistration()
+	if n.log.durable < n.log.appended {
+		n.log.stalledTickCount++
+	}
 	if n.log.needsRetry {
 		n.log.needsRetry = false
 		n.driver.RequestSync()

@@ -9,10 +9,11 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Ack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Ballot))
+	o = msgp.AppendUint64(o, uint64(z.Since))
 	o = msgp.AppendUint64(o, uint64(z.Prepared))
 	o = msgp.AppendUint64(o, uint64(z.Received))
 	o = msgp.AppendBool(o, z.Resend)
@@ -67,10 +68,10 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0004 uint64
 			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Prepared")
+				err = msgp.WrapError(err, "Since")
 				return
 			}
-			z.Prepared = Decree(zb0004)
+			z.Since = Epoch(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -79,10 +80,22 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0005 uint64
 			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
+				err = msgp.WrapError(err, "Prepared")
+				return
+			}
+			z.Prepared = Decree(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
 				err = msgp.WrapError(err, "Received")
 				return
 			}
-			z.Received = Decree(zb0005)
+			z.Received = Decree(zb0006)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -96,13 +109,13 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DamagedThrough")
 				return
 			}
-			z.DamagedThrough = Decree(zb0006)
+			z.DamagedThrough = Decree(zb0007)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -115,16 +128,16 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Fetched")
 			return
 		}
-		if cap(z.Fetched) >= int(zb0007) {
-			z.Fetched = (z.Fetched)[:zb0007]
+		if cap(z.Fetched) >= int(zb0008) {
+			z.Fetched = (z.Fetched)[:zb0008]
 		} else {
-			z.Fetched = make([]uint64, zb0007)
+			z.Fetched = make([]uint64, zb0008)
 		}
 		for za0001 := range z.Fetched {
 			z.Fetched[za0001], bts, err = msgp.ReadUint64Bytes(bts)
@@ -136,16 +149,16 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Damaged")
 			return
 		}
-		if cap(z.Damaged) >= int(zb0008) {
-			z.Damaged = (z.Damaged)[:zb0008]
+		if cap(z.Damaged) >= int(zb0009) {
+			z.Damaged = (z.Damaged)[:zb0009]
 		} else {
-			z.Damaged = make([]uint64, zb0008)
+			z.Damaged = make([]uint64, zb0009)
 		}
 		for za0002 := range z.Damaged {
 			z.Damaged[za0002], bts, err = msgp.ReadUint64Bytes(bts)
@@ -179,7 +192,7 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ack) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fetched) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Damaged) * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fetched) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Damaged) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 
@@ -2213,11 +2226,12 @@ func (z Generation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendUint64(o, z.Renewed)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Applied.Term)
@@ -2285,6 +2299,14 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Renewed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Renewed")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2412,7 +2434,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Changes {
 		s += z.Changes[za0001].Msgsize()
 	}
@@ -3350,7 +3372,7 @@ func (z *NodeStats) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.BytesCopied)
 	o = msgp.AppendInt64(o, z.BytesRemaining)
 	o = msgp.AppendInt64(o, z.TableBytes)
-	o = msgp.AppendBool(o, z.DiskFull)
+	o = msgp.AppendBool(o, z.DiskUnusable)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Alarms)))
 	for za0001 := range z.Alarms {
 		o = msgp.AppendString(o, z.Alarms[za0001])
@@ -3391,9 +3413,9 @@ func (z *NodeStats) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.DiskFull, bts, err = msgp.ReadBoolBytes(bts)
+		z.DiskUnusable, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "DiskFull")
+			err = msgp.WrapError(err, "DiskUnusable")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4723,14 +4745,15 @@ func (z Redirect) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.LastRun))
+	o = msgp.AppendUint64(o, uint64(z.Replaces))
 	o = msgp.AppendBool(o, z.Stored)
 	// array header, size 3
 	o = append(o, 0x93)
@@ -4769,6 +4792,18 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaces")
+				return
+			}
+			z.Replaces = RunID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Stored, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Stored")
@@ -4777,19 +4812,19 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Newest")
 			return
 		}
-		for zb0003 > 0 {
+		for zb0004 > 0 {
 			z.Newest.Term, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Newest", "Term")
 				return
 			}
-			if zb0003--; zb0003 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
 			z.Newest.Index, bts, err = msgp.ReadUint64Bytes(bts)
@@ -4797,7 +4832,7 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Newest", "Index")
 				return
 			}
-			if zb0003--; zb0003 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
 			z.Newest.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
@@ -4805,10 +4840,10 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Newest", "Stamp")
 				return
 			}
-			if zb0003--; zb0003 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
-			for ; zb0003 > 0; zb0003-- {
+			for ; zb0004 > 0; zb0004-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -4833,17 +4868,18 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Register) Msgsize() (s int) {
-	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Registered) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Registered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
+	o = msgp.AppendUint64(o, uint64(z.Current))
 	o = msgp.AppendString(o, z.Refusal)
 	return
 }
@@ -4881,6 +4917,18 @@ func (z *Registered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Current")
+				return
+			}
+			z.Current = RunID(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Refusal, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Refusal")
@@ -4902,8 +4950,8 @@ func (z *Registered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Registered) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Refusal)
+func (z *Registered) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Refusal)
 	return
 }
 

@@ -8,6 +8,9 @@ type Register struct {
 	// Address has the new run.
 	Address NodeAddress
 	LastRun RunID
+	// Replaces is the registered run that a disk without continuity ends. It is learned from Registered, so
+	// the late message of a dead process cannot end its successor.
+	Replaces RunID
 	// Stored marks the completion of a registration that an earlier run stored. It never starts a
 	// generation.
 	Stored bool
@@ -19,7 +22,9 @@ type Register struct {
 type Registered struct {
 	Run        RunID
 	Generation Generation
-	// Refusal is empty when the registration was stored.
+	// Current is the registered run. It is Run when the registration was stored.
+	Current RunID
+	// Refusal, when not empty, tells why the run must end.
 	Refusal string
 }
 
@@ -46,8 +51,8 @@ type NodeStats struct {
 	// BytesRemaining counts the table bytes that such transfers still have to fetch.
 	BytesRemaining int64
 	TableBytes     int64
-	// DiskFull is set while the node accepts no entries.
-	DiskFull bool
+	// DiskUnusable is set while the disk is full or stalled.
+	DiskUnusable bool
 	// Alarms describes the late survivors that contradicted a decision.
 	Alarms []string
 }
@@ -90,6 +95,8 @@ type Heartbeat struct {
 	Run  RunID
 	// Sequence identifies the lease renewal that the node asks for. Zero asks for none.
 	Sequence uint64
+	// Renewed is the Sequence of the newest renewal that the node has received.
+	Renewed uint64
 	// Applied is the revision of the newest Assignment that the node has applied.
 	Applied Revision
 	// Resume asks for every change after Applied, because an Assignment may have been lost.

@@ -29,6 +29,8 @@ type Prepare struct {
 type Ack struct {
 	Partition PartitionID
 	Ballot    Ballot
+	// Since identifies the sender's grant.
+	Since Epoch
 	// Prepared is the end of the intact, durable prefix of the log.
 	Prepared Decree
 	// Received is the end of the intact prefix, durable or not.

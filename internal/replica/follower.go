@@ -57,7 +57,7 @@ func (r *Replica) sendAck() {
 	}
 	ack := follower.next
 	ack.Partition, ack.Ballot, ack.Prepared, ack.Received = r.partition, r.grantBallot, r.prepared, r.log.getIntactEnd()
-	ack.DamagedThrough = r.log.getDamagedThrough()
+	ack.Since, ack.DamagedThrough = r.grant.Since, r.log.getDamagedThrough()
 	for _, offer := range r.tables.offers {
 		if offer.done && r.addsLostBlocks(offer.manifest) {
 			ack.Damaged = append(ack.Damaged, offer.id)

@@ -139,7 +139,9 @@ func (r *Replica) HandleAck(from proto.NodeID, run proto.RunID, ack *proto.Ack) 
 	if r.primary == nil || ack.Ballot != r.grantBallot || ack.Received > r.log.getLast().Decree {
 		return
 	}
-	index := slices.IndexFunc(r.primary.followers, func(known *progress) bool { return known.grant.Node == from && known.grant.Run == run })
+	index := slices.IndexFunc(r.primary.followers, func(known *progress) bool {
+		return known.grant.Node == from && known.grant.Run == run && known.grant.Since == ack.Since
+	})
 	if index < 0 {
 		return
 	}

@@ -160,9 +160,15 @@ func (r *Replica) DiscardUnchainedEntries() {
 	}
 	for index := range r.log.entries {
 		entry, previous := &r.log.entries[index], r.log.getPrefixPosition(index)
-		if entry.PreviousDecree() != previous.Decree ||
-			!r.log.isDamaged(entry.Decree) && entry.Digest != entry.ComputeDigest(r.partition, previous.Digest) {
+		// A damaged entry's digest cannot be checked, but one ballot has only one history.
+		isChained := entry.Ballot == previous.Ballot
+		if !r.log.isDamaged(entry.Decree) {
+			isChained = entry.Digest == entry.ComputeDigest(r.partition, previous.Digest)
+		}
+		if entry.PreviousDecree() != previous.Decree || !isChained {
 			r.truncateLog(proto.Truncation{Keep: previous.Decree})
+			r.committed = r.log.getBase() // The committed point may have referred to the discarded history.
+			r.saveState()
 			return
 		}
 	}

@@ -30,7 +30,7 @@ var faultKinds = []func(*schedule, *Node){
 	(*schedule).killNode, (*schedule).stopNode, (*schedule).cutPower, (*schedule).cutPowerOfMany, (*schedule).cutPowerDuringIO,
 	(*schedule).loseSyncedWrites, (*schedule).wipeNode, (*schedule).restoreImage, (*schedule).pauseNode,
 	(*schedule).isolateNode, (*schedule).cutOneWay, (*schedule).cutFromMeta,
-	(*schedule).damageLog, (*schedule).damageTables, (*schedule).failIO, (*schedule).fillDisk, (*schedule).shiftWallClock,
+	(*schedule).damageLog, (*schedule).damageTables, (*schedule).failIO, (*schedule).fillDisk, (*schedule).stallDisk, (*schedule).decommissionNode, (*schedule).shiftWallClock,
 	(*schedule).replaceLeader, (*schedule).pauseLeader, (*schedule).approveLoss, (*schedule).runOperatorCommand,
 }
 
@@ -203,6 +203,19 @@ func (s *schedule) fillDisk(node *Node) {
 	s.countFault("full disk", node.Address())
 	node.Disk.SetFreeBytes(new(s.random.Int64N(64 << 10)))
 	s.during(3*s.drawPause(), func() { node.Disk.SetFreeBytes(nil) })
+}
+
+func (s *schedule) stallDisk(node *Node) { node.StallDisk(4 * s.drawPause()) }
+
+// decommissionNode declares a node gone, although it may run on or return. Three nodes always remain.
+func (s *schedule) decommissionNode(node *Node) {
+	if s.decommissionCount+proto.ReplicaCount < len(s.Nodes) {
+		s.countFault("decommission", node.Address())
+		s.decommissionCount++
+		StartCommand(s.Cluster, func(leader *meta.Leader, done func(struct{}, error)) {
+			leader.Decommission([]string{node.Address().String()}, func(err error) { done(struct{}{}, err) })
+		}, func(struct{}, error) {})
+	}
 }
 
 func (s *schedule) shiftWallClock(node *Node) {

@@ -51,8 +51,10 @@ type nodeRun struct {
 	id      proto.RunID
 	node    *node.Node
 	// leader is the metadata leader that the run is connected to, or nil.
-	leader  *metaLeader
-	syncing bool
+	leader *metaLeader
+	// syncing is set while a group commit runs, and syncRequested when another must follow it.
+	syncing, syncRequested bool
+	stalledUntil           time.Duration
 }
 
 // Address returns the node's network address.
@@ -181,6 +183,14 @@ func (n *Node) Resume() {
 	}
 }
 
+// StallDisk makes the running node's new disk work wait for duration.
+func (n *Node) StallDisk(duration time.Duration) {
+	if n.run != nil {
+		n.cluster.countFault("stalled disk", n.Address())
+		n.run.stalledUntil = n.cluster.now + duration
+	}
+}
+
 // ShiftWallClock makes the running node's wall clock jump.
 func (n *Node) ShiftWallClock(offset time.Duration) {
 	if n.run != nil {
@@ -202,15 +212,14 @@ func (r *nodeRun) Exit(err error) {
 }
 
 func (r *nodeRun) Go(work, done func()) {
-	r.after(r.cluster.drawLatency(diskLatency), func() {
+	r.after(max(0, r.stalledUntil-r.cluster.now)+r.cluster.drawLatency(diskLatency), func() {
 		work()
 		r.after(r.cluster.drawLatency(diskLatency), done)
 	})
 }
 
 func (r *nodeRun) RequestSync() {
-	if r.syncing {
-		r.after(diskLatency, r.RequestSync)
+	if r.syncRequested = r.syncing; r.syncing {
 		return
 	}
 	r.syncing = true
@@ -219,7 +228,7 @@ func (r *nodeRun) RequestSync() {
 	var err error
 	r.Go(func() { prepared, more, err = r.node.SyncLog() }, func() {
 		r.syncing = false
-		if r.node.HandleSynced(prepared, err); more {
+		if r.node.HandleSynced(prepared, err); more || r.syncRequested {
 			r.RequestSync()
 		}
 	})

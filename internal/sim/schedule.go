@@ -30,8 +30,9 @@ type schedule struct {
 	// faults is the subset of the fault kinds that this schedule draws from.
 	faults []func(*schedule, *Node)
 	// liar is the only node whose disk may lose synced writes.
-	liar     *Node
-	machines []machineTruth
+	liar              *Node
+	machines          []machineTruth
+	decommissionCount int
 }
 
 // RunSchedule runs the random schedule of seed, and checks safety throughout and liveness at its end.
