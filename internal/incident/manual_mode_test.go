@@ -77,6 +77,7 @@ func TestDiagnoseChangesNothing(t *testing.T) {
 			s.requireStaysDead()
 			s.startNodes(s.Nodes[:v.startedCount]...)
 		}
+		s.Run(s.Config.Settings.Lease) // Each node stores the newest revision with a later heartbeat.
 		s.waitForIdleDisks()
 		logLength, disks, state := s.GetLogLength(), s.readDisks(), s.GetPartitionState(0)
 		requests := interceptMessages[*proto.Fence](s, sim.Meta, anyAddress, sim.Deliver, nil)

@@ -31,9 +31,7 @@ func TestIncident13RestartCopiesOnlyMissedWrites(t *testing.T) {
 	runVariants(t, sim.Options{Configure: keepEntriesInLog}, variants, func(s *scenario, missesCheckpoint bool) {
 		s.writeTable(storedCount)
 		s.writeKeys(storedCount / 2)
-		// The missed entries may be sent twice: for the learner's first Ack, and for its answer to a probe. The
-		// limit is a twentieth of the partition.
-		limit := 3 * missedCount * tableValueSize
+		limit := 2 * missedCount * tableValueSize
 		if missesCheckpoint {
 			s.runTask(proto.TaskCheckpoint)
 			s.waitForIdleDisks()

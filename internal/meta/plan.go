@@ -140,7 +140,11 @@ func (l *Leader) grant(next *proto.Record, holder *proto.Copy, role proto.Role) 
 func (l *Leader) grantRole(next *proto.Record, role proto.Role) (granted bool) {
 	for index := range next.Copies {
 		holder := &next.Copies[index]
-		if l.getSession(holder.Node).live && !l.holdsRole(holder) && (role != proto.RoleLearner || l.isAvailable(holder.Node)) {
+		switch session := l.getSession(holder.Node); {
+		case !session.live || l.holdsRole(holder) || role == proto.RoleLearner && !l.isAvailable(holder.Node):
+		case role == proto.RoleLearner && session.heardAt <= session.droppedAt:
+			l.awaitHeartbeat(session, next.Partition) // It was probably dropped because it is dead.
+		default:
 			l.grant(next, holder, role)
 			granted = true
 		}

@@ -96,6 +96,9 @@ func (l *Leader) dropBackups(record *proto.Record, backups []*proto.Copy, reason
 	next := newEpoch(record)
 	for _, backup := range backups {
 		*next.FindCopy(backup.Node) = proto.Copy{Node: backup.Node}
+		if l.holdsRole(backup) {
+			l.getSession(backup.Node).droppedAt = l.now
+		}
 	}
 	setWriteSet(next)
 	l.propose(next, &Event{Kind: EventDrop, Reason: reason})

@@ -112,7 +112,7 @@ func (l *Leader) planRecovery(record *proto.Record, reason string) {
 	hasLiveRole, hasLiveMember := false, false
 	for index := range record.Copies {
 		if holder := &record.Copies[index]; holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup {
-			hasLiveRole = hasLiveRole || l.holdsRole(holder)
+			hasLiveRole = hasLiveRole || l.holdsRole(holder) && (l.getSession(holder.Node).live || l.mayRecover(record.Partition))
 			hasLiveMember = hasLiveMember || l.getSession(holder.Node).live && l.state.GetNode(holder.Node).Generation == holder.Generation
 		}
 	}

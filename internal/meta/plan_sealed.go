@@ -27,7 +27,7 @@ func (l *Leader) planSealed(record *proto.Record) {
 	for index := range record.Copies {
 		holder := &record.Copies[index]
 		switch request := state.findRequest(proto.ChangeAssembled, holder); {
-		case !l.holdsRole(holder):
+		case !l.holdsRole(holder) || !l.getSession(holder.Node).live:
 		case holder.Role == proto.RoleReader:
 			complete = append(complete, holder)
 		case request != nil:

@@ -93,17 +93,19 @@ func (l *Leader) Approve(partition proto.PartitionID, token, operator string, do
 		l.partitions[partition].awaited = true
 		l.Recover(&partition, done)
 	}
-	l.survey([]proto.PartitionID{partition}, func(findings []finding, _ []proto.NodeID, err error) {
+	l.survey([]proto.PartitionID{partition}, func(findings []finding, silent []proto.NodeID, err error) {
 		state, loss := &l.partitions[partition], findings[0].decision.Loss
 		switch {
 		case err != nil:
 			refuse(err)
-		case loss == nil && l.findApproval(partition, token) != nil:
+		case (loss == nil || loss.Token == token) && l.findApproval(partition, token) != nil:
 			resume()
 		case loss == nil:
 			refuse(errors.New("there is no loss to accept: the partition is proven complete"))
 		case state.approval != nil:
 			refuse(fmt.Errorf("another approval is being stored: %w", ErrNotLeader))
+		case loss.Token != token && len(silent) > 0:
+			refuse(fmt.Errorf("the nodes %v sent no evidence: %w", l.getNodeNames(silent), ErrNotLeader))
 		case loss.Token != token:
 			refuse(errStaleToken)
 		default:

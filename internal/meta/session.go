@@ -34,6 +34,8 @@ type session struct {
 	heardAt, expiresAt time.Duration
 	// unavailableSince is when the node last died or filled its disk.
 	unavailableSince time.Duration
+	// droppedAt is when the run last left a write set while it counted as alive.
+	droppedAt time.Duration
 	// renewedAt is at or after the start of the run's lease, and formerRenewedAt of every earlier run's.
 	renewedAt, formerRenewedAt time.Duration
 	stats                      proto.NodeStats

@@ -147,6 +147,9 @@ func (n *Node) sendHeartbeat(now time.Duration) {
 	lease.sequence++
 	lease.sentAt[lease.sequence%uint64(len(lease.sentAt))] = now
 	lease.nextHeartbeatAt = now + n.options.Settings.Lease/heartbeatsPerLease - TickInterval/2
+	if n.HasSpace() {
+		n.saveRevision()
+	}
 	heartbeat := n.newHeartbeat(n.replicas)
 	heartbeat.Sequence = lease.sequence
 	if now >= lease.nextProgressAt {

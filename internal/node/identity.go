@@ -42,12 +42,27 @@ type identityState struct {
 	phase phase
 	// stored is the identity that the run found on disk, and current is its own.
 	stored, current proto.Identity
-	// newest is the newest revision in the log when the run started.
+	// newest is the newest revision in the log.
 	newest proto.Revision
 	// replaces is the registered run that this one does not continue, once that is known.
 	replaces         proto.RunID
 	unidentifiedLoss bool
 	writing          bool
+}
+
+func (s *identityState) noteRevision(revision proto.Revision) {
+	if revision.IsAfter(s.newest) {
+		s.newest = revision
+	}
+}
+
+// saveRevision stores the newest revision that the run has seen. A later run shows it to the metadata
+// service, which so learns if it was rolled back.
+func (n *Node) saveRevision() {
+	if n.lease.applied.IsAfter(n.identity.newest) {
+		n.identity.newest = n.lease.applied
+		n.appendRecord(&proto.LogHeader{Revision: &n.identity.newest}, nil)
+	}
 }
 
 // readIdentity returns the stored identity, or the zero Identity when there is none.

@@ -39,6 +39,10 @@ func load(driver Driver, options Options, openLog func(visit func(wal.Record) er
 		if err != nil {
 			return fmt.Errorf("log record %d: %w", record.LSN, err)
 		}
+		if header.Revision != nil {
+			n.identity.noteRevision(*header.Revision)
+			return nil
+		}
 		if header.State != nil {
 			highestTailEpoch = max(highestTailEpoch, header.State.TailEpoch)
 		}
@@ -50,8 +54,8 @@ func load(driver Driver, options Options, openLog func(visit func(wal.Record) er
 	}
 	for _, r := range n.replicas {
 		r.FinishReplay(replay.LastLSN)
-		if record := r.GetRecord(); record != nil && record.Revision.IsAfter(n.identity.newest) {
-			n.identity.newest = record.Revision
+		if record := r.GetRecord(); record != nil {
+			n.identity.noteRevision(record.Revision)
 		}
 	}
 	n.log = logState{Log: log, appended: replay.LastLSN, requested: replay.LastLSN, durable: replay.LastLSN, damaged: replay.DamageFound}
@@ -73,6 +77,8 @@ func (d *headerDecoder) decode(data []byte) (*proto.LogHeader, proto.PartitionID
 	switch {
 	case err != nil:
 		return nil, 0, err
+	case header.Revision != nil:
+		return header, 0, nil
 	case header.Entry != nil && header.Entry.Entry.Decree > header.Entry.Entry.Skipped:
 		return header, header.Entry.Partition, nil
 	case header.Entry == nil && header.State != nil && header.State.Manifest != nil:

@@ -50,10 +50,14 @@ type logState struct {
 }
 
 func (h replicaHost) Append(r *replica.Replica, header *proto.LogHeader, payload []byte) wal.LSN {
-	log := &h.log
+	enqueue(&h.log.awaiting, r, markAwaitsSync)
+	return h.appendRecord(header, payload)
+}
+
+func (n *Node) appendRecord(header *proto.LogHeader, payload []byte) wal.LSN {
+	log := &n.log
 	log.headerBuffer = proto.Append(log.headerBuffer[:0], header)
 	log.appended = log.Append(log.headerBuffer, payload)
-	enqueue(&log.awaiting, r, markAwaitsSync)
 	return log.appended
 }
 
@@ -153,7 +157,7 @@ func (n *Node) maintainLog(now time.Duration) {
 func (n *Node) reclaimLog(cut wal.LSN, isRepair bool) {
 	log := &n.log
 	log.reclaiming = true
-	var live []wal.Record
+	live := []wal.Record{{Header: proto.Append(nil, &proto.LogHeader{Revision: &n.identity.newest})}}
 	for _, r := range n.replicas {
 		live = r.AppendLiveRecords(live, cut)
 	}

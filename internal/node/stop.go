@@ -33,6 +33,7 @@ func (n *Node) advanceStop() {
 		n.driver.SendMeta(heartbeat)
 	}
 	state.phase = phaseLeft
+	n.saveRevision()
 	n.runWhenDurable(func() {
 		state.current.Stopped, state.current.LastLSN = true, uint64(n.log.durable)
 		n.writeIdentity(func() { n.fail(nil) })

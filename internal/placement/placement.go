@@ -9,7 +9,7 @@ import (
 )
 
 // copysetsPerNode is the number of node triples that one node belongs to. It bounds the node's peers at
-// twice that, and with them its connections and the triples whose loss kills a partition.
+// about twice that, and with them its connections and the triples whose loss kills a partition.
 const copysetsPerNode = 12
 
 // Candidate is a node that can take a copy.

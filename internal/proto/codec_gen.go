@@ -2797,8 +2797,8 @@ func (z *LeaseHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2834,6 +2834,15 @@ func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Record")
 			return
 		}
+	}
+	if z.Revision == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Revision.Term)
+		o = msgp.AppendUint64(o, z.Revision.Index)
+		o = msgp.AppendUint64(o, z.Revision.Stamp)
 	}
 	return
 }
@@ -2923,6 +2932,59 @@ func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Revision = nil
+		} else {
+			if z.Revision == nil {
+				z.Revision = new(Revision)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revision")
+				return
+			}
+			for zb0002 > 0 {
+				z.Revision.Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revision", "Term")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Revision.Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revision", "Index")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Revision.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revision", "Stamp")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2957,6 +3019,11 @@ func (z *LogHeader) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Record.Msgsize()
+	}
+	if z.Revision == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	}
 	return
 }

@@ -10,6 +10,8 @@ type LogHeader struct {
 	Truncation *Truncation
 	// Record is a copy of the metadata service's record, for inspection and rollback detection.
 	Record *Record
+	// Revision is the newest revision that the node has seen, for rollback detection.
+	Revision *Revision
 }
 
 // EntryHeader identifies a log entry.

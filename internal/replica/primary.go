@@ -24,8 +24,11 @@ type progress struct {
 	// streaming is set while sent is believed to continue the follower's log.
 	streaming                bool
 	sent, received, prepared proto.Decree
-	sentCommitted            proto.Decree
-	sentCheck, check         uint64
+	// resentAfter and resentAt tell where and when the stream last restarted.
+	resentAfter      proto.Decree
+	resentAt         time.Duration
+	sentCommitted    proto.Decree
+	sentCheck, check uint64
 	// offersChanged is set when the next Prepare must list the offers.
 	offersChanged bool
 	fetched       []uint64
@@ -64,7 +67,7 @@ func (r *Replica) updateFollowers() {
 		index := slices.IndexFunc(primary.followers, func(known *progress) bool {
 			return known.grant.Node == grant.Node && known.grant.Since == grant.Since
 		})
-		follower := &progress{advancedAt: now}
+		follower := &progress{advancedAt: now, resentAt: -retryInterval}
 		switch {
 		case index >= 0:
 			follower = primary.followers[index]
@@ -157,7 +160,10 @@ func (r *Replica) HandleAck(from proto.NodeID, run proto.RunID, ack *proto.Ack) 
 	}
 	follower.received, follower.sent = ack.Received, max(follower.sent, ack.Received)
 	follower.check, follower.fetched = max(follower.check, ack.Check), ack.Fetched
-	if ack.Resend {
+	// A new learner asks twice: for its grant, and for the primary's first probe.
+	isRepeated := follower.streaming && ack.Received == follower.resentAfter && r.env.Now()-follower.resentAt < retryInterval
+	if ack.Resend && !isRepeated {
+		follower.resentAfter, follower.resentAt = ack.Received, r.env.Now()
 		follower.sent, follower.streaming = ack.Received, ack.DamagedThrough == 0
 		if !follower.streaming {
 			r.sendEntries(follower, ack.DamagedThrough, learnerWindow)

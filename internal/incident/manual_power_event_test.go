@@ -1,0 +1,23 @@
+package incident
+
+import (
+	"testing"
+
+	"github.com/pinecrest-freight/salvor/internal/sim"
+)
+
+func TestManualModeWaitsForToolAfterPowerCutOfWholeCluster(t *testing.T) {
+	// A variant is the number of nodes that start together with the metadata service.
+	runVariants(t, sim.Options{Manual: true}, map[string]int{"two nodes return": 2, "all nodes return": 3}, func(s *scenario, startedCount int) {
+		s.DeposeLeader(0)
+		s.cutPower(s.Nodes...)
+		s.Run(s.Config.Settings.IsolationTimeout)
+		s.ElectLeader()
+		s.startNodes(s.Nodes[:startedCount]...)
+		s.requireNever(2*s.Config.Settings.Lease, "a seal without the tool", func() bool { return s.GetRecord(0).Sealed })
+
+		s.waitForTool(s.startTool(""))
+		s.startNodes(s.Nodes...)
+		s.verifyLosslessRecovery()
+	})
+}
