@@ -54,6 +54,8 @@ type request struct {
 	admission admission
 	sendTime  time.Duration
 	timeout   time.Duration
+	// timeoutCount is the holder's when the request was sent.
+	timeoutCount int
 }
 
 type missingBlock struct {
@@ -170,7 +172,7 @@ func (m *Manager) sendRequest(p *pull, span *pendingSpan, h *holder, now time.Du
 	}
 	span.Count -= part.Count
 	p.inFlightCount++
-	p.requests = append(p.requests, &request{span: part, holder: h, admission: admission, sendTime: now, timeout: h.peer.timeout})
+	p.requests = append(p.requests, &request{span: part, holder: h, admission: admission, sendTime: now, timeout: h.peer.timeout, timeoutCount: h.timeoutCount})
 	m.host.SendBulk(h.node, &proto.BlockRequest{
 		ID: p.id, Partition: p.partition, File: p.file, First: part.First, Count: part.Count, Urgent: p.urgency == Recovery,
 	})
@@ -227,7 +229,8 @@ func (m *Manager) expireRequests(p *pull, now time.Duration) {
 		}
 		h := r.holder
 		h.peer.recordTimeout(r.timeout)
-		if h.answered {
+		// One outage expires every request that it met, some of them after the holder has returned.
+		if r.timeoutCount == h.timeoutCount {
 			*h = holder{node: h.node, peer: h.peer, timeoutCount: h.timeoutCount + 1}
 		}
 		m.endRequest(p, r)

@@ -180,6 +180,21 @@ func (m *Manager) verifyAndRepair(pool *workerPool, partition proto.PartitionID,
 			done(result, err)
 			return
 		}
-		m.repairBlocks(partition, file, result.bad, func(err error) { done(result, err) })
+		m.repairBlocksAnew(partition, file, result.bad, func(err error) { done(result, err) })
+	})
+}
+
+// repairBlocksAnew is repairBlocks, except that only an attempt that starts after this call leaves a block lost.
+// A running repair may give up on a holder that has returned since its last probe.
+func (m *Manager) repairBlocksAnew(partition proto.PartitionID, file proto.TableFile, blocks []int64, done func(error)) {
+	key := table.GetKey(partition, &file)
+	joined := slices.DeleteFunc(slices.Clone(blocks), func(block int64) bool { return m.repairWaiters[blockKey{key, block}] == nil })
+	m.repairBlocks(partition, file, blocks, func(err error) {
+		lost := slices.DeleteFunc(joined, func(block int64) bool { return !m.isLost(blockKey{key, block}) })
+		if err != nil || len(lost) == 0 {
+			done(err)
+		} else {
+			m.repairBlocks(partition, file, lost, done)
+		}
 	})
 }
