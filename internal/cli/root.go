@@ -54,6 +54,7 @@ Exit codes: 0 done; 1 failed or refused; 2 wrong usage; 3 the command ran, and n
 		newHistoryCommand(),
 		newCheckpointCommand(),
 		newScrubCommand(),
+		newInspectCommand(),
 		newQuarantineCommand(),
 		newDecommissionCommand(),
 	)

@@ -155,6 +155,21 @@ func (s *Store) CompleteFile(partition proto.PartitionID, file *proto.TableFile)
 // place of the blocks below it. It rewrites the bad copy of a mirrored block from the good one, and counts
 // those blocks in restoredCount.
 func (s *Store) VerifyBlocks(partition proto.PartitionID, file *proto.TableFile, span Span) (bad []int64, restoredCount int64, err error) {
+	bad, restored, err := s.verifySpan(partition, file, span, true)
+	return bad, int64(len(restored)), err
+}
+
+// FindBadBlocks is VerifyBlocks of the whole file without any write. It lists in degraded the mirrored blocks
+// that have one bad copy.
+func (s *Store) FindBadBlocks(partition proto.PartitionID, file *proto.TableFile) (bad, degraded []int64, err error) {
+	layout, err := NewLayout(file)
+	if err != nil {
+		return nil, nil, err
+	}
+	return s.verifySpan(partition, file, Span{Count: layout.BlockCount}, false)
+}
+
+func (s *Store) verifySpan(partition proto.PartitionID, file *proto.TableFile, span Span, restoresMirror bool) (bad, degraded []int64, err error) {
 	err = s.useFile(partition, file, false, func(h *handle) error {
 		if err := h.checkSpan(span); err != nil {
 			return err
@@ -168,9 +183,12 @@ func (s *Store) VerifyBlocks(partition proto.PartitionID, file *proto.TableFile,
 				bad = append(bad, AsCorruption(err).Block)
 				return nil
 			}
-			restored, err := v.restoreMirror(block, data, scratch)
-			if restored {
-				restoredCount++
+			offset, found, err := v.findBadCopy(block, scratch)
+			if found && restoresMirror {
+				_, err = h.file.WriteAt(data, offset)
+			}
+			if found && err == nil {
+				degraded = append(degraded, block)
 			}
 			return err
 		}
@@ -179,30 +197,29 @@ func (s *Store) VerifyBlocks(partition proto.PartitionID, file *proto.TableFile,
 				return err
 			}
 		}
-		if restoredCount > 0 {
+		if restoresMirror && len(degraded) > 0 {
 			return h.sync()
 		}
 		return nil
 	})
 	if corruption := AsCorruption(err); corruption != nil {
-		return []int64{corruption.Block}, 0, nil
+		return []int64{corruption.Block}, nil, nil
 	}
 	slices.Sort(bad)
-	return slices.Compact(bad), restoredCount, err
+	return slices.Compact(bad), degraded, err
 }
 
-// restoreMirror overwrites a bad copy of a mirrored block with its verified content, data.
-func (v *verifier) restoreMirror(block int64, data, scratch []byte) (restored bool, err error) {
+// findBadCopy returns the offset of the bad copy of a mirrored block whose other copy is valid.
+func (v *verifier) findBadCopy(block int64, scratch []byte) (offset int64, found bool, err error) {
 	if block < v.layout.mirrorStart {
-		return false, nil
+		return 0, false, nil
 	}
 	for _, offset := range v.layout.GetOffsets(block) {
-		if err = v.readCopy(block, offset, scratch); AsCorruption(err) != nil {
-			_, err = v.file.WriteAt(data, offset)
-			return err == nil, err
+		if err := v.readCopy(block, offset, scratch); AsCorruption(err) != nil {
+			return offset, true, nil
 		} else if err != nil {
-			return false, err
+			return 0, false, err
 		}
 	}
-	return false, nil
+	return 0, false, nil
 }

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/table"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+	"github.com/pinecrest-freight/salvor/internal/wal"
+)
+
+// InspectOptions configures Inspect.
+type InspectOptions struct {
+	// OpenMark returns the mark of the node that identity names.
+	OpenMark func(identity proto.Identity) (Mark, error)
+	// VerifyTables reads every block of every replica's checkpoint.
+	VerifyTables bool
+}
+
+// Inspection is the content of a data directory.
+type Inspection struct {
+	// Identity is the stored identity, or the zero Identity if it is missing or corrupt.
+	Identity proto.Identity
+	Log      wal.Replay
+	// Replicas is sorted by partition.
+	Replicas []InspectedReplica
+}
+
+// InspectedReplica is one copy of a partition.
+type InspectedReplica struct {
+	// Record is the newest record that the copy has stored, or nil.
+	Record *proto.Record
+	// Evidence is what the node would answer after a start. Epoch and Member.Node are 0, because the metadata
+	// service and the cluster file supply them.
+	Evidence proto.Evidence
+	// BadTables is empty unless InspectOptions.VerifyTables is set.
+	BadTables []BadTable
+}
+
+// BadTable is a table with damage. A missing file has its root block in BadBlocks.
+type BadTable struct {
+	// File is relative to the data directory.
+	File      string  `json:"file"`
+	BadBlocks []int64 `json:"bad_blocks"`
+	// DegradedBlocks lists the mirrored blocks that have one valid copy.
+	DegradedBlocks []int64 `json:"degraded_blocks"`
+}
+
+// offlineDriver is the Driver of a node that never runs. Only a truncation calls it, for its timestamp.
+type offlineDriver struct{ Driver }
+
+func (offlineDriver) GetWallTime() int64 { return 0 }
+
+// Inspect loads a data directory as Start does, and writes nothing to it.
+func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
+	fileSystem, logger := vfs.NewReadOnly(fileSystem), slog.New(slog.DiscardHandler)
+	identity, err := readIdentity(fileSystem, logger)
+	if err != nil {
+		return nil, err
+	}
+	mark, err := options.OpenMark(identity)
+	if err != nil {
+		return nil, fmt.Errorf("open the shared memory mark: %w", err)
+	}
+	inspection := &Inspection{Identity: identity}
+	nodeOptions := Options{ClusterID: identity.ClusterID, Address: proto.NodeAddress{Name: identity.Name}, FS: fileSystem, Mark: mark, Logger: logger}
+	n, err := load(offlineDriver{}, nodeOptions, func(visit func(wal.Record) error) (_ *wal.Log, _ wal.Replay, err error) {
+		inspection.Log, err = wal.Read(fileSystem, visit)
+		return &wal.Log{}, inspection.Log, err // A Log that is never synced only buffers its appends.
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer n.store.Close()
+	if identity.Version == 0 && len(n.replicas) == 0 {
+		return nil, errors.New("the directory has neither a node's identity nor its log")
+	}
+	for _, r := range n.replicas {
+		if inspection.Log.UnidentifiedLoss {
+			r.DiscardUnchainedEntries()
+		}
+		inspected := InspectedReplica{Record: r.GetRecord(), Evidence: r.GetEvidence(0, proto.Member{Generation: identity.Generation})}
+		if options.VerifyTables {
+			if inspected.BadTables, err = findBadTables(n.store, r.GetPartition(), r.GetManifest()); err != nil {
+				return nil, err
+			}
+		}
+		inspection.Replicas = append(inspection.Replicas, inspected)
+	}
+	return inspection, nil
+}
+
+func findBadTables(store *table.Store, partition proto.PartitionID, manifest *proto.Manifest) (badTables []BadTable, err error) {
+	for _, file := range manifest.Files {
+		key := table.GetKey(partition, &file)
+		found := BadTable{File: key.GetPath(store.GetPresence(key) != proto.FilePartial)}
+		if found.BadBlocks, found.DegradedBlocks, err = store.FindBadBlocks(partition, &file); err != nil {
+			return nil, fmt.Errorf("verify %s: %w", found.File, err)
+		}
+		if len(found.BadBlocks)+len(found.DegradedBlocks) > 0 {
+			badTables = append(badTables, found)
+		}
+	}
+	return badTables, nil
+}
