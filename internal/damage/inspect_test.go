@@ -1,0 +1,126 @@
+package damage
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/fault"
+	"github.com/pinecrest-freight/salvor/internal/inspect"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/sim"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+// recordEvidence stores each node's later answers about each partition in evidence.
+func (c *testCluster) recordEvidence(evidence map[[2]int]proto.Evidence) {
+	c.Filter = func(from, _ sim.Address, message proto.Message) sim.Fate {
+		if reply, isEvidence := message.(*proto.FenceReply); isEvidence {
+			for _, item := range reply.Evidence {
+				evidence[[2]int{int(from), int(item.Partition)}] = item
+			}
+		}
+		return sim.Deliver
+	}
+}
+
+// Manual recovery keeps the restarted nodes as they start, so that a diagnosis sees the same disks.
+func TestInspectionMatchesTheStartedNodes(t *testing.T) {
+	runSweep(t, 1000, 40, func(t *testing.T, index int) string {
+		c := startCluster(t, sim.Options{Seed: uint64(index), Partitions: 2, Manual: true})
+		c.putKeys(0, 16)
+		c.runTask(proto.TaskCheckpoint)
+		c.putKeys(8, 16+c.random.IntN(8))
+		for key := range 4 {
+			c.Send(c.getPrimary(proto.PartitionForKey([]byte(formatKey(key)), 2)).ID, proto.OperationSet, formatKey(key))
+		}
+		c.Run(time.Duration(c.random.IntN(2000)) * time.Microsecond)
+		c.DeposeLeader(0)
+		var inputs []inspect.Input
+		for _, target := range c.Nodes {
+			c.stopNode(target, restartKinds[1+c.random.IntN(3)])
+			_, err := target.Disk.Corrupt(fault.Corruption{Sectors: 1 << c.random.IntN(5), Mode: fault.Modes[c.random.IntN(3)], Files: "log", Seed: c.random.Uint64()})
+			require.NoError(t, err)
+			inputs = append(inputs, inspect.Input{Path: fmt.Sprint(target.ID), Inspection: c.inspectNode(target)})
+		}
+
+		answers := make(map[[2]int]proto.Evidence)
+		c.recordEvidence(answers)
+		c.ElectLeader()
+		c.Run(2 * time.Second)
+		c.startAll()
+		report, err := inspect.BuildReport(inputs, c.Config)
+		require.NoError(t, err)
+		outcome := "proven"
+		for _, provisional := range report.Partitions {
+			diagnosis := c.diagnose(provisional.ID)
+			for nodeIndex, input := range inputs {
+				for _, replica := range input.Replicas {
+					if answer := answers[[2]int{nodeIndex, int(provisional.ID)}]; replica.Evidence.Partition == provisional.ID {
+						answer.Epoch, answer.Member.Node = 0, 0
+						require.Equal(t, proto.Append(nil, &replica.Evidence), proto.Append(nil, &answer), "n%d: %+v, %+v", nodeIndex, replica.Evidence, answer)
+					}
+				}
+			}
+			// A log that has lost records may have lost a whole replica, or its record.
+			if slices.ContainsFunc(inputs, func(input inspect.Input) bool { return input.Log.UnidentifiedLoss }) {
+				outcome = "unidentified loss"
+				continue
+			}
+			require.Equal(t, diagnosis.Survivors, provisional.Survivors)
+			require.Equal(t, []any{diagnosis.Verdict, diagnosis.Rule, diagnosis.RecoveryPoint}, []any{provisional.Verdict, provisional.Rule, provisional.RecoveryPoint})
+			if diagnosis.Loss != nil {
+				require.Equal(t, diagnosis.Loss.Token, provisional.Loss.Token)
+				outcome = diagnosis.Verdict
+			}
+		}
+		return outcome
+	})
+}
+
+func TestInspectionListsBadBlocksAndMissingTables(t *testing.T) {
+	c, file := startLayeredCluster(t, 0)
+	c.cutPowerOfAll()
+	root := c.listBlockSectors(file, file.PayloadSize/file.BlockSize+1)
+	c.damageSectors(c.Nodes[0], append(c.listBlockSectors(file, 2), root[1]))
+	require.NoError(t, c.Nodes[1].Disk.FS().Remove(root[0].File))
+	rootBlock := root[0].Offset / vfs.SectorSize
+
+	for range 2 { // The first inspection must not restore the mirror.
+		bad := c.inspectNode(c.Nodes[0]).Replicas[0].BadTables
+		require.Len(t, bad, 1)
+		require.Equal(t, []any{root[0].File, []int64{2}, []int64{rootBlock}}, []any{bad[0].File, bad[0].BadBlocks, bad[0].DegradedBlocks})
+	}
+	require.Equal(t, []int64{rootBlock}, c.inspectNode(c.Nodes[1]).Replicas[0].BadTables[0].BadBlocks)
+	require.Empty(t, c.inspectNode(c.Nodes[2]).Replicas[0].BadTables)
+}
+
+func TestInspectionDecidesOnTheNewestRecord(t *testing.T) {
+	c := startCluster(t, sim.Options{})
+	c.putKeys(0, 3)
+	stale := c.listBackups(0)[0]
+	stale.Kill()
+	last := c.putKeys(3, 6)[2]
+	c.cutPowerOfAll()
+	decide := func(nodes ...*sim.Node) inspect.Partition {
+		var inputs []inspect.Input
+		for _, target := range nodes {
+			inputs = append(inputs, inspect.Input{Path: fmt.Sprint(target.ID), Inspection: c.inspectNode(target)})
+		}
+		report, err := inspect.BuildReport(inputs, nil)
+		require.NoError(t, err)
+		return report.Partitions[0]
+	}
+	all := decide(slices.SortedFunc(slices.Values(c.Nodes), func(a, b *sim.Node) int { return cmp.Compare(b.ID, a.ID) })...)
+	require.Equal(t, all, decide(c.Nodes...))
+	require.Equal(t, "two_witnesses", all.Rule)
+	require.Equal(t, last.Response.Decree, all.RecoveryPoint.Decree)
+
+	partial := decide(stale, c.getPrimary(0))
+	require.Equal(t, "unproven", partial.Verdict)
+	require.Equal(t, []string{fmt.Sprintf("#%d", c.listBackups(0)[1].ID)}, partial.WaitingFor)
+}
