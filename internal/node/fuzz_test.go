@@ -1,0 +1,189 @@
+package node
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+	"github.com/pinecrest-freight/salvor/internal/wal"
+)
+
+const testRun = proto.RunID(7)
+
+type absentMark struct{}
+
+func (absentMark) Load() (proto.RunID, wal.LSN) { return 0, 0 }
+func (absentMark) Store(proto.RunID, wal.LSN)   {}
+
+// queueDriver runs a node that has no peers, on one goroutine and with a stopped clock.
+type queueDriver struct {
+	Driver
+	node        *Node
+	events      []func()
+	responseIDs []uint64
+}
+
+func (d *queueDriver) Now() time.Duration      { return time.Second }
+func (d *queueDriver) GetWallTime() int64      { return 1 }
+func (d *queueDriver) Go(work, done func())    { d.events = append(d.events, work, done) }
+func (d *queueDriver) SendMeta(proto.Message)  {}
+func (d *queueDriver) IsCongested(uint64) bool { return false }
+func (d *queueDriver) Exit(err error)          { panic(err) }
+
+func (d *queueDriver) RequestSync() {
+	d.events = append(d.events, func() {
+		prepared, more, err := d.node.SyncLog()
+		if d.node.HandleSynced(prepared, err); more {
+			d.RequestSync()
+		}
+	})
+}
+
+func (d *queueDriver) SendClient(_ uint64, message proto.Message) {
+	for _, response := range message.(*proto.ResponseBatch).Responses {
+		d.responseIDs = append(d.responseIDs, response.ID)
+	}
+}
+
+func (d *queueDriver) runUntilIdle() {
+	for d.node.Flush(); len(d.events) > 0; d.node.Flush() {
+		event := d.events[0]
+		d.events = d.events[1:]
+		event()
+	}
+}
+
+func newTestOptions() Options {
+	settings := config.DefaultSettings()
+	settings.LogSize, settings.CacheSize = 256<<10, 256<<10
+	return Options{PartitionCount: 2, Settings: settings, FS: vfs.NewMemory(), Mark: absentMark{}, NewRun: testRun, Logger: slog.New(slog.DiscardHandler)}
+}
+
+// newPrimaryRecord makes testRun the primary of partition 0, with no backup to wait for.
+func newPrimaryRecord() *proto.Record {
+	return &proto.Record{
+		Epoch: 1, Ballot: 1, Seals: []proto.Seal{{}}, DecreeLimit: 1 << 40, Copies: []proto.Copy{{Role: proto.RolePrimary, Run: testRun}},
+	}
+}
+
+func startPrimary(t *testing.T) *queueDriver {
+	driver := &queueDriver{}
+	var err error
+	driver.node, err = Start(driver, newTestOptions())
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, driver.node.Close()) })
+	driver.runUntilIdle()
+	driver.node.HandleMetaMessage(&proto.Registered{Run: testRun, Generation: 1})
+	driver.node.HandleMetaMessage(&proto.Assignment{Run: testRun, Renewal: 1, Records: []*proto.Record{newPrimaryRecord()}})
+	driver.runUntilIdle()
+	require.True(t, driver.node.HasLease())
+	require.Equal(t, proto.RolePrimary, driver.node.GetReplica(0).GetRole())
+	return driver
+}
+
+// Each batch runs twice: against the memory table, and against the table that it produced.
+func FuzzHandleRequests(f *testing.F) {
+	for _, key := range []string{"", "d", "a"} { // The last belongs to partition 1.
+		batch := &proto.RequestBatch{}
+		for index, operation := range []proto.Operation{
+			proto.OperationGet, proto.OperationScan, proto.OperationDelete, proto.OperationExists, proto.OperationSet,
+		} {
+			batch.Requests = append(batch.Requests, proto.Request{ID: uint64(index), Operation: operation, Key: []byte(key), Value: []byte("value"), Limit: 1})
+		}
+		f.Add(proto.Append(nil, batch))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		batch := &proto.RequestBatch{}
+		if proto.Decode(data, batch) != nil {
+			return
+		}
+		driver := startPrimary(t)
+		var expectedIDs []uint64
+		for range 2 {
+			for _, request := range batch.Requests {
+				expectedIDs = append(expectedIDs, request.ID)
+			}
+			driver.node.HandleRequests(1, batch)
+			driver.runUntilIdle()
+			r := driver.node.GetReplica(0)
+			r.RequestCheckpoint()
+			driver.runUntilIdle()
+			driver.node.Tick()
+			driver.runUntilIdle()
+			require.False(t, r.HasUnflushedWrites(r.GetLastDecree()))
+		}
+		require.Equal(t, slices.Sorted(slices.Values(expectedIDs)), slices.Sorted(slices.Values(driver.responseIDs)))
+		require.Zero(t, driver.node.clients.pendingBytes)
+	})
+}
+
+func encodeSeedHeaders() (data []byte) {
+	manifest := &proto.Manifest{Position: proto.Position{Ballot: 1, Decree: 2}, Files: []proto.TableFile{{Size: 4096}}}
+	headers := []*proto.LogHeader{{Record: newPrimaryRecord()}}
+	var previous proto.Digest
+	for decree := range proto.Decree(5) {
+		entry := proto.Entry{Ballot: 1, Decree: decree + 1, Kind: proto.EntrySet, Key: []byte("key")}
+		if decree == 2 {
+			entry.Kind, entry.Key = proto.EntryInstall, proto.Append(nil, manifest)
+		}
+		entry.Digest = entry.ComputeDigest(0, previous)
+		headers, previous = append(headers, &proto.LogHeader{Entry: &proto.EntryHeader{Entry: entry, Committed: decree}}), entry.Digest
+	}
+	headers = append(headers,
+		&proto.LogHeader{State: &proto.ReplicaState{Promised: 2, Manifest: &proto.Manifest{}, Committed: 3}},
+		&proto.LogHeader{Truncation: &proto.Truncation{Keep: 4}},
+	)
+	for _, header := range headers {
+		data = proto.Append(data, header)
+	}
+	return data
+}
+
+// headers is a sequence of encoded log headers, and bit i of damagedMask marks record i as damaged.
+func FuzzReplayHeaders(f *testing.F) {
+	f.Add(encodeSeedHeaders(), uint64(0))
+	f.Add(encodeSeedHeaders(), uint64(0b10100))
+	f.Fuzz(func(t *testing.T, headers []byte, damagedMask uint64) {
+		n, err := load(&queueDriver{}, newTestOptions(), func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error) {
+			var replay wal.Replay
+			for len(headers) > 0 {
+				rest, err := msgp.Skip(headers)
+				if err != nil {
+					rest = nil
+				}
+				record := wal.Record{LSN: replay.LastLSN + 1, Header: headers[:len(headers)-len(rest)], Damaged: damagedMask>>replay.LastLSN&1 == 1}
+				if err := visit(record); err != nil {
+					return nil, replay, err
+				}
+				headers, replay.LastLSN = rest, record.LSN
+			}
+			return &wal.Log{}, replay, nil
+		})
+		if err != nil {
+			return
+		}
+		defer n.Close()
+		for _, r := range n.replicas {
+			r.DiscardUnchainedEntries()
+			evidence := r.GetEvidence(0, proto.Member{})
+			previous := evidence.Checkpoint.Decree
+			for _, span := range evidence.Spans {
+				require.True(t, previous < span.First && span.First <= span.Last.Decree, "%+v", evidence)
+				previous = span.Last.Decree
+			}
+			require.LessOrEqual(t, evidence.Committed.Decree, previous)
+			for _, record := range r.AppendLiveRecords(nil, n.log.appended+1) {
+				_, partition, err := new(headerDecoder).decode(record.Header)
+				require.NoError(t, err)
+				require.Equal(t, r.GetPartition(), partition)
+			}
+		}
+	})
+}
