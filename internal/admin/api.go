@@ -18,11 +18,14 @@ const (
 	PathRecover          = "/v1/recover"           // Takes an optional Partition. Returns Recovery.
 	PathApprove          = "/v1/approve"           // Takes Partition, Token and Operator. Returns Recovery.
 	PathHistory          = "/v1/history"           // Takes Partition. Returns History.
+	PathTimings          = "/v1/timings"           // Returns Timings.
 	PathCheckpoint       = "/v1/checkpoint"        // Takes TaskID. Returns TaskState.
 	PathScrub            = "/v1/scrub"             // Takes TaskID. Returns TaskState.
 	PathQuarantineList   = "/v1/quarantine/list"   // Returns QuarantineList.
 	PathQuarantineExport = "/v1/quarantine/export" // Takes Node, Name and Cursor. Returns QuarantinePage.
 	PathRebuildMeta      = "/v1/meta/rebuild"      // Takes the Nodes that are gone for good. Returns MetaRebuild.
+	PathCheckStop        = "/v1/ok-to-stop"        // Takes Nodes. Returns StopCheck.
+	PathDrain            = "/v1/drain"             // Takes Node. Returns DrainState.
 	PathDecommission     = "/v1/decommission"      // Takes Nodes. Returns an empty object.
 )
 
@@ -121,6 +124,50 @@ type MetaRebuild struct {
 	Complete int `json:"complete"`
 	// Incomplete partitions have a wiped or absent copy, and need an approval.
 	Incomplete int `json:"incomplete"`
+}
+
+// Timings tells when each node and each partition last passed the stages of a recovery under this leader.
+// Times are Unix nanoseconds, and 0 for a stage that was not passed.
+type Timings struct {
+	Nodes      []NodeTiming      `json:"nodes"`
+	Partitions []PartitionTiming `json:"partitions"`
+}
+
+// NodeTiming is the start of a node's current run.
+type NodeTiming struct {
+	Name       string `json:"name"`
+	Started    int64  `json:"started"`
+	Replayed   int64  `json:"replayed"`
+	Registered int64  `json:"registered"`
+}
+
+// PartitionTiming is a partition's last recovery.
+type PartitionTiming struct {
+	// Fenced is when the last of the deciding fences was sent.
+	Fenced  int64 `json:"fenced"`
+	Decided int64 `json:"decided"`
+	// DecideTime is the duration of the decision.
+	DecideTime int64 `json:"decide_time"`
+	Sealed     int64 `json:"sealed"`
+	Assembled  int64 `json:"assembled"`
+	Opened     int64 `json:"opened"`
+}
+
+// StopCheck tells whether nodes can stop without making a partition unwritable.
+type StopCheck struct {
+	OK bool `json:"ok"`
+	// AtRisk lists the partitions that would lack two working replicas.
+	AtRisk []proto.PartitionID `json:"at_risk"`
+	// WaitingFor names their other copies that are down, silent, draining or catching up.
+	WaitingFor []string `json:"waiting_for"`
+}
+
+// DrainState is the progress of a drain. Callers repeat the request until Done is set.
+type DrainState struct {
+	StopCheck
+	// RoleCount is the number of roles that the node still holds.
+	RoleCount int  `json:"roles"`
+	Done      bool `json:"done"`
 }
 
 // TaskState is the state of a task on all live nodes.

@@ -67,3 +67,27 @@ func (c *Client) Decommission(ctx context.Context, nodes []string) error {
 func (c *Client) RebuildMeta(ctx context.Context, goneNodes []string) (*MetaRebuild, error) {
 	return callLeader[MetaRebuild](ctx, c, PathRebuildMeta, Request{Nodes: goneNodes})
 }
+
+// GetTimings returns the times of the stages of the last recoveries.
+func (c *Client) GetTimings(ctx context.Context) (*Timings, error) {
+	return callLeader[Timings](ctx, c, PathTimings, Request{})
+}
+
+// CheckStop tells whether every partition would stay writable without nodes.
+func (c *Client) CheckStop(ctx context.Context, nodes []string) (*StopCheck, error) {
+	return callLeader[StopCheck](ctx, c, PathCheckStop, Request{Nodes: nodes})
+}
+
+// Drain polls until node is safe to stop and holds no role, or ctx ends. It calls progress with each state.
+func (c *Client) Drain(ctx context.Context, node string, progress func(*DrainState)) (*DrainState, error) {
+	for {
+		state, err := callLeader[DrainState](ctx, c, PathDrain, Request{Node: node})
+		if err != nil || state.Done {
+			return state, err
+		}
+		progress(state)
+		if err := waitForDuration(ctx, pollInterval); err != nil {
+			return nil, err
+		}
+	}
+}

@@ -110,6 +110,9 @@ func printDrillRecovery(table io.Writer, recovery *drill.Recovery) {
 	} else {
 		fmt.Fprintln(table, "Time to writable\tnot reached")
 	}
+	for _, stage := range recovery.Stages {
+		fmt.Fprintf(table, "  stage: %s\tp50 %.3f ms, p99 %.3f ms\n", stage.Name, 1000*stage.P50, 1000*stage.P99)
+	}
 	if recovery.TimeToThreeCopies != nil {
 		fmt.Fprintf(table, "Time to three copies\t%.3f s\n", *recovery.TimeToThreeCopies)
 	} else {

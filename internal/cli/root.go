@@ -56,6 +56,8 @@ Exit codes: 0 done; 1 failed or refused; 2 wrong usage; 3 the command ran, and n
 		newScrubCommand(),
 		newInspectCommand(),
 		newQuarantineCommand(),
+		newOKToStopCommand(),
+		newDrainCommand(),
 		newDecommissionCommand(),
 	)
 	addGroup(root, "Run a cluster:",

@@ -102,6 +102,8 @@ type Settings struct {
 	ReplaceLoneAfter time.Duration `yaml:"replace_lone_after"`
 	// ReplaceAfter is how long a partition with two live copies waits for the third node to return.
 	ReplaceAfter time.Duration `yaml:"replace_after"`
+	// SyncRate bounds the sustained group commits per second of a node's log.
+	SyncRate int `yaml:"sync_rate"`
 	// LogSize is the size of a node's log above which its oldest segments are reclaimed.
 	LogSize ByteSize `yaml:"log_size"`
 	// MemoryTableSize is the size of a node's entries without a checkpoint above which it flushes them.
@@ -118,6 +120,7 @@ func DefaultSettings() Settings {
 		ProgressInterval: 5 * time.Second,
 		ReplaceLoneAfter: time.Minute,
 		ReplaceAfter:     10 * time.Minute,
+		SyncRate:         1000,
 		LogSize:          256 << 20,
 		MemoryTableSize:  96 << 20,
 		CacheSize:        64 << 20,

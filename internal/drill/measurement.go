@@ -34,6 +34,8 @@ type measurement struct {
 	// background runs the prober, and sets healthyTime. Both end with the script's context.
 	background  sync.WaitGroup
 	healthyTime time.Time
+	// timings is taken when every partition is healthy.
+	timings *admin.Timings
 }
 
 // waitUntilSettled returns the partitions once the metadata service has acted on every stopped node.
@@ -94,6 +96,7 @@ func (d *drill) beginMeasurement(ctx context.Context) error {
 	m.background.Go(func() {
 		if d.admin.WaitUntilHealthy(ctx) == nil {
 			m.healthyTime = time.Now()
+			m.timings, _ = d.admin.GetTimings(ctx) // Without them the report has no stages.
 		}
 	})
 	return nil

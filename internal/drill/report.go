@@ -57,6 +57,7 @@ type Recovery struct {
 	ProbeResolution float64 `json:"probe_resolution_seconds"`
 	// TimeToThreeCopies is nil if not every partition became healthy.
 	TimeToThreeCopies *float64 `json:"time_to_three_copies_seconds"`
+	Stages            []Stage  `json:"stages"`
 }
 
 // Writable holds the times to writable, in seconds.
@@ -108,6 +109,7 @@ func (d *drill) completeReport(ctx context.Context, historyPath string) error {
 	}
 	if d.measurement != nil {
 		report.Recovery = d.summarizeRecovery(file.Operations)
+		report.Recovery.Stages = d.summarizeStages()
 	}
 	report.addFailure(d.addFinalStatus(ctx))
 	report.addFailure(d.findCrash())

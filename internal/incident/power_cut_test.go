@@ -91,6 +91,7 @@ func TestIncident22SameTornEntryEverywhereIsNoDamage(t *testing.T) {
 	const frameSectorCount = 24
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		lastWrite := s.writeKey()
+		s.Run(s.Config.Settings.Lease) // Each node stores the newest revision with a later heartbeat.
 		s.SetValueSize((frameSectorCount - 1) * vfs.SectorSize)
 		var pending *sim.Call
 		// The first mutation writes the frame, and the second would sync it.

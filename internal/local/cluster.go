@@ -134,7 +134,7 @@ func (c *Cluster) createFiles(options Options, registry *portRegistry) error {
 	rackCount := cmp.Or(options.Racks, config.DefaultRackCount)
 	c.Config = config.NewCluster(cmp.Or(options.Partitions, DefaultPartitionCount))
 	c.Config.Recovery = cmp.Or(options.Recovery, config.RecoveryAuto)
-	c.Config.Settings = c.Config.Settings.ApplyOverrides(options.Settings)
+	c.Config.Settings = shareMachine(c.Config.Settings, nodeCount).ApplyOverrides(options.Settings)
 	if err := config.CheckCounts(metaCount, nodeCount, rackCount); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
@@ -195,4 +195,19 @@ func acquireLock(directory string) (io.Closer, error) {
 		return nil, fmt.Errorf("lock %s: %w", directory, err)
 	}
 	return file, nil
+}
+
+// What the nodes of one machine get between them.
+const (
+	machineSyncRate = 12_000
+	machineLogSize  = 16 << 30
+)
+
+// shareMachine lowers the settings that assume a machine for each node.
+func shareMachine(settings config.Settings, nodeCount int) config.Settings {
+	nodeCount = max(nodeCount, 1)
+	settings.SyncRate = max(1, min(settings.SyncRate, machineSyncRate/nodeCount))
+	settings.LogSize = min(settings.LogSize, config.ByteSize(machineLogSize/nodeCount)>>20<<20)
+	settings.MemoryTableSize = min(settings.MemoryTableSize, settings.LogSize*3/8>>20<<20)
+	return settings
 }

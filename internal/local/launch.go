@@ -86,10 +86,26 @@ func (c *Cluster) launchProcess(name string) error {
 	if err != nil {
 		return fmt.Errorf("launch %s: %w", c.executable, err)
 	}
+	if _, isNode := c.Config.FindNode(name); isNode && len(c.Config.Nodes) > maxEqualPriorityNodeCount {
+		lowerPriority(pid)
+	}
 	if err := c.writePIDFile(name, pid); err != nil {
 		return errors.Join(err, syscall.Kill(pid, syscall.SIGKILL))
 	}
 	return nil
+}
+
+const (
+	// With more nodes than maxEqualPriorityNodeCount, the metadata leader and the clients would each get a
+	// fraction of a core whenever the nodes are busy, so the nodes run at nodeNiceness.
+	maxEqualPriorityNodeCount = 64
+	nodeNiceness              = 15
+)
+
+// lowerPriority lowers the priority of a process and of its scheduler autogroup. A refusal only costs speed.
+func lowerPriority(pid int) {
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, nodeNiceness)
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", pid), fmt.Append(nil, nodeNiceness), 0)
 }
 
 func (c *Cluster) buildCommand(name string) (arguments, environment []string) {

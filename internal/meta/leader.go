@@ -15,6 +15,14 @@ const (
 	settleTimeout = 300 * time.Millisecond
 	// bootstrapTimeout is how long a new cluster waits for every node before it creates the partitions.
 	bootstrapTimeout = 10 * time.Second
+	// maxProposalCount bounds the Raft entries in flight. Work that arrives meanwhile shares the next one.
+	maxProposalCount = 2
+	// maxPlanCount bounds the partitions that one flush plans, so that heartbeats never wait long.
+	maxPlanCount = 4096
+	// While massRecoveryCount partitions are on their way to being writable, the third copies of writable
+	// ones wait, for at most maxDeferral.
+	massRecoveryCount = 256
+	maxDeferral       = 3 * time.Second
 )
 
 // Leader is the volatile state of one leadership. Everything in it can be lost: nodes repeat their requests,
@@ -33,8 +41,14 @@ type Leader struct {
 	// dirty lists the partitions to plan at the next flush, and timers those to plan later.
 	dirty  []proto.PartitionID
 	timers timerHeap
-	// command is the next Raft entry.
-	command Command
+	// advancingCount counts the partitions with advancing set. deferred lists those that wait for it to fall.
+	advancingCount int
+	deferred       []proto.PartitionID
+	// calmAt is when advancingCount was last below massRecoveryCount.
+	calmAt time.Duration
+	// command is the next Raft entry, and proposals holds those in flight.
+	command   Command
+	proposals []*Command
 	// outgoing lists the sessions that have something to send.
 	outgoing []*session
 
@@ -75,11 +89,12 @@ type partitionState struct {
 	// lostBlocksUntil is when the last report of lost blocks expires.
 	lostBlocksUntil time.Duration
 	approval        *approval
+	stages          stageTimes
 }
 
 func newLeader(service *Service, term, stamp uint64) *Leader {
 	now := service.driver.Now()
-	l := &Leader{Service: service, term: term, stamp: stamp, now: now, startedAt: now, tickedAt: now}
+	l := &Leader{Service: service, term: term, stamp: stamp, now: now, startedAt: now, tickedAt: now, calmAt: now}
 	l.halted, l.bootstrapped = service.state.Rollback != "", len(service.state.Partitions) > 0
 	for node := range max(len(service.cluster.Nodes), len(service.state.Nodes)) {
 		l.getSession(proto.NodeID(node))
@@ -121,6 +136,9 @@ func (l *Leader) handleApplied(command *Command) {
 	for _, node := range command.Decommissions {
 		l.markNodeDirty(l.getSession(node))
 	}
+	for _, address := range command.Drains {
+		l.markNodeDirty(l.getSession(address.Node))
+	}
 	for _, change := range command.Changes {
 		l.handleRecordChanged(l.getRecord(change.Record.Partition))
 	}
@@ -129,7 +147,7 @@ func (l *Leader) handleApplied(command *Command) {
 		l.partitions[change.Partition].proposed = false
 		l.markDirty(change.Partition)
 		if server := record.FindServer(); server != nil {
-			l.scheduleAssignment(l.getSession(server.Node))
+			l.scheduleRecord(l.getSession(server.Node), change.Partition)
 		}
 	}
 }
@@ -141,13 +159,14 @@ func (l *Leader) handleRecordChanged(record *proto.Record) {
 	}
 	state := &l.partitions[record.Partition]
 	state.proposed, state.round, state.changedAt = false, nil, l.now
+	state.stages.noteRecord(record, l.now)
 	l.markDirty(record.Partition)
 	for _, holder := range record.Copies {
 		session := l.getSession(holder.Node)
 		if index, found := slices.BinarySearch(session.partitions, record.Partition); !found {
 			session.partitions = slices.Insert(session.partitions, index, record.Partition)
 		}
-		l.scheduleAssignment(session)
+		l.scheduleRecord(session, record.Partition)
 	}
 }
 
@@ -163,7 +182,7 @@ func (l *Leader) tick() {
 		}
 	}
 	if l.now >= l.nextProgressAt && !l.halted {
-		l.command.Progress, l.progress = l.progress, nil
+		l.command.Progress, l.progress = append(l.command.Progress, l.progress...), nil
 		l.nextProgressAt = l.now + l.cluster.Settings.ProgressInterval/5
 	}
 }
@@ -175,22 +194,11 @@ func (l *Leader) flush() {
 		l.settled = waited >= bootstrapTimeout || l.bootstrapped && waited >= settleTimeout ||
 			!slices.ContainsFunc(l.sessions, func(s *session) bool { return !s.live })
 	}
-	if l.settled && !l.halted {
-		if !l.bootstrapped {
-			l.createPartitions()
+	if len(l.proposals) < maxProposalCount {
+		if l.settled && !l.halted {
+			l.planDirty()
 		}
-		for _, partition := range l.dirty {
-			l.partitions[partition].dirty = false
-			l.plan(partition)
-			l.routes.markChanged(partition)
-		}
-		l.dirty = l.dirty[:0]
-	}
-	if command := &l.command; command.Rollback != "" || command.Rebuild != nil ||
-		len(command.Registrations)+len(command.Decommissions)+len(command.Changes)+len(command.Limits)+len(command.Progress) > 0 {
-		command.Stamp = l.stamp
-		l.driver.Propose(l.term, encodeVersioned(command))
-		*command = Command{}
+		l.proposeCommand()
 	}
 	l.advanceOperations()
 	l.startRenewals()
@@ -198,6 +206,48 @@ func (l *Leader) flush() {
 		l.flushSession(session)
 	}
 	l.outgoing = l.outgoing[:0]
+}
+
+func (l *Leader) planDirty() {
+	if !l.bootstrapped {
+		l.createPartitions()
+	}
+	if l.advancingCount < massRecoveryCount {
+		l.calmAt = l.now
+	}
+	if !l.isRecoveringMany() {
+		for _, partition := range l.deferred {
+			l.markDirty(partition)
+		}
+		l.deferred = l.deferred[:0]
+	}
+	count := min(len(l.dirty), maxPlanCount)
+	for _, partition := range l.dirty[:count] {
+		state := &l.partitions[partition]
+		wasAdvancing := state.advancing
+		state.dirty = false
+		if l.plan(partition); state.advancing && !wasAdvancing {
+			l.advancingCount++
+		} else if wasAdvancing && !state.advancing {
+			l.advancingCount--
+		}
+		l.routes.markChanged(partition)
+	}
+	l.dirty = l.dirty[count:]
+}
+
+func (l *Leader) isRecoveringMany() bool {
+	return l.advancingCount >= massRecoveryCount && l.now-l.calmAt < maxDeferral
+}
+
+func (l *Leader) proposeCommand() {
+	if command := &l.command; command.Rollback == "" && command.Rebuild == nil &&
+		len(command.Registrations)+len(command.Decommissions)+len(command.Drains)+len(command.Changes)+len(command.Limits)+len(command.Progress) == 0 {
+		return
+	}
+	command := l.command
+	command.Stamp, l.command, l.proposals = l.stamp, Command{}, append(l.proposals, &command)
+	l.driver.Propose(l.term, encodeVersioned(&command))
 }
 
 // createPartitions proposes each partition as sealed at the empty history, from where it opens like any other.

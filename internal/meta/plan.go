@@ -19,8 +19,7 @@ func (l *Leader) handleChangeRequest(session *session, request proto.ChangeReque
 	record, state := l.getRecord(request.Partition), &l.partitions[request.Partition]
 	sender := record.FindCopy(session.node)
 	if sender == nil {
-		session.formerRecords = append(session.formerRecords, request.Partition)
-		l.scheduleAssignment(session)
+		l.scheduleRecord(session, request.Partition) // The node has yet to learn that its copy is gone.
 		return
 	}
 	if sender.Run != l.getRun(session.node) || request.Ballot != record.Ballot {
@@ -99,7 +98,7 @@ func (l *Leader) getActiveServer(partition proto.PartitionID) *proto.Copy {
 
 // isAdvancing reports whether partition lacks a primary and may get further without another node.
 func (l *Leader) isAdvancing(partition proto.PartitionID) bool {
-	return l.partitions[partition].advancing || !l.settled
+	return l.partitions[partition].advancing || l.partitions[partition].dirty || !l.settled
 }
 
 // mayRecover reports whether a dead partition may be recovered now.

@@ -13,7 +13,7 @@ const targetRetryInterval = 2 * time.Second
 
 // isAvailable reports whether node can join a write set and stay in it.
 func (l *Leader) isAvailable(node proto.NodeID) bool {
-	return l.canStoreEntries(node) && !l.state.GetNode(node).Decommissioned
+	return l.canStoreEntries(node) && !l.state.GetNode(node).Decommissioned && !l.isDraining(node)
 }
 
 // removeCopies forgets the copies that are deleted, or without a role on a dead, decommissioned node. It reports whether
@@ -21,11 +21,13 @@ func (l *Leader) isAvailable(node proto.NodeID) bool {
 func (l *Leader) removeCopies(next *proto.Record) bool {
 	count := len(next.Copies)
 	next.Copies = slices.DeleteFunc(next.Copies, func(holder proto.Copy) bool {
-		if holder.Role == proto.RoleRetired && l.partitions[next.Partition].findRequest(proto.ChangeDeleted, &holder) != nil {
-			return true
-		}
 		session := l.getSession(holder.Node)
-		return holder.Role == proto.RoleNone && l.state.GetNode(holder.Node).Decommissioned && !session.live && !session.presumed
+		isGone := holder.Role == proto.RoleRetired && l.partitions[next.Partition].findRequest(proto.ChangeDeleted, &holder) != nil ||
+			holder.Role == proto.RoleNone && l.state.GetNode(holder.Node).Decommissioned && !session.live && !session.presumed
+		if index, found := slices.BinarySearch(session.partitions, next.Partition); isGone && found {
+			session.partitions = slices.Delete(session.partitions, index, index+1)
+		}
+		return isGone
 	})
 	return len(next.Copies) < count
 }

@@ -50,7 +50,7 @@ func (l *Leader) planOpen(record *proto.Record) {
 		if l.haveOutlived(record.Partition, append(healthy, primary), failedAt) {
 			l.dropBackups(record, failed, "the backup "+reason)
 		}
-	case l.planLearners(record), l.planLimit(record, primary):
+	case l.planDrain(record), l.planLearners(record), l.planLimit(record, primary):
 	case l.needsHandoff(record, primary):
 		l.planRecovery(record, "planned handoff to the preferred primary")
 	}
@@ -126,6 +126,10 @@ func (l *Leader) planLearners(record *proto.Record) bool {
 	if memberCount == len(record.Copies) && memberCount == proto.ReplicaCount {
 		return false
 	}
+	if l.isRecoveringMany() {
+		l.deferred = append(l.deferred, record.Partition)
+		return false
+	}
 
 	next, changed := newEpoch(record), false
 	var event *Event
@@ -134,7 +138,7 @@ func (l *Leader) planLearners(record *proto.Record) bool {
 		if holder.Role != proto.RoleLearner {
 			continue
 		}
-		if cause, _ := l.findFailure(state, holder); cause != "" || memberCount >= proto.ReplicaCount {
+		if cause, _ := l.findFailure(state, holder); cause != "" || memberCount >= proto.ReplicaCount || l.isDraining(holder.Node) {
 			*holder, changed = proto.Copy{Node: holder.Node}, true
 		} else if state.findRequest(proto.ChangePromote, holder) != nil {
 			holder.Role, changed = proto.RoleBackup, true
@@ -171,7 +175,7 @@ func (l *Leader) planLimit(record *proto.Record, primary *proto.Copy) bool {
 // needsHandoff reports whether a healthy partition's primary should give way to a preferred backup.
 func (l *Leader) needsHandoff(record *proto.Record, primary *proto.Copy) bool {
 	preferred := slices.IndexFunc(record.Copies, func(holder proto.Copy) bool {
-		return (holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup) && !l.state.GetNode(holder.Node).Decommissioned
+		return (holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup) && !l.state.GetNode(holder.Node).Decommissioned && !l.isDraining(holder.Node)
 	})
 	if preferred < 0 || record.Copies[preferred].Node == primary.Node || len(record.WriteSet) < proto.ReplicaCount {
 		return false

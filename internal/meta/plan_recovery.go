@@ -88,6 +88,7 @@ func (l *Leader) collectEvidence(record *proto.Record, reason string) (decision 
 		if index < 0 {
 			index = len(round.answers)
 			round.answers = append(round.answers, answer{node: holder.Node, run: l.getRun(holder.Node), firstSentAt: l.now, sentAt: l.now - fenceRetryInterval})
+			state.stages.fencedAt = l.now
 		}
 		asked := &round.answers[index]
 		if asked.evidence != nil {
@@ -102,7 +103,10 @@ func (l *Leader) collectEvidence(record *proto.Record, reason string) (decision 
 		}
 		waiting, incomplete = !l.hasPassed(record.Partition, asked.firstSentAt+evidenceTimeout) || waiting, true
 	}
-	return recovery.Decide(record, l.state.Partitions[record.Partition].Committed, evidence), waiting, incomplete
+	start := l.driver.Now()
+	decision = recovery.Decide(record, l.state.Partitions[record.Partition].Committed, evidence)
+	state.stages.decidedAt, state.stages.decideTime = start, l.driver.Now()-start
+	return decision, waiting, incomplete
 }
 
 // planRecovery fences an open record, and seals it as soon as the evidence proves where its history ends.

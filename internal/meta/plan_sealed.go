@@ -85,7 +85,7 @@ func (l *Leader) planSealed(record *proto.Record) {
 // record. The lone reader comes first, because then no lease has to end.
 func (l *Leader) rankPrimary(state *partitionState, holder *proto.Copy) int {
 	switch {
-	case holder.Run == state.avoidPrimary && holder.Role != proto.RoleReader || l.state.GetNode(holder.Node).Decommissioned:
+	case holder.Run == state.avoidPrimary && holder.Role != proto.RoleReader || l.state.GetNode(holder.Node).Decommissioned || l.isDraining(holder.Node):
 		return 2
 	case holder.Role == proto.RoleReader:
 		return 0
@@ -141,6 +141,6 @@ func (l *Leader) proposeOpen(record *proto.Record, writable []*proto.Copy) {
 	}
 	next.Sealed, next.Ballot, next.LeaseHolders = false, l.issueBallot(record), nil
 	next.DecreeLimit = max(record.LastSeal().Position.Decree, record.LostThrough) + proto.MinDecreeLead
-	state.proven, state.provenBy, state.avoidPrimary = false, nil, 0
+	state.proven, state.provenBy, state.avoidPrimary, state.stages.assembledAt = false, nil, 0, l.now
 	l.propose(next, &Event{Kind: EventOpen, Reason: "the write set holds the sealed position"})
 }

@@ -30,7 +30,7 @@ func (l *Leader) Recover(partition *proto.PartitionID, done func(admin.Recovery,
 			l.markDirty(id)
 		}
 	}
-	isInProgress := func(id proto.PartitionID) bool { return l.partitions[id].awaited && l.partitions[id].advancing }
+	isInProgress := func(id proto.PartitionID) bool { return l.partitions[id].awaited && l.isAdvancing(id) }
 	// Flushes are frequent, so the scan resumes where it last found work.
 	next := first
 	l.startOperation(recoverTimeout, &operation{

@@ -58,7 +58,10 @@ func (s *Service) GetLeader() *Leader { return s.leader }
 // Apply executes a committed command.
 func (s *Service) Apply(revision proto.Revision, data []byte) error {
 	command := &Command{}
-	if err := decodeVersioned(data, command); err != nil {
+	if s.leader != nil {
+		// A leader applies exactly its own proposals, in order, so it need not decode them.
+		command, s.leader.proposals = s.leader.proposals[0], s.leader.proposals[1:]
+	} else if err := decodeVersioned(data, command); err != nil {
 		return fmt.Errorf("raft entry %d: %w", revision.Index, err)
 	}
 	s.state.apply(revision, command)
@@ -68,6 +71,7 @@ func (s *Service) Apply(revision proto.Revision, data []byte) error {
 	if leader := s.leader; command.Rebuild != nil && leader != nil {
 		s.BecomeFollower()
 		s.BecomeLeader(leader.term, leader.stamp)
+		s.leader.proposals = leader.proposals
 	} else if command.Rebuild != nil {
 		s.markAllRoutes()
 	} else if s.leader != nil {

@@ -23,7 +23,7 @@ const (
 // session is the leader's view of one node's registered run.
 type session struct {
 	node proto.NodeID
-	// partitions lists, in order, the partitions that have or had a copy on the node.
+	// partitions lists, in order, the partitions that have a copy on the node.
 	partitions []proto.PartitionID
 
 	// live is set from the run's first message until expiresAt. presumed is set instead for a run that the
@@ -46,6 +46,8 @@ type session struct {
 	waiters []proto.PartitionID
 	// registering is the run whose registration is in flight.
 	registering proto.RunID
+	// drainingRun is the run whose drain this leader has proposed.
+	drainingRun proto.RunID
 	// requestedRenewal is the newest heartbeat that awaits a leadership confirmation.
 	requestedRenewal uint64
 	// renewalReceived is the newest renewal that the run has reported, and unreceivedCount the renewals granted since.
@@ -58,8 +60,14 @@ type session struct {
 	renewal       uint64
 	probe         bool
 	fences        []proto.FenceItem
-	// formerRecords lists partitions whose records no longer name the node, which must learn that.
-	formerRecords []proto.PartitionID
+	// changed lists the partitions whose records are to be sent. Unless isCurrent is set, every record newer
+	// than sent is too.
+	changed   []proto.PartitionID
+	isCurrent bool
+
+	startup proto.Startup
+	// registeredAt is when this leader stored the run's registration, or 0.
+	registeredAt time.Duration
 }
 
 func (l *Leader) getSession(node proto.NodeID) *session {
@@ -162,6 +170,7 @@ func (l *Leader) finishRegistration(request *proto.Register) {
 		l.retiredBytesCopied += session.stats.BytesCopied
 		session.formerRenewedAt, session.stats = session.renewedAt, proto.NodeStats{}
 		session.applied, session.sent, session.requestedRenewal, session.renewal, session.fences = 0, 0, 0, 0, nil
+		session.isCurrent, session.changed, session.startup, session.registeredAt = false, nil, request.Startup, l.now
 		l.markDead(session)
 		session.left, session.renewalReceived, session.unreceivedCount = false, 0, 0
 	}
@@ -233,7 +242,7 @@ func (l *Leader) handleHeartbeat(session *session, heartbeat *proto.Heartbeat) {
 		session.applied = max(session.applied, heartbeat.Applied.Index)
 	}
 	if session.sent = max(session.sent, session.applied); heartbeat.Resume {
-		session.sent = session.applied
+		session.sent, session.isCurrent = session.applied, false
 		l.scheduleAssignment(session)
 	}
 	if heartbeat.Stats.DiskUnusable != session.stats.DiskUnusable {
@@ -272,6 +281,31 @@ func (l *Leader) scheduleAssignment(session *session) {
 	l.queueSession(session)
 }
 
+// scheduleRecord has partition's record sent to a node.
+func (l *Leader) scheduleRecord(session *session, partition proto.PartitionID) {
+	if !session.live {
+		session.isCurrent = false
+		return
+	}
+	session.changed = append(session.changed, partition)
+	l.scheduleAssignment(session)
+}
+
+// takeChanged returns the partitions whose records a node lacks.
+func (l *Leader) takeChanged(session *session) []proto.PartitionID {
+	changed := session.changed
+	if !session.isCurrent {
+		for _, partition := range session.partitions {
+			if l.getRecord(partition).Revision.Index > session.sent {
+				changed = append(changed, partition)
+			}
+		}
+	}
+	session.changed, session.isCurrent = changed[:0], true
+	slices.Sort(changed)
+	return slices.Compact(changed)
+}
+
 // flushSession sends a node its changed records, and then its fences.
 func (l *Leader) flushSession(session *session) {
 	run := l.getRun(session.node)
@@ -281,16 +315,8 @@ func (l *Leader) flushSession(session *session) {
 		}
 		if session.sent < l.state.Applied.Index {
 			assignment.Nodes = l.state.listAddresses(session.sent)
-			session.partitions = slices.DeleteFunc(session.partitions, func(partition proto.PartitionID) bool {
-				record := l.getRecord(partition)
-				if record.Revision.Index <= session.sent {
-					return false
-				}
-				assignment.Records = append(assignment.Records, record)
-				return record.FindCopy(session.node) == nil
-			})
 		}
-		for _, partition := range session.formerRecords {
+		for _, partition := range l.takeChanged(session) {
 			assignment.Records = append(assignment.Records, l.getRecord(partition))
 		}
 		session.sent = l.state.Applied.Index
@@ -300,5 +326,5 @@ func (l *Leader) flushSession(session *session) {
 		l.driver.SendNode(session.node, &proto.Fence{Run: run, Items: session.fences})
 	}
 	session.queued, session.assignmentDue, session.renewal, session.probe = false, false, 0, false
-	session.fences, session.formerRecords = nil, nil
+	session.fences = nil
 }

@@ -71,6 +71,9 @@ func (s *State) apply(revision proto.Revision, command *Command) {
 	for _, node := range command.Decommissions {
 		s.getOrCreateNode(node).Decommissioned = true
 	}
+	for _, address := range command.Drains {
+		s.getOrCreateNode(address.Node).DrainingRun = address.Run
+	}
 	for _, change := range command.Changes {
 		s.applyChange(change)
 	}

@@ -26,6 +26,8 @@ type NodeRecord struct {
 	Decommissioned bool
 	// Index is the Raft entry that last changed Address.
 	Index uint64
+	// DrainingRun is the run that is being prepared for a restart.
+	DrainingRun proto.RunID
 }
 
 // SurvivorSummary is the part of a survivor's clipped evidence that the history keeps.
@@ -134,4 +136,5 @@ type Command struct {
 	Progress []proto.Progress
 	// Rebuild replaces a state that was rolled back.
 	Rebuild *State
+	Drains  []proto.NodeAddress
 }

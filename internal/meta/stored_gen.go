@@ -111,8 +111,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendString(o, z.Rollback)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Registrations)))
@@ -157,6 +157,14 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Rebuild.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Rebuild")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Drains)))
+	for za0006 := range z.Drains {
+		o, err = z.Drains[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Drains", za0006)
 			return
 		}
 	}
@@ -362,6 +370,27 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Drains")
+			return
+		}
+		if cap(z.Drains) >= int(zb0012) {
+			z.Drains = (z.Drains)[:zb0012]
+		} else {
+			z.Drains = make([]proto.NodeAddress, zb0012)
+		}
+		for za0006 := range z.Drains {
+			bts, err = z.Drains[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Drains", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -392,6 +421,10 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Rebuild.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.Drains {
+		s += z.Drains[za0006].Msgsize()
 	}
 	return
 }
@@ -761,8 +794,8 @@ func (z LimitChange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -772,6 +805,7 @@ func (z *NodeRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendBool(o, z.Decommissioned)
 	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendUint64(o, uint64(z.DrainingRun))
 	return
 }
 
@@ -832,6 +866,18 @@ func (z *NodeRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DrainingRun")
+				return
+			}
+			z.DrainingRun = proto.RunID(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -846,7 +892,7 @@ func (z *NodeRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeRecord) Msgsize() (s int) {
-	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

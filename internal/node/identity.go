@@ -46,6 +46,7 @@ type identityState struct {
 	newest proto.Revision
 	// replaces is the registered run that this one does not continue, once that is known.
 	replaces         proto.RunID
+	startup          proto.Startup
 	unidentifiedLoss bool
 	writing          bool
 }
@@ -174,7 +175,7 @@ func (n *Node) sendRegistration() {
 	}
 	request := &proto.Register{
 		Address: n.options.Address, LastRun: identity.LastRun, Replaces: n.identity.replaces,
-		Stored: n.identity.phase == phaseCompleting, Newest: n.identity.newest,
+		Stored: n.identity.phase == phaseCompleting, Newest: n.identity.newest, Startup: n.identity.startup,
 	}
 	request.Address.Run = identity.Run
 	n.driver.SendMeta(request)

@@ -107,12 +107,14 @@ const (
 
 // Start replays the node's log and begins its registration. It blocks until the log has been read.
 func Start(driver Driver, options Options) (*Node, error) {
+	started := driver.GetWallTime()
 	n, err := load(driver, options, func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error) {
 		return wal.Open(options.FS, wal.Options{MaxSize: int64(options.Settings.LogSize)}, visit)
 	})
 	if err != nil {
 		return nil, err
 	}
+	n.identity.startup = proto.Startup{Started: started, Replayed: driver.GetWallTime()}
 	n.beginRegistration()
 	return n, nil
 }

@@ -1,7 +1,13 @@
 package proto
 
-//msgp:vartuple Register Registered Redirect Progress NodeStats Heartbeat ChangeRequest Assignment
+//msgp:vartuple Startup Register Registered Redirect Progress NodeStats Heartbeat ChangeRequest Assignment
 //msgp:vartuple RecordDump FenceItem Fence FenceReply Task TaskReply QuarantineItem ScrubCounts
+
+// Startup tells when a run passed each step of its start, in Unix nanoseconds.
+type Startup struct {
+	// Started precedes the replay of the log, and Replayed follows it.
+	Started, Replayed int64
+}
 
 // Register is a node's idempotent compare-and-swap of its run (I5).
 type Register struct {
@@ -15,7 +21,8 @@ type Register struct {
 	// generation.
 	Stored bool
 	// Newest is the newest revision on the node's disk.
-	Newest Revision
+	Newest  Revision
+	Startup Startup
 }
 
 // Registered answers Register, and a Heartbeat of a run that is not the registered one.

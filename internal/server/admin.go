@@ -29,6 +29,9 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	handleAdmin(mux, s, admin.PathPartitions, func(leader *meta.Leader, _ *admin.Request, done func(admin.PartitionList, error)) {
 		done(leader.ListPartitions(), nil)
 	})
+	handleAdmin(mux, s, admin.PathTimings, func(leader *meta.Leader, _ *admin.Request, done func(admin.Timings, error)) {
+		done(leader.GetTimings(), nil)
+	})
 	handleAdmin(mux, s, admin.PathDiagnose, func(leader *meta.Leader, request *admin.Request, done func(admin.Diagnosis, error)) {
 		leader.Diagnose(request.Partition, done)
 	})
@@ -59,6 +62,12 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	})
 	handleAdmin(mux, s, admin.PathQuarantineExport, func(leader *meta.Leader, request *admin.Request, done func(admin.QuarantinePage, error)) {
 		leader.ExportQuarantine(request.Node, request.Name, request.Cursor, done)
+	})
+	handleAdmin(mux, s, admin.PathCheckStop, func(leader *meta.Leader, request *admin.Request, done func(admin.StopCheck, error)) {
+		leader.CheckStop(request.Nodes, done)
+	})
+	handleAdmin(mux, s, admin.PathDrain, func(leader *meta.Leader, request *admin.Request, done func(admin.DrainState, error)) {
+		leader.Drain(request.Node, done)
 	})
 	handleAdmin(mux, s, admin.PathDecommission, func(leader *meta.Leader, request *admin.Request, done func(struct{}, error)) {
 		leader.Decommission(request.Nodes, func(err error) { done(struct{}{}, err) })

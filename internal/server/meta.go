@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/consensus"
@@ -18,6 +19,8 @@ import (
 const (
 	routingKeepaliveInterval = 500 * time.Millisecond
 	httpHeaderTimeout        = 10 * time.Second
+	// metaGCPercent spends memory to keep collections, which scan every record, out of a mass recovery.
+	metaGCPercent = 300
 )
 
 // MetaOptions configures a metadata member.
@@ -50,6 +53,7 @@ type metaServer struct {
 // RunMeta runs a metadata member until ctx ends or its disk fails.
 func RunMeta(ctx context.Context, options MetaOptions) error {
 	cluster, endpoint := options.Cluster, options.newEndpoint()
+	debug.SetGCPercent(metaGCPercent)
 	s := &metaServer{
 		systemClock: systemClock{time.Now()}, name: options.Name, exit: make(chan error, 1),
 		nodeConns: make(map[*transport.Conn]struct{}), nodes: make(map[proto.NodeID]*transport.Conn), subscribers: make(map[*transport.Conn]bool),

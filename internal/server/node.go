@@ -8,14 +8,20 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pinecrest-freight/salvor/internal/node"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/resp"
 	"github.com/pinecrest-freight/salvor/internal/transport"
 )
 
-// closeTimeout bounds how long a stopping node waits for its last messages and its background work.
-const closeTimeout = 500 * time.Millisecond
+const (
+	// closeTimeout bounds how long a stopping node waits for its last messages and its background work.
+	closeTimeout = 500 * time.Millisecond
+	// syncBurst is the number of group commits that a quiet node runs without a pause.
+	syncBurst = 16
+)
 
 // NodeOptions configures a storage node.
 type NodeOptions struct {
@@ -91,7 +97,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	}
 
 	respServer := resp.NewServer(cluster, s.endpoint, options.Name)
-	s.work.Go(func() { s.runSyncs(running) })
+	s.work.Go(func() { s.runSyncs(running, rate.NewLimiter(rate.Limit(cluster.Settings.SyncRate), syncBurst)) })
 	go s.loop.runTicks(running, node.TickInterval, func() {
 		s.metas.tick()
 		s.node.Tick()
@@ -161,7 +167,8 @@ func (s *nodeServer) RequestSync() {
 	}
 }
 
-func (s *nodeServer) runSyncs(ctx context.Context) {
+// runSyncs paces the group commits. Unpaced, a node syncs as often as its disk allows at any load.
+func (s *nodeServer) runSyncs(ctx context.Context, limiter *rate.Limiter) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -169,6 +176,7 @@ func (s *nodeServer) runSyncs(ctx context.Context) {
 		case <-s.syncRequests:
 		}
 		for more := true; more; {
+			time.Sleep(limiter.Reserve().Delay())
 			prepared, pending, err := s.node.SyncLog()
 			s.loop.run(func() { s.node.HandleSynced(prepared, err) })
 			more = pending

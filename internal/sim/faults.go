@@ -19,7 +19,7 @@ type machineTruth struct {
 	hasDamagedLog, hasDamagedTables bool
 	// losesPowerOnExit is set while a power cut is to interrupt the next I/O.
 	losesPowerOnExit bool
-	hasIOError       bool
+	needsRestart     bool
 	// image is a copy of the disk, taken in the run imageRun.
 	image    *fault.Image
 	imageRun proto.RunID
@@ -30,7 +30,7 @@ var faultKinds = []func(*schedule, *Node){
 	(*schedule).killNode, (*schedule).stopNode, (*schedule).cutPower, (*schedule).cutPowerOfMany, (*schedule).cutPowerDuringIO,
 	(*schedule).loseSyncedWrites, (*schedule).wipeNode, (*schedule).restoreImage, (*schedule).pauseNode,
 	(*schedule).isolateNode, (*schedule).cutOneWay, (*schedule).cutFromMeta,
-	(*schedule).damageLog, (*schedule).damageTables, (*schedule).failIO, (*schedule).fillDisk, (*schedule).stallDisk, (*schedule).decommissionNode, (*schedule).shiftWallClock,
+	(*schedule).damageLog, (*schedule).damageTables, (*schedule).failIO, (*schedule).fillDisk, (*schedule).stallDisk, (*schedule).drainNode, (*schedule).decommissionNode, (*schedule).shiftWallClock,
 	(*schedule).replaceLeader, (*schedule).pauseLeader, (*schedule).approveLoss, (*schedule).runOperatorCommand,
 }
 
@@ -84,7 +84,7 @@ func (s *schedule) cutPowerOfMany(spared *Node) {
 func (s *schedule) cutPowerDuringIO(node *Node) {
 	node.Start()
 	s.countFault("power cut during I/O", node.Address())
-	s.machines[node.ID].losesPowerOnExit, s.machines[node.ID].hasIOError = true, true
+	s.machines[node.ID].losesPowerOnExit, s.machines[node.ID].needsRestart = true, true
 	node.Disk.FailFromMutation(1 + s.random.IntN(12))
 	s.sendRequests(2)
 }
@@ -185,7 +185,7 @@ func (s *schedule) damageTables(*Node) {
 }
 
 func (s *schedule) failIO(node *Node) {
-	s.machines[node.ID].hasIOError = true
+	s.machines[node.ID].needsRestart = true
 	switch countdown := 1 + s.random.IntN(6); s.random.IntN(3) {
 	case 0:
 		s.countFault("write error", node.Address())
@@ -206,6 +206,15 @@ func (s *schedule) fillDisk(node *Node) {
 }
 
 func (s *schedule) stallDisk(node *Node) { node.StallDisk(4 * s.drawPause()) }
+
+func (s *schedule) drainNode(node *Node) {
+	s.countFault("drain", node.Address())
+	s.machines[node.ID].needsRestart = true
+	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.DrainState, error)) {
+		leader.Drain(node.Address().String(), done)
+	}, func(admin.DrainState, error) {})
+	s.during(s.drawPause(), node.Stop)
+}
 
 // decommissionNode declares a node gone, although it may run on or return. Three nodes always remain.
 func (s *schedule) decommissionNode(node *Node) {

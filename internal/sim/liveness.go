@@ -18,13 +18,14 @@ const settleRoundCount = 30
 func (s *schedule) checkLiveness() error {
 	s.tracef("the faults end")
 	s.Heal()
+	s.Run(time.Second) // Operator requests that are in flight end.
 	if s.meta.leader == nil {
 		s.ElectLeader()
 	}
 	for _, node := range s.Nodes {
 		node.Disk.SetFreeBytes(nil)
-		if node.Resume(); s.machines[node.ID].hasIOError {
-			node.Kill() // A failed disk works again from the next start.
+		if node.Resume(); s.machines[node.ID].needsRestart {
+			node.Kill() // A failed disk and a drain end with the next start.
 		}
 	}
 	var err error

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+)
+
+func newOKToStopCommand() *cobra.Command {
+	return newOperatorCommand(&cobra.Command{
+		Use:   "ok-to-stop NODE...",
+		Short: "Tell whether every partition would stay writable without the nodes",
+		Args:  cobra.MinimumNArgs(1),
+	}, func(o operation) error {
+		check, err := o.client.CheckStop(o.Context(), o.arguments)
+		if err != nil {
+			return err
+		}
+		err = printResult(o.Command, check, func(output io.Writer) {
+			if check.OK {
+				fmt.Fprintf(output, "Yes: every partition stays writable without %s.\n", strings.Join(o.arguments, " "))
+			} else {
+				fmt.Fprintf(output, "No: %s.\n", describeStopRisk(check))
+			}
+		})
+		if err == nil && !check.OK {
+			return errNotAllWell
+		}
+		return err
+	})
+}
+
+func describeStopRisk(check *admin.StopCheck) string {
+	text := fmt.Sprintf("%s would not be writable (%s)", formatCount(len(check.AtRisk), "partition"), formatList(check.AtRisk, maxListedRows))
+	if len(check.WaitingFor) > 0 {
+		text += "; these nodes are down, draining or catching up: " + formatList(check.WaitingFor, maxListedRows)
+	}
+	return text
+}
+
+func newDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain NODE",
+		Short: "Wait until a node is safe to restart, and hand off its roles; the drain ends with the restart",
+		Args:  cobra.ExactArgs(1),
+	}
+	wait := addParsedFlag(command, "wait", "give up after `DURATION` (default 10m)", parseDuration)
+	return newOperatorCommand(command, func(o operation) error {
+		ctx, cancel := context.WithTimeout(o.Context(), wait.getOrDefault(10*time.Minute))
+		defer cancel()
+		var last *admin.DrainState
+		state, err := o.client.Drain(ctx, o.arguments[0], func(state *admin.DrainState) {
+			if !state.OK && (last == nil || last.OK) {
+				fmt.Fprintf(o.ErrOrStderr(), "Waiting: %s.\n", describeStopRisk(&state.StopCheck))
+			}
+			last = state
+		})
+		if err != nil && last != nil && !last.OK {
+			return fmt.Errorf("%s is not safe to stop: %s: %w", o.arguments[0], describeStopRisk(&last.StopCheck), err)
+		} else if err != nil {
+			return err
+		}
+		return printResult(o.Command, state, func(output io.Writer) {
+			fmt.Fprintf(output, "%s holds no role. Restart it to end the drain.\n", o.arguments[0])
+		})
+	})
+}
