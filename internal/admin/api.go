@@ -82,6 +82,16 @@ type PartitionCounts struct {
 type RebuildStatus struct {
 	BytesRemaining int64 `json:"bytes_remaining"`
 	BytesCopied    int64 `json:"bytes_copied"`
+	// Paused tells that an operator has paused the copying of new replicas.
+	Paused bool `json:"paused"`
+	// BytesPerSecond is the recent rate of the whole cluster.
+	BytesPerSecond int64 `json:"bytes_per_second"`
+	// EstimatedSeconds is the time that LimitingNode needs at its recent rate, and 0 if unknown.
+	EstimatedSeconds float64 `json:"estimated_seconds"`
+	// LimitingNode is the node that will finish last, and empty if nothing is being rebuilt.
+	LimitingNode string `json:"limiting_node"`
+	// LiveP99Milliseconds is the highest recent write p99 that a primary has measured.
+	LiveP99Milliseconds float64 `json:"live_p99_ms"`
 }
 
 // PartitionList lists all partitions by ID.
