@@ -84,6 +84,7 @@ func TestInspectionMatchesTheStartedNodes(t *testing.T) {
 
 func TestInspectionListsBadBlocksAndMissingTables(t *testing.T) {
 	c, file := startLayeredCluster(t, 0)
+	c.Run(time.Second) // Each copy stores that it has installed the table.
 	c.cutPowerOfAll()
 	root := c.listBlockSectors(file, file.PayloadSize/file.BlockSize+1)
 	c.damageSectors(c.Nodes[0], append(c.listBlockSectors(file, 2), root[1]))

@@ -32,9 +32,9 @@ func startFilledCluster(t *testing.T) *testCluster {
 	c := startCluster(t, sim.Options{Partitions: 2, Configure: func(settings *config.Settings) {
 		settings.LogSize, settings.MemoryTableSize = 256<<10, 1<<20
 	}})
-	for index := range 2 {
-		c.quarantineWrite(c.listBackups(0)[index])
-	}
+	skipped := c.listBackups(0)[0]
+	c.quarantineWrite(skipped)
+	c.quarantineWrite(slices.DeleteFunc(c.listBackups(0), func(node *sim.Node) bool { return node == skipped })[0])
 	c.putKeys(0, 48)
 	c.runTask(proto.TaskCheckpoint)
 	c.putKeys(0, 12)
@@ -54,8 +54,16 @@ func (c *testCluster) quarantineWrite(skipped *sim.Node) {
 	c.Block(primary.Address(), skipped.Address())
 	c.Send(primary.ID, proto.OperationSet, key)
 	c.Run(200 * time.Millisecond)
+	// Only skipped answers the fence, so its shorter log sets the seal.
+	c.Filter = func(from, _ sim.Address, message proto.Message) sim.Fate {
+		if _, isEvidence := message.(*proto.FenceReply); isEvidence && from != skipped.Address() {
+			return sim.Drop
+		}
+		return sim.Deliver
+	}
 	primary.Kill()
 	c.waitUntil("another node is the primary", func() bool { return !c.GetRecord(0).Sealed && c.getPrimary(0) != primary })
+	c.Filter = nil
 	c.Heal()
 	c.startNode(primary)
 	c.waitUntilHealthy()
