@@ -179,7 +179,7 @@ func FuzzReplayHeaders(f *testing.F) {
 				previous = span.Last.Decree
 			}
 			require.LessOrEqual(t, evidence.Committed.Decree, previous)
-			for _, record := range r.AppendLiveRecords(nil, n.log.appended+1) {
+			for _, record := range r.CaptureEntries(n.log.appended + 1)(r.AppendStateRecords(nil)) {
 				_, partition, err := new(headerDecoder).decode(record.Header)
 				require.NoError(t, err)
 				require.Equal(t, r.GetPartition(), partition)

@@ -158,12 +158,18 @@ func (n *Node) reclaimLog(cut wal.LSN, isRepair bool) {
 	log := &n.log
 	log.reclaiming = true
 	live := []wal.Record{{Header: proto.Append(nil, &proto.LogHeader{Revision: &n.identity.newest})}}
-	for _, r := range n.replicas {
-		live = r.AppendLiveRecords(live, cut)
+	captures := make([]func([]wal.Record) []wal.Record, len(n.replicas))
+	for index, r := range n.replicas {
+		live, captures[index] = r.AppendStateRecords(live), r.CaptureEntries(cut)
 	}
 	n.runWhenDurable(func() {
 		var err error
-		n.driver.Go(func() { err = log.Reclaim(cut, live) }, func() {
+		n.driver.Go(func() {
+			for _, appendEntries := range captures {
+				live = appendEntries(live)
+			}
+			err = log.Reclaim(cut, live)
+		}, func() {
 			log.reclaiming, log.damaged = false, log.damaged || isRepair && err != nil
 			n.delayAfterFailure(&log.reclaimAt, "reclaim the log", err)
 		})

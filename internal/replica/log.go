@@ -8,8 +8,11 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wal"
 )
 
-// entryOverhead approximates the memory that an entry takes besides its key and value.
-const entryOverhead = 128
+const (
+	// entryOverhead approximates the memory that an entry takes besides its key and value.
+	entryOverhead = 128
+	maxChunkSize  = 32 << 10
+)
 
 // slot is the local state of one entry.
 type slot struct {
@@ -26,19 +29,30 @@ type entryLog struct {
 	slots   []slot
 	// start is the cumulative size before entries[0].
 	start int64
+	// last and end repeat the last entry's position and cumulative size, which spares most events a cache miss.
+	last proto.Position
+	end  int64
+	// consecutiveAfter is a decree after which no decree is skipped. Only an approved loss skips any.
+	consecutiveAfter proto.Decree
 	// damaged lists, in order, the decrees of the entries whose values are lost.
 	damaged []proto.Decree
+	// arena is the unused part of the chunk that holds the newest keys and values.
+	arena []byte
 }
 
 func getEntrySize(entry *proto.Entry) int64 {
 	return int64(len(entry.Key) + len(entry.Value) + entryOverhead)
 }
 
-// cloneEntry copies entry's key and value into one allocation, so that it does not pin their buffer.
-func cloneEntry(entry *proto.Entry) proto.Entry {
-	clone := *entry
-	buffer := append(append(make([]byte, 0, len(entry.Key)+len(entry.Value)), entry.Key...), entry.Value...)
-	clone.Key, clone.Value = buffer[:len(entry.Key):len(entry.Key)], buffer[len(entry.Key):]
+// cloneEntry copies entry's key and value to the log's arena, so that it does not pin their buffer. A chunk is
+// a fraction of the log's size: a busy replica makes few allocations, and a quiet one wastes little.
+func (l *entryLog) cloneEntry(entry *proto.Entry) proto.Entry {
+	clone, keySize, size := *entry, len(entry.Key), len(entry.Key)+len(entry.Value)
+	if len(l.arena) < size {
+		l.arena = make([]byte, max(size, min(maxChunkSize, int(l.getPrefixSize(len(l.entries))-l.start)/4)))
+	}
+	copy(l.arena[copy(l.arena, entry.Key):], entry.Value)
+	clone.Key, clone.Value, l.arena = l.arena[:keySize:keySize], l.arena[keySize:size:size], l.arena[size:]
 	return clone
 }
 
@@ -47,14 +61,11 @@ func (l *entryLog) getBase() proto.Decree { return l.manifest.Position.Decree }
 // countThrough returns the number of entries whose decree is at most decree.
 func (l *entryLog) countThrough(decree proto.Decree) int {
 	count := len(l.entries)
-	if count == 0 || decree >= l.entries[count-1].Decree {
+	if count == 0 || decree >= l.last.Decree {
 		return count
 	}
-	// Decrees are consecutive except after an approved loss.
-	if distance := l.entries[count-1].Decree - decree; distance < proto.Decree(count) {
-		if index := count - 1 - int(distance); l.entries[index].Decree == decree {
-			return index + 1
-		}
+	if distance := l.last.Decree - decree; decree >= l.consecutiveAfter && distance <= proto.Decree(count) {
+		return count - int(distance)
 	}
 	index, _ := slices.BinarySearchFunc(l.entries, decree+1, func(entry proto.Entry, target proto.Decree) int {
 		return cmp.Compare(entry.Decree, target)
@@ -66,11 +77,18 @@ func (l *entryLog) countThrough(decree proto.Decree) int {
 func (l *entryLog) getPrefixPosition(count int) proto.Position {
 	if count == 0 {
 		return l.manifest.Position
+	} else if count == len(l.entries) {
+		return l.last
 	}
 	return l.entries[count-1].Position()
 }
 
-func (l *entryLog) getLast() proto.Position { return l.getPrefixPosition(len(l.entries)) }
+func (l *entryLog) getLast() proto.Position {
+	if len(l.entries) == 0 {
+		return l.manifest.Position
+	}
+	return l.last
+}
 
 // getIntactEnd returns the last decree before the first damaged entry.
 func (l *entryLog) getIntactEnd() proto.Decree {
@@ -99,6 +117,8 @@ func (l *entryLog) isDamaged(decree proto.Decree) bool {
 func (l *entryLog) getPrefixSize(count int) int64 {
 	if count == 0 {
 		return l.start
+	} else if count == len(l.entries) {
+		return l.end
 	}
 	return l.slots[count-1].end
 }
@@ -123,8 +143,14 @@ func (l *entryLog) getIntactSlice(after, through proto.Decree, maxSize int64) []
 }
 
 func (l *entryLog) appendEntry(entry proto.Entry, lsn wal.LSN) {
-	l.slots = append(l.slots, slot{lsn: lsn, end: l.getPrefixSize(len(l.entries)) + getEntrySize(&entry)})
-	l.entries = append(l.entries, entry)
+	if count := len(l.entries); count == cap(l.entries) {
+		l.entries, l.slots = slices.Grow(l.entries, count+1), slices.Grow(l.slots, count+1)
+	}
+	if entry.Decree != l.getLast().Decree+1 {
+		l.consecutiveAfter = max(l.consecutiveAfter, entry.Decree)
+	}
+	l.last, l.end = entry.Position(), l.getPrefixSize(len(l.entries))+getEntrySize(&entry)
+	l.entries, l.slots = append(l.entries, entry), append(l.slots, slot{lsn: lsn, end: l.end})
 }
 
 // repairEntry replaces the damaged entry at index. The caller then calls recomputeSizes.
@@ -134,8 +160,10 @@ func (l *entryLog) repairEntry(index int, entry proto.Entry, lsn wal.LSN) {
 }
 
 func (l *entryLog) recomputeSizes() {
+	l.end = l.start
 	for index := range l.entries {
-		l.slots[index].end = l.getPrefixSize(index) + getEntrySize(&l.entries[index])
+		l.end += getEntrySize(&l.entries[index])
+		l.slots[index].end = l.end
 	}
 }
 
@@ -143,6 +171,7 @@ func (l *entryLog) recomputeSizes() {
 func (l *entryLog) truncate(keep proto.Decree) []proto.Entry {
 	count := l.countThrough(keep)
 	removed := l.entries[count:]
+	l.last, l.end = l.getPrefixPosition(count), l.getPrefixSize(count)
 	// The full slice expression makes the next append copy, so that shared subslices stay intact.
 	l.entries, l.slots = l.entries[:count:count], l.slots[:count]
 	l.damaged = slices.DeleteFunc(l.damaged, func(decree proto.Decree) bool { return decree > keep })

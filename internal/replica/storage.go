@@ -67,7 +67,7 @@ func (r *Replica) acceptEntries(entries []proto.Entry) (result acceptResult) {
 			result.diverged = entry.Decree
 			break
 		}
-		if clone := cloneEntry(entry); isNew {
+		if clone := r.log.cloneEntry(entry); isNew {
 			r.appendEntry(clone)
 		} else {
 			r.log.repairEntry(count, clone, r.appendRecord(r.getEntryHeader(entry), entry.Value))
@@ -81,21 +81,39 @@ func (r *Replica) acceptEntries(entries []proto.Entry) (result acceptResult) {
 	return result
 }
 
-// AppendLiveRecords appends the records that a side file must hold to replace the log below cut.
-func (r *Replica) AppendLiveRecords(records []wal.Record, cut wal.LSN) []wal.Record {
+// AppendStateRecords appends the records, other than entries, that a side file must hold.
+func (r *Replica) AppendStateRecords(records []wal.Record) []wal.Record {
 	if r.record != nil {
 		records = append(records, wal.Record{LSN: r.recordLSN, Header: proto.Append(nil, &proto.LogHeader{Record: r.record})})
 	}
 	records = append(records, wal.Record{LSN: r.stateLSN, Header: proto.Append(nil, &proto.LogHeader{State: r.getState()})})
-	for index := range r.log.entries {
-		if entry, lsn := &r.log.entries[index], r.log.slots[index].lsn; lsn < cut {
-			header := r.getEntryHeader(entry)
-			records = append(records, wal.Record{
-				LSN: lsn, Header: proto.Append(make([]byte, 0, len(entry.Key)+96), header), Payload: entry.Value, Damaged: r.log.isDamaged(entry.Decree),
-			})
-		}
-	}
 	return records
+}
+
+// CaptureEntries returns a function that appends the records of the replica's present entries below cut. It
+// may run off the event loop.
+func (r *Replica) CaptureEntries(cut wal.LSN) func([]wal.Record) []wal.Record {
+	log, partition, committed := r.log, r.partition, r.committed
+	log.slots = slices.Clone(log.slots)
+	if len(log.damaged) > 0 {
+		log.entries, log.damaged = slices.Clone(log.entries), slices.Clone(log.damaged) // A repair changes them.
+	}
+	return func(records []wal.Record) []wal.Record {
+		var buffer []byte
+		for index, entry := range log.entries {
+			if lsn := log.slots[index].lsn; lsn < cut {
+				header := proto.EntryHeader{Partition: partition, Entry: entry, Committed: committed}
+				header.Entry.Value = nil
+				if size := header.Msgsize() + 8; cap(buffer) < size {
+					buffer = make([]byte, 0, max(size, min(maxChunkSize, size*(len(log.entries)-index))))
+				}
+				encoded := proto.Append(buffer, &proto.LogHeader{Entry: &header})
+				records = append(records, wal.Record{LSN: lsn, Header: encoded, Payload: entry.Value, Damaged: log.isDamaged(entry.Decree)})
+				buffer = encoded[len(encoded):]
+			}
+		}
+		return records
+	}
 }
 
 // Replay applies one stored record. A side file comes first, and may be newer than the records after it.
@@ -104,7 +122,7 @@ func (r *Replica) Replay(record wal.Record, header *proto.LogHeader) {
 	case header.Entry != nil:
 		entry := header.Entry.Entry
 		entry.Value = record.Payload
-		r.replayEntry(cloneEntry(&entry), record)
+		r.replayEntry(r.log.cloneEntry(&entry), record)
 		r.committed = max(r.committed, header.Entry.Committed)
 	case header.State != nil && record.LSN >= r.stateLSN:
 		r.stateLSN, r.promised, r.tailEpoch = record.LSN, header.State.Promised, header.State.TailEpoch
@@ -133,7 +151,11 @@ func (r *Replica) replayEntry(entry proto.Entry, record wal.Record) {
 		log.truncate(entry.Decree - 1) // The truncation record between the two entries is lost.
 	}
 	// An entry is inserted before the end when it repaired one that a side file has since left out.
-	log.entries, log.slots = slices.Insert(log.entries, index, entry), slices.Insert(log.slots, index, slot{lsn: record.LSN})
+	if index == len(log.entries) {
+		log.appendEntry(entry, record.LSN)
+	} else {
+		log.entries, log.slots = slices.Insert(log.entries, index, entry), slices.Insert(log.slots, index, slot{lsn: record.LSN})
+	}
 	if record.Damaged {
 		position, _ := slices.BinarySearch(log.damaged, entry.Decree)
 		log.damaged = slices.Insert(log.damaged, position, entry.Decree)

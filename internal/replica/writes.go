@@ -52,9 +52,9 @@ func (r *Replica) HandleRequest(caller Caller, request *proto.Request) {
 			entry.Kind, entry.Value = proto.EntrySet, request.Value
 		}
 		if queue := &r.primary.writes; len(queue.blocked) == 0 && r.canAssignDecree() {
-			r.assignWrite(caller, cloneEntry(&entry))
+			r.assignWrite(caller, r.log.cloneEntry(&entry))
 		} else {
-			queue.blocked = append(queue.blocked, blockedWrite{caller, cloneEntry(&entry), r.env.Now()})
+			queue.blocked = append(queue.blocked, blockedWrite{caller, r.log.cloneEntry(&entry), r.env.Now()})
 		}
 		r.maybeRequestLimit()
 	}

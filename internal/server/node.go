@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -20,7 +21,10 @@ const (
 	// closeTimeout bounds how long a stopping node waits for its last messages and its background work.
 	closeTimeout = 500 * time.Millisecond
 	// syncBurst is the number of group commits that a quiet node runs without a pause.
-	syncBurst = 16
+	syncBurst     = 16
+	nodeGCPercent = 200
+	// baseMemorySize is the heap allowed for buffers and pending requests.
+	baseMemorySize = 256 << 20
 )
 
 // NodeOptions configures a storage node.
@@ -69,6 +73,9 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	if err != nil {
 		return fmt.Errorf("open the shared memory mark: %w", err)
 	}
+	// Collections are rare while memory is plentiful, and keep the heap near what the settings allow.
+	debug.SetGCPercent(nodeGCPercent)
+	debug.SetMemoryLimit(int64(4*cluster.Settings.MemoryTableSize+cluster.Settings.CacheSize) + baseMemorySize)
 	s := &nodeServer{
 		systemClock: systemClock{time.Now()}, endpoint: options.newEndpoint(),
 		peers: make(map[proto.NodeID]*peer), peersByName: make(map[string]proto.NodeID), clients: make(map[uint64]*transport.Conn),

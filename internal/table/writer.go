@@ -163,6 +163,9 @@ type writable struct{ writer *writer }
 
 func (o writable) Write(data []byte) error {
 	w := o.writer
+	if cap(w.buffer)-len(w.buffer) < len(data) {
+		w.buffer = slices.Grow(w.buffer, max(len(data), len(w.buffer))) // append would grow it by a quarter.
+	}
 	w.buffer = append(w.buffer, data...)
 	if w.finishing || len(w.buffer) < writeBufferSize {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // LSN is a log sequence number. Appended records are numbered consecutively from 1.
@@ -75,13 +76,22 @@ func (b *batch) addRecord(record Record) {
 	payloadLength := uint32(damagedPayloadLength)
 	if !record.Damaged {
 		payloadLength = uint32(len(record.Payload))
-		b.payloads = append(b.payloads, record.Payload...)
+		b.payloads = append(reserve(b.payloads, len(record.Payload)), record.Payload...)
 	}
-	table := binary.LittleEndian.AppendUint64(b.table, uint64(record.LSN))
+	table := binary.LittleEndian.AppendUint64(reserve(b.table, 16+len(record.Header)), uint64(record.LSN))
 	table = binary.LittleEndian.AppendUint32(table, uint32(len(record.Header)))
 	table = binary.LittleEndian.AppendUint32(table, payloadLength)
 	b.table = append(table, record.Header...)
 	b.recordCount++
+}
+
+// reserve makes room for count more bytes by doubling. append grows a large buffer by a quarter, and so
+// copies it five times as often.
+func reserve(buffer []byte, count int) []byte {
+	if cap(buffer)-len(buffer) >= count {
+		return buffer
+	}
+	return slices.Grow(buffer, max(count, len(buffer)))
 }
 
 func (b *batch) getLength() int { return len(b.table) + len(b.payloads) }
@@ -124,7 +134,7 @@ func (b *batch) removePrefix(prefix batch) {
 
 // clearRecords empties the batch. It keeps the buffers, unless a burst made them larger than two frames.
 func (b *batch) clearRecords() {
-	if cap(b.table)+cap(b.payloads) > 2*maxFrameLength {
+	if cap(b.table)+cap(b.payloads) > 4*maxFrameLength {
 		*b = batch{}
 		return
 	}
