@@ -83,6 +83,9 @@ func printDrillReport(output io.Writer, report *drill.Report) {
 	if report.Recovery != nil {
 		printDrillRecovery(table, report.Recovery)
 	}
+	if stalls := report.Stalls; stalls != nil {
+		fmt.Fprintf(table, "Longest write stall\t%.3f s with the primary on a watched node, %.3f s with a backup, %.3f s otherwise\n", stalls.Primary, stalls.Backup, stalls.Other)
+	}
 	fmt.Fprintf(table, "Bytes moved\t%s (damaged: %s; all tables: %s)\n",
 		humanize.IBytes(uint64(report.BytesMoved)), humanize.IBytes(uint64(report.BytesDamaged)), humanize.IBytes(uint64(report.TableBytes)))
 	for _, scrub := range report.Scrubs {
@@ -109,6 +112,9 @@ func printDrillRecovery(table io.Writer, recovery *drill.Recovery) {
 		fmt.Fprintf(table, "  from each second witness\tp50 %.3f s, p99 %.3f s\n", writable.PartitionP50, writable.PartitionP99)
 	} else {
 		fmt.Fprintln(table, "Time to writable\tnot reached")
+	}
+	if recovery.Floor > 0 {
+		fmt.Fprintf(table, "  floor: every log read\t%.3f s\n", recovery.Floor)
 	}
 	for _, stage := range recovery.Stages {
 		fmt.Fprintf(table, "  stage: %s\tp50 %.3f ms, p99 %.3f ms\n", stage.Name, 1000*stage.P50, 1000*stage.P99)

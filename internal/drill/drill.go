@@ -52,6 +52,7 @@ type drill struct {
 	// probeClient is separate from the load's clients, so that neither waits for the other's lock.
 	probeClient *client.Client
 
+	watch      *stallWatch
 	selections map[string][]string
 	// stopped lists the processes that the drill has stopped, in that order.
 	stopped []string

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/history"
+	"github.com/pinecrest-freight/salvor/internal/load"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
@@ -90,7 +91,9 @@ func (d *drill) beginMeasurement(ctx context.Context) error {
 		}
 	}
 	d.printProgress("partitions: %s", status.Partitions)
-	m.prober = newProber(d.probeClient, unwritable)
+	if m.prober = newProber(d.probeClient, d.cluster.Config.Partitions, unwritable); d.options.Protocol == load.ProtocolRESP {
+		m.prober.client = d.session
+	}
 	m.beginTime, d.measurement = time.Now(), m
 	m.background.Go(func() { m.prober.probeUntilWritable(ctx) })
 	m.background.Go(func() {

@@ -14,8 +14,6 @@ import (
 // refusingClient refuses the first two writes to each partition.
 type refusingClient struct{ attemptCounts []int }
 
-func (c refusingClient) PartitionCount() int { return len(c.attemptCounts) }
-
 func (c refusingClient) Submit(request client.Request, done func(client.Result)) {
 	partition := proto.PartitionForKey(request.Key, len(c.attemptCounts))
 	if c.attemptCounts[partition]++; c.attemptCounts[partition] <= 2 {
@@ -27,7 +25,7 @@ func (c refusingClient) Submit(request client.Request, done func(client.Result))
 
 func TestProberWritesOnlyToItsPartitionsUntilTheyAcknowledge(t *testing.T) {
 	refusing := refusingClient{make([]int, 48_000)}
-	prober := newProber(refusing, listPartitionIDs(24_000))
+	prober := newProber(refusing, len(refusing.attemptCounts), listPartitionIDs(24_000))
 	require.ErrorContains(t, describeUnwritable(prober.probes), "24000 partitions")
 	prober.probeUntilWritable(t.Context())
 	require.NoError(t, describeUnwritable(prober.probes))
@@ -44,7 +42,7 @@ func TestRecoveryTimesCountFromTheSecondUsableCopy(t *testing.T) {
 		startTimes: map[string]time.Time{"first": getTime(0), "second": getTime(10), "third": getTime(20)},
 		measurement: &measurement{
 			beginTime: begin,
-			prober:    newProber(refusingClient{make([]int, 3)}, listPartitionIDs(3)),
+			prober:    newProber(refusingClient{make([]int, 3)}, 3, listPartitionIDs(3)),
 			partitions: []admin.Partition{
 				{State: stateDead, Replicas: []string{"third", "first", "second"}},
 				{State: stateReadOnly, Replicas: []string{"live"}, Copies: []string{"live", "first", "down"}},

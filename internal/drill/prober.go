@@ -41,7 +41,6 @@ func (p *probe) handleResult(result client.Result) {
 
 type submitter interface {
 	Submit(request client.Request, done func(client.Result))
-	PartitionCount() int
 }
 
 type prober struct {
@@ -59,7 +58,7 @@ func listPartitionIDs(count int) []proto.PartitionID {
 	return ids
 }
 
-func newProber(client submitter, partitions []proto.PartitionID) *prober {
+func newProber(client submitter, partitionCount int, partitions []proto.PartitionID) *prober {
 	created, keyless := &prober{client: client}, map[proto.PartitionID]*probe{}
 	for _, partition := range partitions {
 		keyless[partition] = &probe{partition: partition}
@@ -67,7 +66,7 @@ func newProber(client submitter, partitions []proto.PartitionID) *prober {
 	}
 	for number := int64(0); len(keyless) > 0; number++ {
 		key := strconv.AppendInt([]byte("probe:"), number, 10)
-		if found := keyless[proto.PartitionForKey(key, client.PartitionCount())]; found != nil {
+		if found := keyless[proto.PartitionForKey(key, partitionCount)]; found != nil {
 			found.key = key
 			delete(keyless, found.partition)
 		}

@@ -31,6 +31,8 @@ type Report struct {
 	Directory string `json:"directory,omitempty"`
 	// Recovery is nil if no probe step ran.
 	Recovery *Recovery `json:"recovery"`
+	// Stalls is nil if no watch step ran.
+	Stalls *Stalls `json:"write_stalls"`
 	// BytesMoved counts assembly, catch-up and repair since the probe step, or since the start without one.
 	BytesMoved   int64 `json:"bytes_moved"`
 	BytesDamaged int64 `json:"bytes_damaged"`
@@ -57,7 +59,9 @@ type Recovery struct {
 	ProbeResolution float64 `json:"probe_resolution_seconds"`
 	// TimeToThreeCopies is nil if not every partition became healthy.
 	TimeToThreeCopies *float64 `json:"time_to_three_copies_seconds"`
-	Stages            []Stage  `json:"stages"`
+	// Floor is when the last restarted node had read its log.
+	Floor  float64 `json:"floor_seconds"`
+	Stages []Stage `json:"stages"`
 }
 
 // Writable holds the times to writable, in seconds.
@@ -109,7 +113,10 @@ func (d *drill) completeReport(ctx context.Context, historyPath string) error {
 	}
 	if d.measurement != nil {
 		report.Recovery = d.summarizeRecovery(file.Operations)
-		report.Recovery.Stages = d.summarizeStages()
+		report.Recovery.Stages, report.Recovery.Floor = d.summarizeStages()
+	}
+	if d.watch != nil {
+		report.Stalls = d.watch.summarize(file.Operations)
 	}
 	report.addFailure(d.addFinalStatus(ctx))
 	report.addFailure(d.findCrash())

@@ -49,6 +49,8 @@ func (d *drill) runStep(ctx context.Context, s step) error {
 		return d.runScrub(ctx, s.Scrub)
 	case s.Probe != nil:
 		return d.beginMeasurement(ctx)
+	case s.Watch != nil:
+		return d.beginWatch(ctx, s.Watch)
 	case s.Wait == waitWritable:
 		return d.waitUntilWritable(ctx)
 	case s.Wait == waitHealthy:
@@ -88,7 +90,7 @@ func (d *drill) runScrub(ctx context.Context, scrub *scrubStep) error {
 // the status that follows cannot predate the detection of a failure.
 func (d *drill) waitUntilHealthy(ctx context.Context) error {
 	return d.runWithTimeout(ctx, func(ctx context.Context) error {
-		prober := newProber(d.probeClient, listPartitionIDs(d.cluster.Config.Partitions))
+		prober := newProber(d.probeClient, d.cluster.Config.Partitions, listPartitionIDs(d.cluster.Config.Partitions))
 		prober.probeUntilWritable(ctx)
 		if err := describeUnwritable(prober.probes); err != nil {
 			return fmt.Errorf("after %v: %w", d.scenario.Timeout, err)

@@ -25,14 +25,15 @@ func (s *stageSamples) add(name string, start, end int64) {
 	s.durations[name] = append(s.durations[name], max(0, end-start))
 }
 
-func (d *drill) summarizeStages() (stages []Stage) {
+func (d *drill) summarizeStages() (stages []Stage, floor float64) {
 	m := d.measurement
 	if m.timings == nil {
-		return nil
+		return nil, 0
 	}
 	samples, begin := stageSamples{durations: map[string][]int64{}}, m.beginTime.UnixNano()
 	for _, node := range m.timings.Nodes {
 		if launched := d.startTimes[node.Name]; launched.After(m.beginTime) && node.Registered > begin {
+			floor = max(floor, time.Duration(node.Replayed-begin).Seconds())
 			samples.add("process start", launched.UnixNano(), node.Started)
 			samples.add("log replay", node.Started, node.Replayed)
 			samples.add("registration", node.Replayed, node.Registered)
@@ -53,5 +54,5 @@ func (d *drill) summarizeStages() (stages []Stage) {
 		sorted := slices.Sorted(slices.Values(samples.durations[name]))
 		stages = append(stages, Stage{name, time.Duration(sorted[len(sorted)/2]).Seconds(), time.Duration(sorted[len(sorted)*99/100]).Seconds()})
 	}
-	return stages
+	return stages, floor
 }

@@ -39,6 +39,7 @@ type step struct {
 	Checkpoint *struct{}     `yaml:"checkpoint,omitempty"`
 	Scrub      *scrubStep    `yaml:"scrub,omitempty"`
 	Probe      *struct{}     `yaml:"probe,omitempty"`
+	Watch      targets       `yaml:"watch,omitempty"`
 	Wait       waitCondition `yaml:"wait,omitempty"`
 	Expect     *expectStep   `yaml:"expect,omitempty"`
 }

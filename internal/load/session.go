@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync/atomic"
 
+	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/history"
 )
@@ -132,4 +133,9 @@ func (s *Session) ListWrittenKeys() []string {
 		}
 	}
 	return keys
+}
+
+// Submit sends one request through the session's protocol, outside its workload and history.
+func (s *Session) Submit(request client.Request, done func(client.Result)) {
+	s.stores[0].Submit(request, done)
 }

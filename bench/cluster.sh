@@ -1,0 +1,32 @@
+# Sourced by the benchmarks: a temporary local cluster, and the resources that its processes use.
+set -euo pipefail
+readonly salvor=${SALVOR:-./salvor}
+directory=$(mktemp -d)
+readonly directory
+export SALVOR_CLUSTER=$directory/cluster.yaml
+trap '"$salvor" local down --dir "$directory" >/dev/null; rm -rf "$directory"' EXIT
+
+# run_local COMMAND ARGUMENT... runs `salvor local` on the cluster.
+run_local() { "$salvor" local "$1" --dir "$directory" "${@:2}" >/dev/null; }
+
+# list_pids PATTERN prints the IDs of the cluster's processes whose names match PATTERN.
+list_pids() { pgrep -f -- "--cluster $SALVOR_CLUSTER --name $1 "; }
+
+# get_cpu_seconds PATTERN prints their total user and system time.
+get_cpu_seconds() {
+	for pid in $(list_pids "$1"); do cat "/proc/$pid/stat"; done | awk -v hertz="$(getconf CLK_TCK)" '{ticks += $14 + $15} END {print ticks / hertz}'
+}
+
+# get_max_megabytes PATTERN FIELD prints the highest value of a memory FIELD of /proc/PID/status.
+get_max_megabytes() {
+	for pid in $(list_pids "$1"); do cat "/proc/$pid/status"; done | awk -v field="$2:" '$1 == field && $2 > max {max = $2} END {print int(max / 1024)}'
+}
+
+# get_io_bytes PATTERN prints the bytes that they have read and written, on sockets and files.
+get_io_bytes() {
+	for pid in $(list_pids "$1"); do cat "/proc/$pid/io"; done | awk '/^[rw]char/ {bytes += $2} END {printf "%.0f\n", bytes}'
+}
+
+get_time() { date +%s.%N; }
+
+calculate() { awk "BEGIN {printf \"%.${2:-2}f\", $1}"; }

@@ -1,0 +1,61 @@
+package drill
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/history"
+)
+
+// Stalls is the longest time, in seconds, between two acknowledged writes of one partition after the watch
+// step, by what the partition had on the watched nodes. Other shows the gaps that the load itself leaves.
+type Stalls struct {
+	Primary float64 `json:"primary_seconds"`
+	Backup  float64 `json:"backup_seconds"`
+	Other   float64 `json:"other_seconds"`
+}
+
+// stallWatch is the state at a watch step.
+type stallWatch struct {
+	nodes      []string
+	partitions []admin.Partition
+	// beginTime is on the clock of the history.
+	beginTime int64
+}
+
+func (d *drill) beginWatch(ctx context.Context, watched targets) error {
+	nodes, err := d.resolveTargets(ctx, watched)
+	if err != nil {
+		return err
+	}
+	list, err := d.admin.GetPartitions(ctx)
+	if err == nil {
+		d.watch = &stallWatch{nodes, list.Partitions, history.GetTime()}
+	}
+	return err
+}
+
+func (w *stallWatch) summarize(operations []history.Operation) *Stalls {
+	times := make([][]int64, len(w.partitions))
+	for index := range operations {
+		if write := &operations[index]; write.Receipt.Decree != 0 && write.Return > w.beginTime {
+			times[write.Receipt.Partition] = append(times[write.Receipt.Partition], write.Return)
+		}
+	}
+	stalls := &Stalls{}
+	for index, partition := range w.partitions {
+		longest := &stalls.Other
+		if partition.Primary != nil && slices.Contains(w.nodes, *partition.Primary) {
+			longest = &stalls.Primary
+		} else if len(removeNames(partition.Replicas, w.nodes)) < len(partition.Replicas) {
+			longest = &stalls.Backup
+		}
+		slices.Sort(times[index])
+		previous := w.beginTime
+		for _, time := range times[index] {
+			*longest, previous = max(*longest, float64(time-previous)/1e9), time
+		}
+	}
+	return stalls
+}
