@@ -9,6 +9,7 @@ import (
 	"iter"
 
 	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/credentials"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/router"
 	"github.com/pinecrest-freight/salvor/internal/transport"
@@ -57,7 +58,11 @@ func Open(ctx context.Context, clusterFile string, options ...Option) (*Client, 
 	if err != nil {
 		return nil, err
 	}
-	endpoint := &transport.Endpoint{ClusterID: cluster.ID, Logger: settings.logger}
+	credential, err := credentials.Load(cluster, settings.credentialFile, credentials.RoleClient)
+	if err != nil {
+		return nil, err
+	}
+	endpoint := &transport.Endpoint{ClusterID: cluster.ID, Credential: credential, Logger: settings.logger}
 	client := &Client{router: router.New(cluster, endpoint, settings.limits), partitionCount: cluster.Partitions}
 	if err := client.router.WaitForRoutes(ctx); err != nil {
 		client.router.Close()

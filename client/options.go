@@ -19,8 +19,9 @@ const (
 type Option func(*settings)
 
 type settings struct {
-	limits router.Config
-	logger *slog.Logger
+	limits         router.Config
+	logger         *slog.Logger
+	credentialFile string
 }
 
 // WithTimeout bounds each request with its retries, unless the request has a Timeout of its own.
@@ -38,6 +39,12 @@ func WithPendingLimits(requestCount, byteCount int) Option {
 // WithLogger sets the logger for warnings about misconfigured peers. The default is slog.Default().
 func WithLogger(logger *slog.Logger) Option {
 	return func(s *settings) { s.logger = logger }
+}
+
+// WithCredential selects the client credential for a cluster with credentials. The default is client.pem in
+// the credentials directory that the cluster file names.
+func WithCredential(file string) Option {
+	return func(s *settings) { s.credentialFile = file }
 }
 
 func applyOptions(options []Option) (settings, error) {

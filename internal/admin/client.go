@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/credentials"
 )
 
 // ErrNoLeader means that no metadata member answered as the leader in time. The request may have been applied.
@@ -21,12 +23,18 @@ var ErrNoLeader = errors.New("no metadata leader answered")
 
 // RefusalError is the leader's final, negative answer to a request.
 type RefusalError struct {
-	// StatusCode is 409 for a refusal and 400 for a malformed request.
+	// StatusCode is 409 for a refusal, 403 for an insufficient role, and 400 for a malformed request.
 	StatusCode int
 	Message    string
 }
 
 func (e *RefusalError) Error() string { return e.Message }
+
+// ClusterHeader is the HTTP header with the caller's cluster ID. A member of another cluster answers 421.
+const ClusterHeader = "Salvor-Cluster"
+
+// errWrongPeer marks an address at which no member of the cluster listens. A retry would not help.
+var errWrongPeer = errors.New("not a member of this cluster")
 
 const (
 	retryInterval    = 50 * time.Millisecond
@@ -44,11 +52,30 @@ type Client struct {
 	// exceeds the isolation timeout, which an approved recovery may have to wait out.
 	StallTimeout time.Duration
 
+	// CredentialName is the name under which approvals are recorded, or empty in a cluster without credentials.
+	CredentialName string
+
 	cluster   *config.Cluster
 	transport *http.Transport
 }
 
-// NewClient returns a client of the cluster's metadata service. It opens no connection.
+// OpenClient is NewClient with the operator or reader credential in credentialFile, if the cluster has
+// credentials. An empty credentialFile selects the cluster's default operator.
+func OpenClient(cluster *config.Cluster, credentialFile string) (*Client, error) {
+	credential, err := credentials.Load(cluster, credentialFile, credentials.RoleOperator, credentials.RoleReader)
+	if err != nil {
+		return nil, err
+	}
+	client := NewClient(cluster)
+	if credential != nil {
+		client.CredentialName = credential.Name
+		client.transport.TLSClientConfig = credential.NewClientConfig(credentials.Identity{Role: credentials.RoleMeta})
+		client.transport.TLSHandshakeTimeout = client.ElectionTimeout
+	}
+	return client, nil
+}
+
+// NewClient returns a client of the cluster's metadata service, without TLS. It opens no connection.
 func NewClient(cluster *config.Cluster) *Client {
 	return &Client{
 		ElectionTimeout: 10 * time.Second,
@@ -113,7 +140,7 @@ func (c *Client) postWithRetries(ctx context.Context, member config.Meta, path s
 	deadline := time.Now().Add(c.ElectionTimeout)
 	for {
 		response, err := c.postRequest(ctx, member, path, body)
-		if err == nil || isRefusal(err) {
+		if err == nil || isRefusal(err) || errors.Is(err, errWrongPeer) {
 			return response, err
 		}
 		if ctx.Err() != nil {
@@ -126,13 +153,20 @@ func (c *Client) postWithRetries(ctx context.Context, member config.Meta, path s
 }
 
 func (c *Client) postRequest(ctx context.Context, member config.Meta, path string, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+member.AdminAddress+path, bytes.NewReader(body))
+	scheme := "http://"
+	if c.CredentialName != "" {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+member.AdminAddress+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(ClusterHeader, c.cluster.ID)
 	response, err := c.transport.RoundTrip(request)
-	if networkError, ok := errors.AsType[*net.OpError](err); ok {
+	if errors.As(err, new(*tls.CertificateVerificationError)) {
+		return nil, fmt.Errorf("%w: %w", errWrongPeer, err)
+	} else if networkError, ok := errors.AsType[*net.OpError](err); ok {
 		return nil, networkError.Err // The caller names the address.
 	} else if err != nil {
 		return nil, err
@@ -144,6 +178,9 @@ func (c *Client) postRequest(ctx context.Context, member config.Meta, path strin
 	var failure Error
 	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&failure) != nil || failure.Message == "" {
 		return nil, fmt.Errorf("unexpected HTTP status %d for %s", response.StatusCode, path)
+	}
+	if response.StatusCode == http.StatusMisdirectedRequest {
+		return nil, fmt.Errorf("%w: %s", errWrongPeer, failure.Message)
 	}
 	if response.StatusCode != http.StatusServiceUnavailable {
 		return nil, &RefusalError{StatusCode: response.StatusCode, Message: failure.Message}

@@ -33,6 +33,7 @@ SCENARIO is a YAML file, or one of: ` + strings.Join(drill.ListBuiltIns(), ", ")
 	getSeed, getProtocol := addFaultSeedFlag(command), addProtocolFlag(command)
 	var options drill.Options
 	command.Flags().StringVar(&options.Directory, "dir", "", "new or empty `DIR` for the cluster (default a temporary directory)")
+	command.Flags().BoolVar(&options.TLS, "tls", false, "create credentials, and require TLS and authentication on every port")
 	command.Flags().BoolVar(&options.Keep, "keep", false, "keep the data, the logs and the history")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		scenario, err := drill.LoadScenario(arguments[0])

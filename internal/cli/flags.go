@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	clusterFlag     = "cluster"
-	clusterVariable = "SALVOR_CLUSTER"
+	clusterFlag        = "cluster"
+	clusterVariable    = "SALVOR_CLUSTER"
+	credentialFlag     = "credential"
+	credentialVariable = "SALVOR_CREDENTIAL"
 )
 
 // addClusterFlag adds --cluster, which loadCluster reads.

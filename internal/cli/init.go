@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/credentials"
 )
 
 const (
@@ -41,8 +43,8 @@ func addRecoveryFlag(command *cobra.Command) *parsedFlag[string] {
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init --partitions P (--meta NAME=HOST:PORT... --node NAME=RACK=HOST:PORT... | --nodes N)",
-		Short: "Write the cluster file of a new cluster",
-		Long: `Write the cluster file of a new cluster. It never overwrites a file.
+		Short: "Write the cluster file and the credentials of a new cluster",
+		Long: `Write the cluster file of a new cluster, and its credentials in a directory beside it. It never overwrites a file.
 
 Each process uses two ports: PORT for cluster traffic, and the next one for operator commands (metadata
 members) or RESP (nodes). Write HOST:PORT:PORT2 to choose the second port.
@@ -88,14 +90,23 @@ With --nodes, the file lists that many nodes on consecutive loopback ports, as a
 		if _, err := os.Lstat(*path); err == nil {
 			return fmt.Errorf("%s exists; a new file has a new cluster ID, which the existing data directories would refuse", *path)
 		}
-		if err := cluster.Save(*path); err != nil {
+		cluster.EnableCredentials(*path)
+		directory := cluster.GetCredentialsDirectory()
+		if err := credentials.Create(cluster); err != nil {
 			return err
 		}
-		return printResult(command, map[string]string{"cluster_file": *path, "id": cluster.ID}, func(output io.Writer) {
-			fmt.Fprintf(output, "Wrote %s: %s, %s, %s.\nCopy it to every machine, and start each process:\n", *path,
+		if err := cluster.Save(*path); err != nil {
+			return errors.Join(err, os.RemoveAll(directory))
+		}
+		return printResult(command, map[string]string{"cluster_file": *path, "credentials": directory, "id": cluster.ID}, func(output io.Writer) {
+			fmt.Fprintf(output, "Wrote %s: %s, %s, %s.\n", *path,
 				formatCount(len(cluster.Metas), "metadata member"), formatCount(len(cluster.Nodes), "node"), formatCount(cluster.Partitions, "partition"))
-			fmt.Fprintf(output, "  %s\n", formatCommandLine("meta --name "+cluster.Metas[0].Name+" --data-dir DIR [--listen HOST]", *path))
-			fmt.Fprintf(output, "  %s\n", formatCommandLine("node --name "+cluster.Nodes[0].Name+" --data-dir DIR [--listen HOST]", *path))
+			fmt.Fprintf(output, "Wrote %s. Keep its ca.key off the servers: it issues every credential.\n", directory)
+			fmt.Fprintf(output, "Copy the cluster file to each machine, with %s, %s and the machine's own NAME.pem in %s beside it.\n",
+				credentials.AuthorityFile, credentials.PasswordDigestsFile, cluster.Credentials)
+			fmt.Fprintln(output, "Then start each process:")
+			fmt.Fprintf(output, "  %s\n", formatCommandLine("meta --name "+cluster.Metas[0].Name+" --data-dir DIR", *path))
+			fmt.Fprintf(output, "  %s\n", formatCommandLine("node --name "+cluster.Nodes[0].Name+" --data-dir DIR", *path))
 		})
 	}
 	return command

@@ -58,6 +58,7 @@ run. Pass the history to 'salvor check'.`,
 	set.IntVar(&workload.ValueSize, "value-size", workload.ValueSize, "bytes per value")
 	set.DurationVar(&workload.Timeout, "timeout", workload.Timeout, "timeout of each operation")
 	set.StringVar(&flags.options.Keyspace, "keyspace", "", "`NAME` in every key; runs that share it must be checked together (default random)")
+	set.StringVar(&flags.options.CredentialFile, credentialFlag, "", "credential `FILE` of the Go client (default client.pem in the credentials directory)")
 	set.IntVar(&flags.options.ClientCount, "clients", 0, "number of clients (default one per 100,000 operations per second)")
 	set.DurationVar(&flags.run.Interval, "interval", time.Second, "resolution of the time series")
 	set.StringVar(&flags.historyPath, "history", "", "new history `FILE` (default history-NUMBER.jsonl)")

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/credentials"
 	"github.com/pinecrest-freight/salvor/internal/local"
 )
 
@@ -123,6 +125,7 @@ If --dir already holds a cluster, restart it, provided that the given flags agre
 	partitionCount := addParsedFlag(command, "partitions", "`P` partitions (default 64)", parseCount)
 	metaCount := addParsedFlag(command, "meta", "`M` metadata members: 1, 3 or 5 (default 3)", parseCount)
 	wait := addParsedFlag(command, "wait", "fail if the cluster is not healthy within `DURATION` (default 2m)", parseDuration)
+	usesTLS := command.Flags().Bool("tls", false, "create credentials, and require TLS and authentication on every port")
 	recovery, parseSettings := addRecoveryFlag(command), addSettingsFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		directory, err := getDirectory(command)
@@ -140,6 +143,7 @@ If --dir already holds a cluster, restart it, provided that the given flags agre
 			Metas:      metaCount.getOrDefault(0),
 			Recovery:   recovery.getOrDefault(""),
 			Settings:   settings,
+			TLS:        *usesTLS,
 		})
 		if errors.Is(err, local.ErrInvalidOptions) {
 			return newUsageError("%w", err)
@@ -166,7 +170,12 @@ func printUpResult(command *cobra.Command, cluster *local.Cluster, directory str
 	return printResult(command, document, func(output io.Writer) {
 		fmt.Fprintf(output, "%s and %s are healthy after %.1fs.\n",
 			formatCount(len(addresses), "node"), formatCount(cluster.Config.Partitions, "partition"), elapsed.Seconds())
-		fmt.Fprintf(output, "  Connect:  redis-cli -u redis://%s\n", addresses[0])
+		if directory := cluster.Config.GetCredentialsDirectory(); cluster.Config.Credentials != "" {
+			fmt.Fprintf(output, "  Connect:  REDISCLI_AUTH=$(cat %s) redis-cli --tls --cacert %s -u redis://%s\n",
+				quoteArgument(filepath.Join(directory, credentials.PasswordFile)), quoteArgument(filepath.Join(directory, credentials.AuthorityFile)), addresses[0])
+		} else {
+			fmt.Fprintf(output, "  Connect:  redis-cli -u redis://%s\n", addresses[0])
+		}
 		fmt.Fprintf(output, "  Operate:  %s\n", formatCommandLine("status", cluster.ClusterFile()))
 		fmt.Fprintf(output, "  Stop:     salvor local down --dir %s\n", quoteArgument(directory))
 	})

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -17,9 +19,11 @@ type operation struct {
 	client    *admin.Client
 }
 
-// newOperatorCommand completes command with --cluster, and with a RunE that connects to the cluster and calls run.
+// newOperatorCommand completes command with --cluster, --credential and with a RunE that connects to the cluster and calls run.
 func newOperatorCommand(command *cobra.Command, run func(operation) error) *cobra.Command {
 	addClusterFlag(command)
+	credentialFile := command.Flags().String(credentialFlag, "",
+		"operator or reader credential `FILE` (default $"+credentialVariable+", or operator.pem in the credentials directory)")
 	if command.Args == nil {
 		command.Args = cobra.NoArgs
 	}
@@ -28,7 +32,11 @@ func newOperatorCommand(command *cobra.Command, run func(operation) error) *cobr
 		if err != nil {
 			return err
 		}
-		return run(operation{command, arguments, cluster, admin.NewClient(cluster)})
+		client, err := admin.OpenClient(cluster, cmp.Or(*credentialFile, os.Getenv(credentialVariable)))
+		if err != nil {
+			return err
+		}
+		return run(operation{command, arguments, cluster, client})
 	}
 	return command
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -75,7 +76,7 @@ func runRecovery(o operation, partition *proto.PartitionID, token *string, wait 
 	} else if err != nil {
 		return nil, fmt.Errorf("the approval may or may not be recorded, and is safe to repeat: %w", err)
 	}
-	o.PrintErrf("The approval by %s is recorded.\n", operator)
+	o.PrintErrf("The approval by %s is recorded.\n", cmp.Or(o.client.CredentialName, operator))
 	return o.client.FollowApproval(o.Context(), *partition, answer, wait, progress)
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/credentials"
 	"github.com/pinecrest-freight/salvor/internal/fault"
 	"github.com/pinecrest-freight/salvor/internal/server"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
@@ -42,7 +43,7 @@ func newNodeCommand() *cobra.Command {
 		}
 		node := cluster.Nodes[id]
 		directory := cmp.Or(*sharedMemoryDirectory, filepath.Join(config.GetSharedMemoryDirectory(cluster.ID), node.Name))
-		return flags.runProcess(command, cluster, node.Address, node.ClientAddress,
+		return flags.runProcess(command, cluster, credentials.RoleNode, node.Address, node.ClientAddress,
 			func(ctx context.Context, process server.Process, clientListener net.Listener) error {
 				return server.RunNode(ctx, server.NodeOptions{
 					Process:               process,
@@ -73,7 +74,7 @@ func newMetaCommand() *cobra.Command {
 			return newUsageError("the cluster file has no metadata member %q", flags.name)
 		}
 		meta := cluster.Metas[index]
-		return flags.runProcess(command, cluster, meta.Address, meta.AdminAddress,
+		return flags.runProcess(command, cluster, credentials.RoleMeta, meta.Address, meta.AdminAddress,
 			func(ctx context.Context, process server.Process, adminListener net.Listener) error {
 				return server.RunMeta(ctx, server.MetaOptions{Process: process, AdminListener: adminListener, Restored: *restored})
 			})
@@ -92,7 +93,7 @@ func addProcessFlags(command *cobra.Command) *processFlags {
 	addClusterFlag(command)
 	flags.StringVar(&values.name, "name", "", "this process's `NAME` in the cluster file")
 	flags.StringVar(&values.dataDirectory, "data-dir", "", "data directory `DIR`, created if missing")
-	flags.StringVar(&values.listenHost, "listen", "", "bind `HOST`, such as 0.0.0.0; required unless the cluster file's addresses are loopback")
+	flags.StringVar(&values.listenHost, "listen", "", "bind `HOST`, such as 0.0.0.0, instead of the host in the cluster file")
 	flags.StringVar(&values.faultDirectory, "fault-dir", "", "enable fault injection, with its state in `DIR`; for tests only")
 	flags.StringVar(&values.cpuProfile, "cpu-profile", "", "write a CPU profile to `FILE` on a graceful stop")
 	requireFlags(command, "name", "data-dir")
@@ -100,7 +101,7 @@ func addProcessFlags(command *cobra.Command) *processFlags {
 }
 
 // runProcess acquires a server's resources, calls run with the listener of serviceAddress, and releases them.
-func (f *processFlags) runProcess(command *cobra.Command, cluster *config.Cluster, peerAddress, serviceAddress string,
+func (f *processFlags) runProcess(command *cobra.Command, cluster *config.Cluster, role credentials.Role, peerAddress, serviceAddress string,
 	run func(context.Context, server.Process, net.Listener) error,
 ) error {
 	if f.dataDirectory == "" {
@@ -112,11 +113,14 @@ func (f *processFlags) runProcess(command *cobra.Command, cluster *config.Cluste
 		Logger:  slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)).With("process", f.name),
 	}
 	var err error
-	if process.Listener, err = openListener(peerAddress, f.listenHost); err != nil {
+	if process.Credential, err = credentials.LoadProcess(cluster, f.name, role); err != nil {
+		return err
+	}
+	if process.Listener, err = openListener(peerAddress, f.listenHost, process.Credential != nil); err != nil {
 		return err
 	}
 	defer process.Listener.Close()
-	serviceListener, err := openListener(serviceAddress, f.listenHost)
+	serviceListener, err := openListener(serviceAddress, f.listenHost, process.Credential != nil)
 	if err != nil {
 		return err
 	}
@@ -156,16 +160,15 @@ func (f *processFlags) runProcess(command *cobra.Command, cluster *config.Cluste
 	return printResult(command, map[string]string{"stopped": f.name}, func(io.Writer) {})
 }
 
-// openListener binds the port of address, on listenHost if that is set. Listeners have no authentication, so
-// without listenHost the address must be loopback.
-func openListener(address, listenHost string) (net.Listener, error) {
+// openListener binds the port of address, on listenHost if that is set. Without a credential, it binds only loopback.
+func openListener(address, listenHost string, hasCredential bool) (net.Listener, error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
 	}
-	if listenHost == "" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		return nil, fmt.Errorf("%s is not a loopback address, and Salvor has no authentication or encryption: "+
-			"anyone who can connect can read and destroy data. On a trusted network, pass --listen %s or --listen 0.0.0.0", address, host)
+	if host = cmp.Or(listenHost, host); !hasCredential && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return nil, fmt.Errorf("%s is not a loopback address, and the cluster file has no credentials field: "+
+			"anyone who can connect could read and destroy data. 'salvor init' creates a cluster with credentials", host)
 	}
-	return net.Listen("tcp", net.JoinHostPort(cmp.Or(listenHost, host), port))
+	return net.Listen("tcp", net.JoinHostPort(host, port))
 }

@@ -11,11 +11,13 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
-func TestNonLoopbackAddressNeedsTheListenFlag(t *testing.T) {
-	_, err := openListener("db0.invalid:0", "")
-	require.ErrorContains(t, err, "pass --listen db0.invalid")
+func TestNonLoopbackListenerNeedsCredentials(t *testing.T) {
+	_, err := openListener("db0.invalid:0", "", false)
+	require.ErrorContains(t, err, "db0.invalid is not a loopback address")
+	_, err = openListener("127.0.0.1:0", "0.0.0.0", false)
+	require.ErrorContains(t, err, "0.0.0.0 is not a loopback address")
 
-	listener, err := openListener("db0.invalid:0", "127.0.0.1")
+	listener, err := openListener("db0.invalid:0", "127.0.0.1", true)
 	require.NoError(t, err)
 	defer listener.Close()
 	require.True(t, listener.Addr().(*net.TCPAddr).IP.IsLoopback())

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
@@ -28,13 +29,33 @@ type Cluster struct {
 	// Version is the version of the file format.
 	Version int `yaml:"version"`
 	// ID is random. Processes refuse peers and data directories with another ID.
-	ID         string   `yaml:"id"`
-	Partitions int      `yaml:"partitions"`
-	Recovery   string   `yaml:"recovery"`
-	Settings   Settings `yaml:"settings"`
-	Metas      []Meta   `yaml:"metas"`
+	ID         string `yaml:"id"`
+	Partitions int    `yaml:"partitions"`
+	Recovery   string `yaml:"recovery"`
+	// Credentials is the credentials directory, relative to the cluster file. Without it, processes use neither
+	// TLS nor authentication, and bind only loopback.
+	Credentials string   `yaml:"credentials,omitempty"`
+	Settings    Settings `yaml:"settings"`
+	Metas       []Meta   `yaml:"metas"`
 	// Nodes is append-only: a node's index is its proto.NodeID.
 	Nodes []Node `yaml:"nodes"`
+
+	// baseDirectory is that of the cluster file, if Credentials is set.
+	baseDirectory string
+}
+
+// EnableCredentials sets Credentials to a directory beside clusterFile that is named after it.
+func (c *Cluster) EnableCredentials(clusterFile string) {
+	c.Credentials = strings.TrimSuffix(filepath.Base(clusterFile), filepath.Ext(clusterFile)) + "-credentials"
+	c.baseDirectory = filepath.Dir(clusterFile)
+}
+
+// GetCredentialsDirectory returns the path that Credentials refers to.
+func (c *Cluster) GetCredentialsDirectory() string {
+	if filepath.IsAbs(c.Credentials) {
+		return c.Credentials
+	}
+	return filepath.Join(c.baseDirectory, c.Credentials)
 }
 
 // NewCluster returns a cluster with a random ID, default settings and no processes.

@@ -45,6 +45,9 @@ func parseCluster(fileName string, data []byte) (*Cluster, error) {
 	if err := cluster.findInvalidField(); err != nil {
 		return nil, fmt.Errorf("%s:%d: %w", fileName, findLine(root, err.path), err)
 	}
+	if cluster.Credentials != "" {
+		cluster.baseDirectory = filepath.Dir(fileName)
+	}
 	return cluster, nil
 }
 

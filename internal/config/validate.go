@@ -111,6 +111,14 @@ func isName(text string, maxLength int) bool {
 	return text != "" && len(text) <= maxLength
 }
 
+// ValidateName returns an error unless name follows the rule for process names.
+func ValidateName(name string) error {
+	if err := checkName("name", name); err != nil {
+		return err
+	}
+	return nil
+}
+
 func checkName(field, name string) *fieldError {
 	if !isName(name, maxNameLength) {
 		return newFieldError(field, "expected 1 to %d ASCII letters, digits, '.', '_' or '-', starting with a letter or digit, found %q",

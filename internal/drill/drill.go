@@ -31,6 +31,8 @@ type Options struct {
 	Keep bool
 	// Protocol is that of the load. Probes always use the Go client.
 	Protocol string
+	// TLS gives the cluster credentials.
+	TLS bool
 	// Executable is the salvor binary. The default is the running one.
 	Executable string
 	// Progress receives one line for each step.
@@ -89,13 +91,16 @@ func runOnFreshCluster(ctx context.Context, scenario *Scenario, options Options,
 	spec := scenario.Cluster
 	d.cluster, err = local.Create(d.directory, local.Options{
 		Nodes: spec.Nodes, Racks: spec.Racks, Partitions: spec.Partitions, Metas: spec.Metas,
-		Recovery: spec.Recovery, Settings: spec.Settings, Executable: options.Executable, Foreground: true,
+		Recovery: spec.Recovery, Settings: spec.Settings, Executable: options.Executable, Foreground: true, TLS: options.TLS,
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, d.stopCluster()) }()
-	d.admin, d.report = admin.NewClient(d.cluster.Config), d.newReport()
+	if d.admin, err = admin.OpenClient(d.cluster.Config, ""); err != nil {
+		return nil, err
+	}
+	d.report = d.newReport()
 	d.printProgress("starting %d nodes in %d racks, with %d partitions and seed %d", d.report.Nodes, d.report.Racks, d.report.Partitions, options.Seed)
 	if err = d.runWithTimeout(ctx, d.cluster.Up); err == nil {
 		err = d.runUnderLoad(ctx, script)

@@ -237,7 +237,7 @@ func TestRESPStoreSkipsStoppedNodesAndClassifiesErrors(t *testing.T) {
 	stopped, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	require.NoError(t, stopped.Close())
-	session := newTestSession(t, "", newRESPStore([]string{stopped.Addr().String(), address}))
+	session := newTestSession(t, "", newRESPStore([]string{stopped.Addr().String(), address}, nil, ""))
 
 	require.Equal(t, map[string]int{"READONLY": 142, "UNKNOWN": 78}, session.runAndReadBack(t).Total.Errors)
 	require.NoError(t, checkSessions(t, session).GetError())

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -43,12 +44,12 @@ type respCall struct {
 
 var respCommands = map[client.Operation]string{client.OperationGet: "GET", client.OperationSet: "PUT", client.OperationDelete: "DEL"}
 
-func newRESPStore(addresses []string) *respStore {
+func newRESPStore(addresses []string, tlsConfig *tls.Config, password string) *respStore {
 	disableRedisLog()
 	s := &respStore{queue: make(chan respCall, respQueueLength)}
 	for _, address := range addresses {
 		s.nodes = append(s.nodes, redis.NewClient(&redis.Options{
-			Addr: address, Protocol: 2, DisableIdentity: true, PoolSize: respWorkerCount,
+			Addr: address, TLSConfig: tlsConfig, Password: password, Protocol: 2, DisableIdentity: true, PoolSize: respWorkerCount,
 			MaxRetries: -1, DialerRetries: 1, ReadTimeout: -1, WriteTimeout: -1, ContextTimeoutEnabled: true,
 			MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
 		}))

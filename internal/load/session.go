@@ -23,7 +23,9 @@ const (
 
 // Options configures a Session.
 type Options struct {
-	Workload Workload
+	// CredentialFile is that of the Go client, or empty for the default.
+	CredentialFile string
+	Workload       Workload
 	// Seed selects the sequence of operations. Values are unique to the session whatever the seed.
 	Seed uint64
 	// Keyspace is a part of each key's name. The default is random, so that sessions share no key. Sessions
@@ -74,7 +76,7 @@ func Open(ctx context.Context, clusterFile string, options Options) (*Session, e
 	}
 	var stores []store
 	for range cmp.Or(options.ClientCount, min(1+(options.Workload.Rate-1)/ratePerClient, maxClientCount)) {
-		opened, err := openStore(ctx, cmp.Or(options.Protocol, ProtocolGo), clusterFile, cluster)
+		opened, err := openStore(ctx, cmp.Or(options.Protocol, ProtocolGo), clusterFile, options.CredentialFile, cluster)
 		if err != nil {
 			return nil, errors.Join(err, closeStores(stores))
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/credentials"
 	"github.com/pinecrest-freight/salvor/internal/history"
 )
 
@@ -24,16 +25,20 @@ type store interface {
 	Close() error
 }
 
-func openStore(ctx context.Context, protocol, clusterFile string, cluster *config.Cluster) (store, error) {
+func openStore(ctx context.Context, protocol, clusterFile, credentialFile string, cluster *config.Cluster) (store, error) {
 	switch protocol {
 	case ProtocolGo:
-		return client.Open(ctx, clusterFile)
+		return client.Open(ctx, clusterFile, client.WithCredential(credentialFile))
 	case ProtocolRESP:
 		var addresses []string
 		for _, node := range cluster.Nodes {
 			addresses = append(addresses, node.ClientAddress)
 		}
-		return newRESPStore(addresses), nil
+		tlsConfig, password, err := credentials.LoadRESPClient(cluster)
+		if err != nil {
+			return nil, err
+		}
+		return newRESPStore(addresses, tlsConfig, password), nil
 	}
 	return nil, fmt.Errorf("protocol is %q, expected %s or %s", protocol, ProtocolGo, ProtocolRESP)
 }

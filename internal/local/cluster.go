@@ -3,6 +3,7 @@
 // All state is in the cluster's directory, so separate commands control one cluster:
 //
 //	cluster.yaml   the cluster file
+//	cluster-credentials/  the credentials, with Options.TLS
 //	NAME/data      the process's data directory
 //	NAME/faults    the state of its fault layer
 //	NAME/log       its standard output and error, over all runs
@@ -26,6 +27,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/credentials"
 )
 
 // Default sizes of a new cluster.
@@ -48,6 +50,8 @@ type Options struct {
 	Metas      int
 	Recovery   string
 	Settings   config.Settings
+	// TLS gives the cluster credentials.
+	TLS bool
 	// Executable is the salvor binary. The default is the running one.
 	Executable string
 	// Foreground makes the launched processes die with this one, even if it receives SIGKILL.
@@ -154,6 +158,12 @@ func (c *Cluster) createFiles(options Options, registry *portRegistry) error {
 	if err := os.MkdirAll(c.directory, 0o755); err != nil {
 		return err
 	}
+	if options.TLS {
+		c.Config.EnableCredentials(c.ClusterFile())
+		if err := credentials.Create(c.Config); err != nil {
+			return err
+		}
+	}
 	return c.Config.Save(c.ClusterFile())
 }
 
@@ -168,6 +178,7 @@ func (c *Cluster) checkAgreement(options Options) error {
 		checkEqual("racks", len(slices.Compact(racks)), options.Racks),
 		checkEqual("partitions", c.Config.Partitions, options.Partitions),
 		checkEqual("metadata members", len(c.Config.Metas), options.Metas),
+		checkEqual("tls", c.Config.Credentials != "", options.TLS),
 		checkEqual("recovery", c.Config.Recovery, options.Recovery),
 		checkEqual("settings", c.Config.Settings, c.Config.Settings.ApplyOverrides(options.Settings)),
 	)

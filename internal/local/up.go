@@ -47,13 +47,16 @@ func (c *Cluster) Up(ctx context.Context) error {
 }
 
 func (c *Cluster) waitUntilServing(parent context.Context, needsRecovery bool) error {
-	client := admin.NewClient(c.Config)
+	client, err := admin.OpenClient(c.Config, "")
+	if err != nil {
+		return err
+	}
 	suspect := c.Config.Metas[0].Name
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	var background errgroup.Group
 	background.Go(func() error { return c.watchForExit(ctx, cancel) })
-	err := client.WaitForStatus(ctx, func(status *admin.Status) bool {
+	err = client.WaitForStatus(ctx, func(status *admin.Status) bool {
 		suspect = status.Leader
 		index := slices.IndexFunc(status.Nodes, func(node admin.NodeStatus) bool { return !node.Alive && !node.Decommissioned })
 		if index >= 0 {

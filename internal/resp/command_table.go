@@ -27,6 +27,8 @@ type commandSpec struct {
 	maxArguments int
 	// valuePosition is the argument that may be as large as a value, or 0.
 	valuePosition int
+	// isPublic permits the command before authentication.
+	isPublic bool
 	// handle computes the reply on the connection's goroutine. It is nil for a command on keys.
 	handle func(c *connection, arguments [][]byte) ([]byte, error)
 	// operation runs on each key of a command on keys.
@@ -61,10 +63,10 @@ var commandSpecs = []commandSpec{
 	{name: "SCAN", usage: "cursor [MATCH pattern] [COUNT count]", minArguments: 1, maxArguments: 7, handle: handleScan},
 	{name: "PING", usage: "[message]", maxArguments: 1, valuePosition: 1, handle: handlePing},
 	{name: "ECHO", usage: "message", minArguments: 1, maxArguments: 1, valuePosition: 1, handle: handlePing},
-	{name: "HELLO", usage: "[2|3 [AUTH user password] [SETNAME name]]", maxArguments: 6, handle: handleHello},
-	{name: "AUTH", usage: "[user] password", minArguments: 1, maxArguments: 2, handle: handleAuth},
+	{name: "HELLO", usage: "[2|3 [AUTH user password] [SETNAME name]]", maxArguments: 6, handle: handleHello, isPublic: true},
+	{name: "AUTH", usage: "[user] password", minArguments: 1, maxArguments: 2, handle: handleAuth, isPublic: true},
 	{name: "INFO", usage: "[section ...]", maxArguments: 32, handle: handleInfo},
-	{name: "QUIT", usage: "without arguments", handle: handleQuit},
+	{name: "QUIT", usage: "without arguments", handle: handleQuit, isPublic: true},
 }
 
 // findCommand returns the command name, if it accepts argumentCount arguments.

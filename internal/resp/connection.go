@@ -35,16 +35,24 @@ type connection struct {
 	readDeadline time.Time
 	// quitting ends the connection after the current command.
 	quitting bool
+	// Until authenticated is set, every read ends at authenticationDeadline, and commandCount is limited.
+	authenticated          bool
+	authenticationDeadline time.Time
+	commandCount           int
 }
 
 func newConnection(server *Server, socket net.Conn, id int64) *connection {
 	c := &connection{server: server, socket: socket, id: id, pipeline: newPipeline(server, socket), protocol: 2}
+	c.authenticated, c.authenticationDeadline = server.endpoint.Credential == nil, time.Now().Add(server.limits.clientTimeout)
 	c.parser = newParser(c)
 	return c
 }
 
 // Read is the parser's source. It applies readDeadline only when the read buffer is empty.
 func (c *connection) Read(buffer []byte) (int, error) {
+	if !c.authenticated {
+		c.readDeadline = c.authenticationDeadline
+	}
 	_ = c.socket.SetReadDeadline(c.readDeadline)
 	// This check follows the call above, which may have replaced the deadline that Server.Close set.
 	if err := c.server.readCtx.Err(); err != nil {
@@ -57,6 +65,9 @@ func (c *connection) serveCommands() {
 	var err error
 	for err == nil && !c.quitting && c.pipeline.waitForCapacity() {
 		err = c.serveCommand()
+		if c.commandCount++; !c.authenticated && c.commandCount >= maxUnauthenticatedCommands {
+			break
+		}
 	}
 	if errors.Is(err, errProtocol) {
 		c.pipeline.addReply(&command{}, redcon.AppendError(nil, err.Error()))
@@ -108,6 +119,9 @@ func (c *connection) readArguments(command *command, argumentCount int) (refusal
 	}
 	if command.spec, refusal = findCommand(name, argumentCount-1); refusal != nil {
 		return refusal, nil
+	}
+	if !c.authenticated && !command.spec.isPublic {
+		return errNoAuth, nil
 	}
 	command.arguments = make([][]byte, 0, min(argumentCount-1, 16))
 	for position := 1; position < argumentCount; position++ {

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -23,17 +22,6 @@ func handleQuit(c *connection, _ [][]byte) ([]byte, error) {
 	return redcon.AppendOK(nil), nil
 }
 
-// handleAuth answers as Redis does without a password: only the user "default" exists, with any password.
-func handleAuth(_ *connection, arguments [][]byte) ([]byte, error) {
-	switch {
-	case len(arguments) == 1:
-		return nil, errors.New("ERR AUTH was called with a password, but this server has none configured")
-	case string(arguments[0]) != "default":
-		return nil, errors.New("WRONGPASS this server has no user other than 'default'")
-	}
-	return redcon.AppendOK(nil), nil
-}
-
 func handleHello(c *connection, arguments [][]byte) ([]byte, error) {
 	if len(arguments) > 0 {
 		version := string(arguments[0])
@@ -43,7 +31,12 @@ func handleHello(c *connection, arguments [][]byte) ([]byte, error) {
 		if err := checkHelloOptions(c, arguments[1:]); err != nil {
 			return nil, err
 		}
-		c.protocol = int(version[0] - '0')
+		if c.authenticated {
+			c.protocol = int(version[0] - '0')
+		}
+	}
+	if !c.authenticated {
+		return nil, errNoAuth
 	}
 	fields := []any{
 		"server", "salvor", "version", redisVersion, "proto", redcon.SimpleInt(c.protocol), "id", redcon.SimpleInt(c.id),

@@ -7,6 +7,7 @@ package resp
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/credentials"
 	"github.com/pinecrest-freight/salvor/internal/router"
 	"github.com/pinecrest-freight/salvor/internal/transport"
 )
@@ -63,7 +65,7 @@ type Server struct {
 	connections      sync.WaitGroup
 }
 
-// NewServer returns the RESP server of the node nodeName.
+// NewServer returns the RESP server of the node nodeName. If endpoint has a credential, it requires TLS and AUTH.
 func NewServer(cluster *config.Cluster, endpoint *transport.Endpoint, nodeName string) *Server {
 	return newServer(cluster, endpoint, nodeName, defaultLimits)
 }
@@ -85,8 +87,12 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func (s *Server) handleSocket(socket net.Conn) {
+	if credential := s.endpoint.Credential; credential != nil {
+		socket = credentials.Conn{Conn: tls.Server(socket, credential.NewServerConfig(tls.NoClientCert))}
+	}
 	id, isAdmitted := s.addConnection()
 	if !isAdmitted {
+		_ = socket.SetDeadline(time.Now().Add(s.limits.shutdownTimeout)) // The write may begin with a TLS handshake.
 		_, _ = socket.Write(redcon.AppendError(nil, "TRYAGAIN the node is stopping or at its connection limit"))
 		closeGracefully(socket)
 		return

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/credentials"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
@@ -82,8 +83,8 @@ func (s *metaServer) newAdminHandler() http.Handler {
 func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, operation adminOperation[Result]) {
 	worksAfterRollback := path == admin.PathStatus || path == admin.PathRebuildMeta
 	mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, httpRequest *http.Request) {
-		var request admin.Request
-		if err := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxAdminRequestSize)).Decode(&request); err != nil {
+		request, err := decodeAdminRequest(writer, httpRequest)
+		if err != nil {
 			writeJSON(writer, http.StatusBadRequest, admin.Error{Message: "malformed request: " + err.Error()})
 			return
 		}
@@ -117,6 +118,15 @@ func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, ope
 			}
 		}
 	})
+}
+
+// decodeAdminRequest takes the operator from the certificate, if the cluster has credentials.
+func decodeAdminRequest(writer http.ResponseWriter, httpRequest *http.Request) (request admin.Request, err error) {
+	err = json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxAdminRequestSize)).Decode(&request)
+	if httpRequest.TLS != nil {
+		request.Operator = credentials.GetPeerIdentity(httpRequest.TLS).Name
+	}
+	return request, err
 }
 
 func writeJSON(writer http.ResponseWriter, status int, body any) {

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"runtime/debug"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/consensus"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/proto"
@@ -18,7 +18,6 @@ import (
 
 const (
 	routingKeepaliveInterval = 500 * time.Millisecond
-	httpHeaderTimeout        = 10 * time.Second
 	// metaGCPercent spends memory to keep collections, which scan every record, out of a mass recovery.
 	metaGCPercent = 300
 )
@@ -35,8 +34,9 @@ type MetaOptions struct {
 // metaServer implements meta.Driver and consensus.StateMachine. Its loop guards every field after it.
 type metaServer struct {
 	systemClock
-	name string
-	exit chan error
+	cluster *config.Cluster
+	name    string
+	exit    chan error
 
 	loop    eventLoop
 	member  *consensus.Member
@@ -55,7 +55,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	cluster, endpoint := options.Cluster, options.newEndpoint()
 	debug.SetGCPercent(metaGCPercent)
 	s := &metaServer{
-		systemClock: systemClock{time.Now()}, name: options.Name, exit: make(chan error, 1),
+		systemClock: systemClock{time.Now()}, cluster: cluster, name: options.Name, exit: make(chan error, 1),
 		nodeConns: make(map[*transport.Conn]struct{}), nodes: make(map[proto.NodeID]*transport.Conn), subscribers: make(map[*transport.Conn]bool),
 	}
 	s.service = meta.NewService(s, cluster, options.Logger)
@@ -82,15 +82,14 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	defer stopRunning()
 	go s.loop.runTicks(running, meta.TickInterval, s.service.Tick)
 	go s.loop.runTicks(running, routingKeepaliveInterval, func() { s.PublishRoutes(&proto.RoutingReply{PartitionCount: cluster.Partitions}) })
-	adminServer := &http.Server{Handler: s.newAdminHandler(), ReadHeaderTimeout: httpHeaderTimeout}
-	go func() { s.exitOnError(adminServer.Serve(options.AdminListener)) }()
+	stopAdmin := options.serveHTTP(options.AdminListener, s.newAdminHandler(), s.exitOnError)
 	go func() {
-		s.exitOnError(endpoint.Serve(options.Listener, func(conn net.Conn, _ string, channel transport.Channel) {
+		s.exitOnError(endpoint.Serve(options.Listener, func(conn net.Conn, peerName string, channel transport.Channel) {
 			switch channel {
 			case transport.ChannelRaft:
 				raftListener.deliver(conn)
 			case transport.ChannelMeta:
-				s.serveNode(transport.NewConn(conn))
+				s.serveNode(transport.NewConn(conn), peerName)
 			case transport.ChannelRouting:
 				s.serveSubscriber(transport.NewConn(conn))
 			default:
@@ -104,7 +103,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	case <-s.member.Done():
 	case <-ctx.Done():
 	}
-	return cmp.Or(err, s.member.Stop(), adminServer.Close(), options.Listener.Close())
+	return cmp.Or(err, s.member.Stop(), stopAdmin(), options.Listener.Close())
 }
 
 func (s *metaServer) exitOnError(err error) {
@@ -200,7 +199,7 @@ func (s *metaServer) PublishRoutes(reply *proto.RoutingReply) {
 	}
 }
 
-func (s *metaServer) serveNode(conn *transport.Conn) {
+func (s *metaServer) serveNode(conn *transport.Conn, peerName string) {
 	s.loop.run(func() {
 		s.nodeConns[conn] = struct{}{}
 		conn.Send(&proto.Redirect{Term: s.term})
@@ -208,6 +207,11 @@ func (s *metaServer) serveNode(conn *transport.Conn) {
 	var node proto.NodeID
 	var identified bool
 	receiveMessages(conn, &s.loop, func(message proto.Message) {
+		if refusal := s.checkNodeClaim(peerName, message); refusal != nil {
+			conn.Send(refusal)
+			conn.CloseAfterFlush(closeTimeout)
+			return
+		}
 		if !identified {
 			switch first := message.(type) {
 			case *proto.Register:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/credentials"
 	"github.com/pinecrest-freight/salvor/internal/transport"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
@@ -17,7 +18,9 @@ import (
 type Process struct {
 	Cluster *config.Cluster
 	Name    string
-	FS      vfs.FS
+	// Credential is nil if the cluster has no credentials.
+	Credential *credentials.Credential
+	FS         vfs.FS
 	// Listener accepts the connections of other processes and of the Go client.
 	Listener net.Listener
 	// WrapConn, if not nil, puts the fault layer under a connection.
@@ -26,7 +29,7 @@ type Process struct {
 }
 
 func (p *Process) newEndpoint() *transport.Endpoint {
-	return &transport.Endpoint{ClusterID: p.Cluster.ID, Name: p.Name, WrapConn: p.WrapConn, Logger: p.Logger}
+	return &transport.Endpoint{ClusterID: p.Cluster.ID, Name: p.Name, Credential: p.Credential, WrapConn: p.WrapConn, Logger: p.Logger}
 }
 
 // systemClock is the real time.

@@ -9,6 +9,10 @@
 //	| 4      | 1       | 1       | 1 each    |            |        |          | 4        |
 //	+--------+---------+---------+-----------+------------+--------+----------+----------+
 //
+// The high bit of channel announces TLS. The sides then run a mutual TLS 1.3 handshake, and check each other's
+// certificate against the names and the channel. The listener accepts by repeating the dialer's hello inside
+// TLS, which authenticates it. Everything after that is inside TLS too.
+//
 // Frames follow, except on ChannelRaft, whose bytes belong to the Raft library. The checksum covers the
 // message, which is the output of proto.AppendMessage.
 //

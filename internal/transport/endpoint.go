@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/pinecrest-freight/salvor/internal/credentials"
 )
 
 const (
@@ -27,6 +29,8 @@ type Endpoint struct {
 	ClusterID string
 	// Name is a node's or metadata member's name, or empty for an external client.
 	Name string
+	// Credential, if not nil, puts every connection inside mutual TLS, above WrapConn.
+	Credential *credentials.Credential
 	// WrapConn, if not nil, puts the fault layer under a connection. The result may stall writes, and its
 	// Close must end a stalled write. peer is empty for an external client.
 	WrapConn func(conn net.Conn, peer string) net.Conn
@@ -43,9 +47,11 @@ func (e *Endpoint) Dial(ctx context.Context, peerName, address string, channel C
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", peerName, err)
 	}
-	conn = e.wrapConn(conn, peerName)
-	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	err = startHandshake(conn, e.newHello(peerName, channel))
+	plain, local := e.wrapConn(conn, peerName), e.newHello(peerName, channel)
+	stop := context.AfterFunc(ctx, func() { _ = plain.Close() })
+	if conn, err = plain, startHandshake(plain, local); err == nil && local.usesTLS {
+		conn, err = e.authenticateListener(plain, local)
+	}
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -110,7 +116,7 @@ func (e *Endpoint) answerHandshake(accepted net.Conn) (net.Conn, hello, error) {
 	timer := time.AfterFunc(handshakeTimeout, func() { _ = accepted.Close() })
 	remote, err := readHello(accepted)
 	timer.Stop()
-	if tcpConn, isTCP := accepted.(*net.TCPConn); isTCP && err == nil {
+	if tcpConn, isTCP := accepted.(syscall.Conn); isTCP && err == nil {
 		var socket syscall.RawConn
 		if socket, err = tcpConn.SyscallConn(); err == nil {
 			err = configureSocket(socket)
@@ -122,12 +128,15 @@ func (e *Endpoint) answerHandshake(accepted net.Conn) (net.Conn, hello, error) {
 	conn := e.wrapConn(accepted, remote.sender)
 	defer time.AfterFunc(handshakeTimeout, func() { _ = conn.Close() }).Stop()
 	local := e.newHello(remote.sender, remote.channel)
-	err = writeHello(conn, local)
-	return conn, remote, cmp.Or(compareHellos(remote, local), err)
+	if err = cmp.Or(compareHellos(remote, local), writeHello(conn, local)); err != nil || !local.usesTLS {
+		return conn, remote, err
+	}
+	secured, err := e.authenticateDialer(conn, remote)
+	return secured, remote, err
 }
 
 func (e *Endpoint) newHello(peerName string, channel Channel) hello {
-	return hello{version: protocolVersion, channel: channel, clusterID: e.ClusterID, sender: e.Name, receiver: peerName}
+	return hello{version: protocolVersion, channel: channel, clusterID: e.ClusterID, sender: e.Name, receiver: peerName, usesTLS: e.Credential != nil}
 }
 
 func (e *Endpoint) wrapConn(conn net.Conn, peerName string) net.Conn {

@@ -90,10 +90,10 @@ func TestBothSidesReportMismatch(t *testing.T) {
 	warningLimiter.SetLimit(rate.Inf)
 	server := startServer(t, "127.0.0.1:0")
 	for expected, greeting := range map[string]hello{
-		"protocol version 9": {9, ChannelLive, "cluster", "n0", "n1"},
-		"cluster ID":         {protocolVersion, ChannelLive, "other", "n0", "n1"},
-		"dialer expects":     {protocolVersion, ChannelLive, "cluster", "n0", "n2"},
-		"unknown channel 99": {protocolVersion, 99, "cluster", "n0", "n1"},
+		"protocol version 9": {9, ChannelLive, "cluster", "n0", "n1", false},
+		"cluster ID":         {protocolVersion, ChannelLive, "other", "n0", "n1", false},
+		"dialer expects":     {protocolVersion, ChannelLive, "cluster", "n0", "n2", false},
+		"unknown channel 99": {protocolVersion, 99, "cluster", "n0", "n1", false},
 	} {
 		conn, err := net.Dial("tcp", server.address)
 		require.NoError(t, err)

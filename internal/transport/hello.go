@@ -28,13 +28,15 @@ const (
 	ChannelRaft
 )
 
-// ErrMismatch marks a peer of another protocol version, cluster, name or channel.
+// ErrMismatch marks a peer of another protocol version, cluster, name or channel, or a refused certificate.
 var ErrMismatch = errors.New("handshake mismatch")
 
 const (
 	helloMagic      = "SLVR"
 	helloHeaderSize = 9
 	protocolVersion = 1
+	// tlsFlag is the high bit of the channel byte.
+	tlsFlag = 0x80
 )
 
 // hello is the handshake message of both sides. Its layout is the same in every protocol version.
@@ -44,10 +46,14 @@ type hello struct {
 	clusterID string
 	sender    string
 	receiver  string
+	usesTLS   bool
 }
 
 func writeHello(writer io.Writer, message hello) error {
 	data := append([]byte(helloMagic), message.version, byte(message.channel))
+	if message.usesTLS {
+		data[len(data)-1] |= tlsFlag
+	}
 	for _, field := range []string{message.clusterID, message.sender, message.receiver} {
 		if len(field) > math.MaxUint8 {
 			return fmt.Errorf("name %q is longer than %d bytes", field, math.MaxUint8)
@@ -80,7 +86,8 @@ func readHello(reader io.Reader) (hello, error) {
 	}
 	return hello{
 		version:   data[4],
-		channel:   Channel(data[5]),
+		channel:   Channel(data[5] &^ tlsFlag),
+		usesTLS:   data[5]&tlsFlag != 0,
 		clusterID: string(data[helloHeaderSize:senderOffset]),
 		sender:    string(data[senderOffset:receiverOffset]),
 		receiver:  string(data[receiverOffset:checksumOffset]),
@@ -96,6 +103,8 @@ func compareHellos(dialer, listener hello) error {
 	case dialer.clusterID != listener.clusterID:
 		return fmt.Errorf("%w: dialer has cluster ID %q, listener has %q",
 			ErrMismatch, dialer.clusterID, listener.clusterID)
+	case dialer.usesTLS != listener.usesTLS:
+		return fmt.Errorf("%w: dialer has credentials: %t, listener has credentials: %t", ErrMismatch, dialer.usesTLS, listener.usesTLS)
 	case dialer.receiver != listener.sender:
 		return fmt.Errorf("%w: dialer expects %q, listener is %q", ErrMismatch, dialer.receiver, listener.sender)
 	case dialer.channel < ChannelLive || dialer.channel > ChannelRaft:

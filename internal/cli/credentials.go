@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/credentials"
+)
+
+func newIssueCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "issue ROLE NAME...",
+		Short: "Issue credentials for further operators, clients or processes",
+		Long: `Write NAME.pem to the cluster's credentials directory, which must hold ca.key. It never overwrites a file.
+
+ROLE is operator, reader (commands that change nothing, and metrics), client (the Go client), node or meta.
+A node or member must be in the cluster file. An approval is recorded under the operator's NAME.`,
+		Example: "  salvor issue operator ada --valid-for 2160h\n  salvor issue node n3 n4",
+		Args:    cobra.MinimumNArgs(2),
+	}
+	addClusterFlag(command)
+	validity := addParsedFlag(command, "valid-for", "the credentials expire after `DURATION` (default 10 years)", parseDuration)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		role, err := newChoiceParser(credentials.RoleOperator, credentials.RoleReader, credentials.RoleClient,
+			credentials.RoleNode, credentials.RoleMeta)(arguments[0])
+		if err != nil {
+			return newUsageError("ROLE is %q; %w", arguments[0], err)
+		}
+		cluster, err := loadCluster(command)
+		if err != nil {
+			return err
+		}
+		if cluster.Credentials == "" {
+			return errors.New("the cluster file has no credentials field")
+		}
+		var identities []credentials.Identity
+		var files []string
+		for _, name := range arguments[1:] {
+			identities, files = append(identities, credentials.Identity{Role: role, Name: name}), append(files, credentials.GetFile(cluster, name))
+		}
+		if err := credentials.Issue(cluster, validity.getOrDefault(credentials.DefaultValidity), identities...); err != nil {
+			return err
+		}
+		return printResult(command, map[string]any{"files": files}, func(output io.Writer) {
+			fmt.Fprintf(output, "Wrote %s.\n", formatList(files, maxListedNames))
+		})
+	}
+	return command
+}

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/credentials"
+)
+
+// Limits of an HTTP listener.
+const (
+	maxHTTPConnCount  = 1024
+	maxHTTPHeaderSize = 16 << 10
+	// httpHeaderTimeout also bounds the TLS handshake.
+	httpHeaderTimeout = 10 * time.Second
+	httpIdleTimeout   = 2 * time.Minute
+)
+
+// roleAnyone needs no certificate.
+const roleAnyone credentials.Role = "anyone"
+
+// requiredRoles holds the least role of each endpoint. Any other path needs an operator.
+var requiredRoles = map[string]credentials.Role{
+	admin.PathStatus:           credentials.RoleReader,
+	admin.PathPartitions:       credentials.RoleReader,
+	admin.PathDiagnose:         credentials.RoleReader,
+	admin.PathHistory:          credentials.RoleReader,
+	admin.PathTimings:          credentials.RoleReader,
+	admin.PathCheckStop:        credentials.RoleReader,
+	admin.PathRecover:          credentials.RoleOperator,
+	admin.PathApprove:          credentials.RoleOperator,
+	admin.PathCheckpoint:       credentials.RoleOperator,
+	admin.PathScrub:            credentials.RoleOperator,
+	admin.PathQuarantineList:   credentials.RoleOperator,
+	admin.PathQuarantineExport: credentials.RoleOperator,
+	admin.PathRebuildMeta:      credentials.RoleOperator,
+	admin.PathDrain:            credentials.RoleOperator,
+	admin.PathDecommission:     credentials.RoleOperator,
+}
+
+// checkAccess returns the HTTP status and the reason with which to refuse request, or a nil error.
+func (p *Process) checkAccess(request *http.Request) (int, error) {
+	if id := request.Header.Get(admin.ClusterHeader); id != "" && id != p.Cluster.ID {
+		return http.StatusMisdirectedRequest, fmt.Errorf("the request is for cluster %s, and %s belongs to cluster %s", admin.Text(id), p.Name, p.Cluster.ID)
+	}
+	required := cmp.Or(requiredRoles[request.URL.Path], credentials.RoleOperator)
+	switch identity := credentials.GetPeerIdentity(request.TLS); {
+	case p.Credential == nil || required == roleAnyone || identity.Role == required || identity.Role == credentials.RoleOperator:
+		return http.StatusOK, nil
+	case identity.Role == "":
+		return http.StatusUnauthorized, fmt.Errorf("%s requires the role %s, and the request has no certificate", request.URL.Path, required)
+	default:
+		return http.StatusForbidden, fmt.Errorf("%s requires the role %s, and the credential identifies %s", request.URL.Path, required, identity)
+	}
+}
+
+// serveHTTP serves handler behind checkAccess, with TLS if the process has a credential, until stop is called.
+func (p *Process) serveHTTP(listener net.Listener, handler http.Handler, exitOnError func(error)) (stop func() error) {
+	listener = limitListener(listener, maxHTTPConnCount)
+	if p.Credential != nil {
+		listener = tls.NewListener(listener, p.Credential.NewServerConfig(tls.VerifyClientCertIfGiven))
+	}
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if status, err := p.checkAccess(request); err != nil {
+				writeJSON(writer, status, admin.Error{Message: err.Error()})
+			} else {
+				handler.ServeHTTP(writer, request)
+			}
+		}),
+		MaxHeaderBytes: maxHTTPHeaderSize, ReadHeaderTimeout: httpHeaderTimeout, IdleTimeout: httpIdleTimeout,
+		// A command abandons its handshakes with the other members once the leader has answered.
+		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
+	}
+	go func() { exitOnError(server.Serve(listener)) }()
+	return server.Close
+}

@@ -1,0 +1,162 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/client"
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/credentials"
+	"github.com/pinecrest-freight/salvor/internal/credentials/credentialstest"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/transport"
+)
+
+// sendHTTP presents the credential credentialName, or no certificate if that is empty.
+func (c *testCluster) sendHTTP(credentialName, method, address, path, body string) (status int, text string) {
+	scheme, roundTripper := "http://", &http.Transport{DisableKeepAlives: true}
+	if c.Credentials != "" {
+		var err error
+		scheme = "https://"
+		roundTripper.TLSClientConfig, _, err = credentials.LoadRESPClient(c.Cluster)
+		require.NoError(c.t, err)
+	}
+	if credentialName != "" {
+		roundTripper.TLSClientConfig.Certificates = credentialstest.Load(c.t, c.Cluster, credentialName).NewClientConfig(credentials.Identity{}).Certificates
+	}
+	request, err := http.NewRequestWithContext(c.t.Context(), method, scheme+address+path, strings.NewReader(body))
+	require.NoError(c.t, err)
+	response, err := roundTripper.RoundTrip(request)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	return response.StatusCode, string(data)
+}
+
+func TestAdminEndpointsRequireTheirRoles(t *testing.T) {
+	c := startTestCluster(t, true)
+	// The empty body is malformed, so a request that passes the role check ends with 400 and changes nothing.
+	const passed, forbidden = http.StatusBadRequest, http.StatusForbidden
+	for path, readerStatus := range map[string]int{
+		admin.PathStatus: passed, admin.PathPartitions: passed, admin.PathDiagnose: passed, admin.PathHistory: passed,
+		admin.PathTimings: passed, admin.PathCheckStop: passed,
+		admin.PathRecover: forbidden, admin.PathApprove: forbidden, admin.PathCheckpoint: forbidden, admin.PathScrub: forbidden,
+		admin.PathQuarantineExport: forbidden, admin.PathRebuildMeta: forbidden, admin.PathDrain: forbidden, admin.PathDecommission: forbidden,
+	} {
+		for name, expected := range map[string]int{
+			"operator": passed, "reader": readerStatus, "client": forbidden, "n0": forbidden, "m0": forbidden, "": http.StatusUnauthorized,
+		} {
+			status, text := c.sendHTTP(name, http.MethodPost, c.Metas[0].AdminAddress, path, "")
+			require.Equal(t, expected, status, "%s with %q: %s", path, name, text)
+		}
+	}
+	status, _ := c.sendHTTP("reader", http.MethodPost, c.Metas[0].AdminAddress, "/v1/unlisted", "{}")
+	require.Equal(t, forbidden, status)
+	status, text := c.sendHTTP("operator", http.MethodPost, c.Metas[0].AdminAddress, admin.PathStatus, strings.Repeat(" ", maxAdminRequestSize)+"{}")
+	require.Equal(t, http.StatusBadRequest, status)
+	require.Contains(t, text, "too large")
+
+	_, err := c.openAdminClient("reader").Recover(t.Context(), nil)
+	require.ErrorContains(t, err, `requires the role operator, and the credential identifies reader "reader"`)
+}
+
+func TestApprovalNamesTheCertificatesOperator(t *testing.T) {
+	c := newTestCluster(t, true)
+	require.NoError(t, credentials.Issue(c.Cluster, time.Hour, credentials.Identity{Role: credentials.RoleOperator, Name: "ada"}))
+	process := Process{Cluster: c.Cluster, Name: "m0", Credential: credentialstest.Load(t, c.Cluster, "m0"), Logger: slog.New(slog.DiscardHandler)}
+	operators := make(chan string, 1)
+	stop := process.serveHTTP(c.listeners[c.Metas[0].AdminAddress], http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
+		request, _ := decodeAdminRequest(writer, httpRequest)
+		operators <- request.Operator
+		writeJSON(writer, http.StatusOK, admin.Recovery{})
+	}), func(error) {})
+	_, err := c.openAdminClient("ada").Approve(t.Context(), 0, "token", "bob")
+	require.NoError(t, errors.Join(err, stop()))
+	require.Equal(t, "ada", <-operators)
+}
+
+func TestGoClientWritesWithTheDefaultCredentialOnly(t *testing.T) {
+	c := startTestCluster(t, true)
+	store, err := client.Open(t.Context(), c.file)
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = store.Put(t.Context(), []byte("key"), make([]byte, client.MaxValueSize))
+	require.NoError(t, err)
+	_, err = client.Open(t.Context(), c.file, client.WithCredential(credentials.GetFile(c.Cluster, "reader")))
+	require.ErrorContains(t, err, "expected a role in [client]")
+}
+
+func TestAdminRequestOfAnotherClusterIsRefused(t *testing.T) {
+	for expected, usesTLS := range map[string]bool{"belongs to cluster": false, "unknown authority": true} {
+		t.Run(expected, func(t *testing.T) {
+			c := startTestCluster(t, usesTLS)
+			other := &testCluster{Cluster: config.NewCluster(c.Partitions), t: t}
+			if other.Metas = c.Metas; usesTLS {
+				credentialstest.Create(t, other.Cluster)
+			}
+			err := other.openAdminClient("operator").Decommission(t.Context(), []string{"n0"})
+			require.ErrorContains(t, err, expected)
+			c.waitUntilHealthy()
+		})
+	}
+}
+
+func TestNodeCannotClaimAnotherIdentity(t *testing.T) {
+	c := startTestCluster(t, true)
+	endpoint := &transport.Endpoint{ClusterID: c.ID, Name: "n1", Credential: credentialstest.Load(t, c.Cluster, "n1"), Logger: slog.New(slog.DiscardHandler)}
+	for _, test := range []struct {
+		claim    proto.Message
+		expected string
+	}{
+		{&proto.Register{Address: proto.NodeAddress{Node: 0, Name: "n0", Run: 1}}, "the connection belongs to n1, not n0"},
+		{&proto.Register{Address: proto.NodeAddress{Node: 0, Name: "n1", Run: 1}}, "node 0 of the cluster is n0, not n1"},
+		{&proto.Register{Address: proto.NodeAddress{Node: 7, Name: "n1", Run: 1}}, "n1 is node 1 of the cluster, not 7"},
+		{&proto.Heartbeat{Node: 0, Run: 1, Leaving: true}, "node 0 of the cluster is n0, not n1"},
+	} {
+		socket, err := endpoint.Dial(t.Context(), "m0", c.Metas[0].Address, transport.ChannelMeta)
+		require.NoError(t, err)
+		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+		conn := transport.NewConn(socket)
+		conn.Send(test.claim)
+		var last proto.Message
+		for message, err := conn.Receive(); err == nil; message, err = conn.Receive() {
+			last = message
+		}
+		require.Equal(t, &proto.Registered{Run: 1, Refusal: test.expected}, last)
+	}
+	c.waitUntilHealthy()
+}
+
+func TestListenerClosesConnectionsBeyondItsLimit(t *testing.T) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer inner.Close()
+	listener, accepted := limitListener(inner, 1), make(chan net.Conn, 2)
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			accepted <- conn
+		}
+	}()
+	dial := func() net.Conn {
+		conn, err := net.Dial("tcp", inner.Addr().String())
+		require.NoError(t, errors.Join(err, conn.SetDeadline(time.Now().Add(testTimeout))))
+		t.Cleanup(func() { _ = conn.Close() })
+		return conn
+	}
+	dial()
+	first := <-accepted
+	_, err = dial().Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	require.NoError(t, first.Close())
+	require.Equal(t, dial().LocalAddr().String(), (<-accepted).RemoteAddr().String())
+}

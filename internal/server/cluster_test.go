@@ -1,0 +1,95 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/credentials"
+	"github.com/pinecrest-freight/salvor/internal/credentials/credentialstest"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+const testTimeout = 20 * time.Second
+
+// testCluster is one member and three nodes inside this process, on real listeners.
+type testCluster struct {
+	*config.Cluster
+	t         *testing.T
+	file      string
+	listeners map[string]net.Listener
+}
+
+func newTestCluster(t *testing.T, usesTLS bool) *testCluster {
+	c := &testCluster{Cluster: config.NewCluster(4), t: t, listeners: map[string]net.Listener{}}
+	c.Settings.LogSize, c.Settings.MemoryTableSize = 16<<20, 4<<20
+	c.AddLoopbackProcesses(1, 3, 3, func(int) int {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
+		c.listeners[listener.Addr().String()] = listener
+		return listener.Addr().(*net.TCPAddr).Port
+	})
+	if usesTLS {
+		c.file = credentialstest.Create(t, c.Cluster)
+		require.NoError(t, c.Save(c.file))
+	}
+	return c
+}
+
+// startProcess runs a process until the test ends. wrapFS may be nil.
+func (c *testCluster) startProcess(name string, wrapFS func(vfs.FS) vfs.FS) {
+	fileSystem, err := vfs.NewOS(c.t.TempDir())
+	require.NoError(c.t, err)
+	process := Process{Cluster: c.Cluster, Name: name, FS: fileSystem, Logger: slog.New(slog.DiscardHandler)}
+	if wrapFS != nil {
+		process.FS = wrapFS(fileSystem)
+	}
+	if c.Credentials != "" {
+		process.Credential = credentialstest.Load(c.t, c.Cluster, name)
+	}
+	sharedMemoryDirectory := c.t.TempDir()
+	var running sync.WaitGroup
+	c.t.Cleanup(running.Wait)
+	running.Go(func() {
+		if id, isNode := c.FindNode(name); isNode {
+			process.Listener = c.listeners[c.Nodes[id].Address]
+			_ = RunNode(c.t.Context(), NodeOptions{Process: process, ClientListener: c.listeners[c.Nodes[id].ClientAddress], SharedMemoryDirectory: sharedMemoryDirectory})
+		} else {
+			process.Listener = c.listeners[c.Metas[0].Address]
+			_ = RunMeta(c.t.Context(), MetaOptions{Process: process, AdminListener: c.listeners[c.Metas[0].AdminAddress]})
+		}
+	})
+}
+
+func startTestCluster(t *testing.T, usesTLS bool) *testCluster {
+	t.Parallel()
+	c := newTestCluster(t, usesTLS)
+	for _, name := range []string{"m0", "n0", "n1", "n2"} {
+		c.startProcess(name, nil)
+	}
+	c.waitUntilHealthy()
+	return c
+}
+
+func (c *testCluster) waitUntilHealthy() {
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	defer cancel()
+	require.NoError(c.t, c.openAdminClient("operator").WaitForStatus(ctx, func(status *admin.Status) bool { return status.Partitions.Healthy == c.Partitions }))
+}
+
+func (c *testCluster) openAdminClient(credentialName string) *admin.Client {
+	if c.Credentials == "" {
+		return admin.NewClient(c.Cluster)
+	}
+	client, err := admin.OpenClient(c.Cluster, credentials.GetFile(c.Cluster, credentialName))
+	require.NoError(c.t, err)
+	return client
+}
