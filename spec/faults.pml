@@ -32,7 +32,7 @@ inline restart_node(n, fault, stored_log) {
   drop_role(n);
 
   record.restarted = record.restarted | has_guard(RUN_MATCH) << n;
-  late_record.restarted = late_record.restarted | (late_node != NODE_COUNT) << n;
+  late_record.restarted = late_record.restarted | (late_node != REPLICA_COUNT) << n;
   for_each_node(peer) {
     replicas[peer].restarted = replicas[peer].restarted | (replicas[peer].role == PRIMARY && has_guard(RUN_MATCH)) << n;
     replicas[peer].untruncated_log = (lie_count < MAX_LIES -> replicas[peer].untruncated_log : 0)

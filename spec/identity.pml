@@ -14,15 +14,19 @@
 #define MAX_DISK_FAULTS 1
 #endif
 
-mtype = { NO_GUARD, CONTINUITY, STORE_FIRST, COMPLETION, PREVIOUS_RUN, TAIL_EPOCH, MARK_FIRST, MARK_RUN, MARK_MATCH, STOP_MATCH, REGISTER_DELAY };
+mtype = {
+  NO_GUARD, CONTINUITY, STORE_FIRST, COMPLETION, REPLACES,
+  TAIL_EPOCH, MARK_FIRST, MARK_RUN, MARK_MATCH, MARK_LAST_RUN, MARK_BEFORE_STORE, STOP_MATCH
+};
 #include "guard.pml"
 
 #define DOWN 0
 #define COMPLETING 1
-#define STORING 2
-#define MARKING 3
-#define REGISTERING 4
-#define REGISTERED 5
+#define MARKING_LAST_RUN 2
+#define STORING 3
+#define MARKING 4
+#define REGISTERING 5
+#define REGISTERED 6
 
 /* proto.Identity, the length of the log, and ReplicaState.TailEpoch */
 typedef Disk {
@@ -49,12 +53,14 @@ bit has_role;
 
 /* meta.NodeRecord, and the generation that a write set names. */
 unsigned registered_run : 3;
-unsigned previous_run : 3;
 unsigned generation : 3;
 unsigned member_generation : 3;
 
-/* Bit r is set while a Register of run r is in flight, without or with Stored. It can arrive many times. */
-byte requests, stored_requests;
+/*
+ * A Register that was sent can arrive at any later time, and many times. Bit x of requests[r] is set once run r
+ * has sent one with Replaces x, and bit r of stored_requests once a later run has sent that of run r with Stored.
+ */
+byte requests[MAX_RUNS + 1], stored_requests;
 byte request_last_run[MAX_RUNS + 1];
 
 /* Ghost state for the properties. */
@@ -62,7 +68,8 @@ unsigned acknowledged_length : 2;
 unsigned disk_fault_count : 2;
 bit has_lied;
 bit was_replaced;
-hidden byte verified_tail_complete, witness_complete, generation_stable;
+bit has_rebooted;
+hidden byte verified_tail_complete, witness_complete, generation_stable, run_stable, crash_keeps_tail;
 
 inline copy_disk(target, source) {
   target.last_run = source.last_run; target.run_id = source.run_id; target.registered = source.registered;
@@ -76,8 +83,9 @@ inline write_identity() {
 }
 
 /* deriveIdentity and beginRegistration */
+#define is_own_mark() (mark_run != 0 && (mark_run == disk.run_id || mark_run == disk.last_run && has_guard(MARK_LAST_RUN)))
 #define is_tail_verified() (disk.run_id != 0 && (disk.stopped -> disk.last_lsn <= disk.log_length || !has_guard(STOP_MATCH) : \
-  (mark_run == disk.run_id || !has_guard(MARK_RUN)) && (mark_lsn <= disk.log_length || !has_guard(MARK_MATCH))))
+  (is_own_mark() || !has_guard(MARK_RUN)) && (mark_lsn <= disk.log_length || !has_guard(MARK_MATCH))))
 inline start_run() {
   run_id++;
   last_run = disk.run_id;
@@ -90,26 +98,34 @@ inline start_run() {
   :: disk.run_id != 0 && !disk.registered && has_guard(COMPLETION) ->
     phase = COMPLETING;
     stored_requests = stored_requests | 1 << disk.run_id
-  :: else -> phase = STORING
+  :: else -> phase = MARKING_LAST_RUN
   fi
 }
 
-inline send_register() {
-  requests = requests | 1 << run_id;
+/* storeRegistration, before the write. */
+inline mark_last_run() {
+  if
+  :: tail_epoch == disk.tail_epoch && has_guard(MARK_BEFORE_STORE) -> mark_run = last_run; mark_lsn = disk.log_length
+  :: else
+  fi
+}
+
+inline send_register(replaced_run) {
+  requests[run_id] = requests[run_id] | 1 << replaced_run;
   request_last_run[run_id] = last_run
 }
 
 /* State.register */
 #define is_continuous(request) (registered_run != 0 && (registered_run == request_last_run[request] || !has_guard(CONTINUITY)))
+#define replaces_registered_run(request) ((requests[request] >> registered_run) & 1 || !has_guard(REPLACES))
 inline register_run(request, is_stored) {
   if
-  :: request == registered_run || request == previous_run && has_guard(PREVIOUS_RUN) || is_stored && !is_continuous(request)
+  :: request == registered_run || !is_continuous(request) && (is_stored || !replaces_registered_run(request))
   :: else ->
+    /* Without CONTINUITY this would hide the violation of witness_complete. */
+    check_property(run_stable, phase == DOWN || registered_run != run_id || !has_guard(CONTINUITY));
     generation = generation + !is_continuous(request);
-    previous_run = registered_run;
     registered_run = request;
-    /* The assumption REGISTER_DELAY: of the earlier runs' requests, only the previous registration can still arrive. */
-    requests = requests & (has_guard(REGISTER_DELAY) -> 255 << request | 1 << previous_run : 255) & 255;
     check_property(generation_stable, was_replaced || member_generation == 0 || generation == member_generation)
   fi
 }
@@ -119,7 +135,8 @@ inline register_run(request, is_stored) {
 #define holds_acknowledged() (disk.log_length >= acknowledged_length)
 inline check_evidence() {
   check_property(verified_tail_complete, !is_witness() || disk.replica_tail_epoch != tail_epoch || holds_acknowledged());
-  check_property(witness_complete, !is_witness() || has_lied || holds_acknowledged())
+  check_property(witness_complete, !is_witness() || has_lied || holds_acknowledged());
+  check_property(crash_keeps_tail, !is_witness() || has_rebooted || disk_fault_count > 0 || disk.replica_tail_epoch == tail_epoch)
 }
 
 inline end_run() {
@@ -135,16 +152,18 @@ active proctype run_node() {
 end:
   do
   :: step(phase == DOWN && run_id < MAX_RUNS, start_run())
-  :: step(phase == COMPLETING, register_run(disk.run_id, true); phase = STORING)
-  :: step(phase == STORING && !has_guard(STORE_FIRST), send_register())
+  :: step(phase == COMPLETING, register_run(disk.run_id, true); phase = MARKING_LAST_RUN)
+  :: step(phase == MARKING_LAST_RUN, mark_last_run(); phase = STORING)
+  :: step(phase == STORING && !has_guard(STORE_FIRST), send_register(0))
   :: step(phase == STORING, write_identity(); request_last_run[run_id] = last_run; phase = MARKING)
-  :: step(phase == MARKING, mark_run = run_id; mark_lsn = disk.log_length; send_register(); phase = REGISTERING)
+  :: step(phase == MARKING, mark_run = run_id; mark_lsn = disk.log_length; send_register(0); phase = REGISTERING)
+  :: step(phase == REGISTERING && registered_run != run_id && !is_continuous(run_id), send_register(registered_run))
   :: step(phase == REGISTERING && registered_run == run_id, phase = REGISTERED; check_evidence())
   :: step(phase == REGISTERED, write_identity())
   :: atomic {
       select (request : 1 .. MAX_RUNS);
       if
-      :: step((requests >> request) & 1, register_run(request, false))
+      :: step(requests[request] != 0, register_run(request, false))
       :: step((stored_requests >> request) & 1, register_run(request, true))
       :: true
       fi;
@@ -153,7 +172,7 @@ end:
 
   /* The replica is assembled and joins a write set, and then syncs, marks and acknowledges entries. */
   :: step(is_current() && !has_role, has_role = true; disk.replica_tail_epoch = tail_epoch;
-      member_generation = generation; acknowledged_length = disk.log_length; has_lied = false)
+      member_generation = generation; acknowledged_length = disk.log_length; has_lied = false; has_rebooted = false)
   :: step(has_role && disk.log_length < MAX_WRITES, disk.log_length++)
   :: step(has_role, mark_lsn = disk.log_length)
   :: step(has_role, acknowledged_length = (has_guard(MARK_FIRST) -> mark_lsn : disk.log_length))
@@ -161,7 +180,7 @@ end:
   /* A clean shutdown, a process crash, and the reboot that makes either a power cut. */
   :: step(phase >= REGISTERING, write_identity(); disk.stopped = true; disk.last_lsn = disk.log_length; end_run())
   :: step(phase != DOWN, end_run())
-  :: step(phase == DOWN, mark_run = 0; mark_lsn = 0)
+  :: step(phase == DOWN, mark_run = 0; mark_lsn = 0; has_rebooted = member_generation != 0)
 
   /* A lie, a wipe and a restore. An image of the registered run counts as a lie. */
   :: step(can_fail_disk() && disk.log_length > 0, disk_fault_count++; disk.log_length--; has_lied = true)

@@ -46,14 +46,14 @@ inline advance_time() {
 #define needs_renewal(n) (is_server(n) && replicas[n].lease != LEASED)
 
 inline clear_late_record() {
-  late_node = NODE_COUNT; late_lease = ISOLATED;
+  late_node = REPLICA_COUNT; late_lease = ISOLATED;
   late_record.ballot = 0; late_record.sealed = false; late_record.restarted = 0; late_record.server = 0;
   late_record.decree_limit = 0; late_record.lost_through = 0; late_record.seals = 0; late_record.seal_position = 0;
   for_each_node(peer) { late_record.role[peer] = NO_ROLE; late_record.since[peer] = 0 }
   skip
 }
 
-#define can_delay_record(n) (late_record_count < MAX_LATE_RECORDS && late_node == NODE_COUNT && (replicas[n].record_pending || is_server(n)))
+#define can_delay_record(n) (late_record_count < MAX_LATE_RECORDS && late_node == REPLICA_COUNT && (replicas[n].record_pending || is_server(n)))
 inline delay_record(n) {
   late_record_count++;
   late_node = n; late_lease = LEASED;

@@ -148,7 +148,7 @@ inline grant_reader(n) {
   replicas[n].record_pending = true
 }
 
-#define can_replace_reader(n) (record.role[n] == READER && (is_complete((n + 1) % NODE_COUNT) || is_complete((n + 2) % NODE_COUNT)))
+#define can_replace_reader(n) (record.role[n] == READER && (is_complete((n + 1) % REPLICA_COUNT) || is_complete((n + 2) % REPLICA_COUNT)))
 inline replace_reader(n) {
   if
   :: has_guard(READER_LEASE_WAIT) -> add_holder(false)

@@ -13,7 +13,7 @@
 
 /* The steps of node n, and the leader's steps that concern it. */
 proctype run_node(byte n) {
-  byte first_peer = (n + 1) % NODE_COUNT, second_peer = (n + 2) % NODE_COUNT;
+  byte first_peer = (n + 1) % REPLICA_COUNT, second_peer = (n + 2) % REPLICA_COUNT;
 end:
   do
   :: step(replicas[n].record_pending || needs_renewal(n), receive_assignment(n))

@@ -14,9 +14,15 @@ inline send_messages() {
       :: is_follower(peer) && replicas[sender].role == PRIMARY && !has_node(replicas[sender].restarted, peer) &&
           (replicas[sender].ballot == replicas[peer].ballot || !has_guard(BALLOT_MATCH)) ->
         replicas[peer].incoming_log = replicas[sender].log;
-        replicas[sender].answered = replicas[sender].answered | get_bit(peer);
-        replicas[sender].acknowledged[peer] = get_max(replicas[sender].acknowledged[peer], get_last_decree(replicas[peer].log));
-        replicas[sender].echoed = replicas[sender].echoed | replicas[sender].stale_read << peer
+        /* HandleAck ignores an earlier grant's Ack. A later grant's can arrive once the primary knows that grant. */
+        if
+        :: replicas[peer].since >= replicas[sender].follower_since[peer] ->
+          replicas[sender].answer_since[peer] = replicas[peer].since;
+          replicas[sender].answered = replicas[sender].answered | get_bit(peer);
+          replicas[sender].acknowledged[peer] = get_max(replicas[sender].acknowledged[peer], get_last_decree(replicas[peer].log));
+          replicas[sender].echoed = replicas[sender].echoed | replicas[sender].stale_read << peer
+        :: else
+        fi
       :: else
       fi
     }
@@ -31,7 +37,7 @@ inline drop_role(n) {
   replicas[n].awaited = 0; replicas[n].restarted = 0; replicas[n].answered = 0;
   replicas[n].decree_limit = 0; replicas[n].lost_through = 0;
   replicas[n].stale_read = false; replicas[n].echoed = 0; replicas[n].first_late_decree = 0;
-  for_each_node(peer) { replicas[n].acknowledged[peer] = 0; replicas[n].follower_since[peer] = 0 }
+  for_each_node(peer) { replicas[n].acknowledged[peer] = 0; replicas[n].answer_since[peer] = 0; replicas[n].follower_since[peer] = 0 }
   skip
 }
 
@@ -81,9 +87,10 @@ inline update_followers(n, source) {
       replicas[n].acknowledged[peer] = get_last_decree(source.seal_position)
     :: peer != n && is_same_grant && source.since[peer] != replicas[n].follower_since[peer] ->
       replicas[n].awaited = replicas[n].awaited & ~get_bit(peer);
-      /* An Ack names a run and no grant, so those of the same run stay valid. */
       if
-      :: has_node(replicas[n].restarted, peer) ->
+      :: replicas[n].answer_since[peer] != source.since[peer] ->
+        replicas[n].answer_since[peer] = 0;
+        replicas[n].echoed = replicas[n].echoed & ~get_bit(peer);
         replicas[n].answered = replicas[n].answered & ~get_bit(peer);
         replicas[n].acknowledged[peer] = 0
       :: else

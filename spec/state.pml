@@ -45,12 +45,12 @@ mtype = {
 };
 #include "guard.pml"
 
-#define NODE_COUNT 3
+#define REPLICA_COUNT 3
 #define ALL_NODES 7
 #define get_bit(node) (1 << (node))
 #define has_node(mask, node) (((mask) >> (node)) & 1)
 #define count_nodes(mask) (has_node(mask, 0) + has_node(mask, 1) + has_node(mask, 2))
-#define for_each_node(variable) for (variable : 0 .. NODE_COUNT - 1)
+#define for_each_node(variable) for (variable : 0 .. REPLICA_COUNT - 1)
 #define get_min(a, b) ((a) < (b) -> (a) : (b))
 #define get_max(a, b) ((a) > (b) -> (a) : (b))
 
@@ -92,9 +92,9 @@ typedef Record {
   unsigned server : 2;
   unsigned decree_limit : 3;
   unsigned lost_through : 3;
-  byte role[NODE_COUNT];
+  byte role[REPLICA_COUNT];
   /* since counts a node's grants under ballot. */
-  byte since[NODE_COUNT];
+  byte since[REPLICA_COUNT];
   /* Digit d of seals is the fence ballot of the seal at decree d, or 0. */
   int seals;
   int seal_position;
@@ -130,8 +130,9 @@ typedef Replica {
   unsigned restarted : 3;
   /* answered holds the followers that have sent an Ack, and acknowledged their highest Prepared. */
   unsigned answered : 3;
-  byte acknowledged[NODE_COUNT];
-  byte follower_since[NODE_COUNT];
+  byte acknowledged[REPLICA_COUNT];
+  /* answer_since is the Ack.Since of each follower's newest Ack, and follower_since the grant that the primary knows. */
+  byte answer_since[REPLICA_COUNT], follower_since[REPLICA_COUNT];
   unsigned decree_limit : 3;
   unsigned lost_through : 3;
 
@@ -151,11 +152,11 @@ typedef Evidence {
 };
 
 Record record;
-Replica replicas[NODE_COUNT];
+Replica replicas[REPLICA_COUNT];
 
 /* An Assignment in flight to late_node, which can arrive after the record has changed. */
 Record late_record;
-unsigned late_node : 2 = NODE_COUNT;
+unsigned late_node : 2 = REPLICA_COUNT;
 unsigned late_lease : 2;
 
 /* The lazily saved committed point. */
@@ -168,12 +169,12 @@ unsigned unfenced_holders : 3;
 unsigned last_ballot : 4;
 unsigned round_ballot : 4;
 unsigned round_answers : 3;
-Evidence evidence[NODE_COUNT];
+Evidence evidence[REPLICA_COUNT];
 bit decision_proven;
 int decision_point;
 unsigned promotion_requests : 3;
 /* holder_lease is the leader's upper bound on each holder's lease. */
-byte holder_lease[NODE_COUNT];
+byte holder_lease[REPLICA_COUNT];
 
 /* Ghost state for the properties. visible_log is the newest state that a client can have observed. */
 int visible_log;
