@@ -97,3 +97,14 @@ func TestDiagnoseChangesNothing(t *testing.T) {
 		require.True(s.t, maps.EqualFunc(disks, s.readDisks(), bytes.Equal), "a data file changed")
 	})
 }
+
+func TestWrongTokenFencesNothing(t *testing.T) {
+	runScript(t, sim.Options{Manual: true}, func(s *scenario) {
+		s.cutPower(s.Nodes...)
+		s.requireStaysDead()
+		s.startNodes(s.a)
+		promised := s.a.GetReplica(0).GetPromised()
+		s.requireApprovalRefused(0, "p0-wrong", "the token does not match")
+		require.Equal(s.t, promised, s.a.GetReplica(0).GetPromised())
+	})
+}

@@ -1,0 +1,149 @@
+package node
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+	"github.com/pinecrest-freight/salvor/internal/wal"
+)
+
+const steppedRun proto.RunID = 7
+
+type storedMark struct {
+	run proto.RunID
+	lsn wal.LSN
+}
+
+func (m *storedMark) Load() (proto.RunID, wal.LSN)       { return m.run, m.lsn }
+func (m *storedMark) Store(run proto.RunID, lsn wal.LSN) { *m = storedMark{run, lsn} }
+
+// steppedDriver holds a node's disk work until finishDiskWork. A method that it lacks panics.
+type steppedDriver struct {
+	Driver
+	node *Node
+	now  time.Duration
+	work []func()
+	sent []proto.Message
+}
+
+func (d *steppedDriver) Now() time.Duration             { return d.now }
+func (d *steppedDriver) Go(work, done func())           { d.work = append(d.work, work, done) }
+func (d *steppedDriver) SendMeta(message proto.Message) { d.sent = append(d.sent, message) }
+func (*steppedDriver) RequestSync()                     {}
+func (*steppedDriver) GetWallTime() int64               { return 0 }
+
+func (d *steppedDriver) finishDiskWork() {
+	for len(d.work) > 0 || d.node.log.HasPending() {
+		prepared, _, err := d.node.SyncLog()
+		if d.node.HandleSynced(prepared, err); len(d.work) > 0 {
+			next := d.work[0]
+			d.work = d.work[1:]
+			next()
+		}
+	}
+}
+
+func startSteppedNode(t *testing.T, fileSystem vfs.FS) (*Node, *steppedDriver) {
+	driver, settings := &steppedDriver{}, config.DefaultSettings()
+	settings.LogSize = 512 << 10
+	var err error
+	driver.node, err = Start(driver, Options{
+		PartitionCount: 1, Settings: settings, FS: fileSystem, Mark: &storedMark{}, NewRun: steppedRun, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, driver.node.Close()) })
+	return driver.node, driver
+}
+
+func startRegisteredNode(t *testing.T) (*Node, *steppedDriver) {
+	n, driver := startSteppedNode(t, vfs.NewMemory())
+	driver.finishDiskWork()
+	n.HandleMetaMessage(&proto.Registered{Run: steppedRun, Current: steppedRun, Generation: 1})
+	driver.finishDiskWork()
+	driver.sent = nil
+	return n, driver
+}
+
+func TestRegistrationIsStoredBeforeItIsSent(t *testing.T) {
+	n, driver := startSteppedNode(t, vfs.NewMemory())
+	n.HandleMetaConnected()
+	require.Empty(t, driver.sent)
+	driver.finishDiskWork()
+	require.IsType(t, &proto.Register{}, driver.sent[0])
+}
+
+func TestEvidenceIsSentOnceTheFenceIsDurable(t *testing.T) {
+	n, driver := startRegisteredNode(t)
+	n.HandleMetaMessage(&proto.Fence{Run: steppedRun, Items: []proto.FenceItem{{Ballot: 5}}})
+	require.Empty(t, driver.sent)
+	driver.finishDiskWork()
+	require.IsType(t, &proto.FenceReply{}, driver.sent[0])
+}
+
+func TestOlderAssignmentIsIgnored(t *testing.T) {
+	n, _ := startRegisteredNode(t)
+	for _, index := range []uint64{2, 1} {
+		record := &proto.Record{Epoch: proto.Epoch(index), Revision: proto.Revision{Term: 1, Index: index}, Seals: []proto.Seal{{}}}
+		n.HandleMetaMessage(&proto.Assignment{Run: steppedRun, Revision: record.Revision, Records: []*proto.Record{record}})
+	}
+	require.EqualValues(t, 2, n.GetReplica(0).GetRecord().Epoch)
+}
+
+func TestLeaseCountsFromTheSendTime(t *testing.T) {
+	n, driver := startRegisteredNode(t)
+	driver.now += n.options.Settings.Lease - 1
+	n.HandleMetaMessage(&proto.Assignment{Run: steppedRun, Renewal: 1})
+	require.True(t, n.HasLease())
+	driver.now++
+	require.False(t, n.HasLease())
+}
+
+func TestNewestRevisionOutlastsReclamation(t *testing.T) {
+	n, driver := startRegisteredNode(t)
+	revision := proto.Revision{Term: 1, Index: 9}
+	n.HandleMetaMessage(&proto.Assignment{Run: steppedRun, Revision: revision})
+	n.HandleMetaConnected()
+	driver.finishDiskWork()
+	n.reclaimLog(n.log.Rotate(), false)
+	driver.finishDiskWork()
+
+	_, driver = startSteppedNode(t, n.options.FS)
+	driver.finishDiskWork()
+	require.Equal(t, revision, driver.sent[0].(*proto.Register).Newest)
+}
+
+func TestMarkCoversEveryDurableRecord(t *testing.T) {
+	n, driver := startRegisteredNode(t)
+	n.HandleMetaMessage(&proto.Fence{Run: steppedRun, Items: []proto.FenceItem{{Ballot: 5}}})
+	driver.finishDiskWork()
+	require.Positive(t, n.log.appended)
+	require.Equal(t, &storedMark{steppedRun, n.log.appended}, n.options.Mark)
+}
+
+func TestTailIsVerifiedOnlyByAMatchingMarkOrMarker(t *testing.T) {
+	const lastLSN = 20
+	for name, test := range map[string]struct {
+		mark storedMark
+		// stoppedAt is the LSN of the shutdown marker, or 0.
+		stoppedAt  uint64
+		isVerified bool
+	}{
+		"no mark":               {},
+		"mark of the run":       {mark: storedMark{3, lastLSN}, isVerified: true},
+		"mark of the last run":  {mark: storedMark{2, lastLSN}, isVerified: true},
+		"mark of another run":   {mark: storedMark{1, lastLSN}},
+		"mark beyond the log":   {mark: storedMark{3, lastLSN + 1}},
+		"marker":                {stoppedAt: lastLSN, isVerified: true},
+		"marker beyond the log": {stoppedAt: lastLSN + 1},
+	} {
+		stored := proto.Identity{Version: formatVersion, LastRun: 2, Run: 3, TailEpoch: 1, Stopped: test.stoppedAt != 0, LastLSN: test.stoppedAt}
+		derived := deriveIdentity(stored, &Options{Mark: &test.mark}, wal.Replay{LastLSN: lastLSN}, stored.TailEpoch)
+		require.Equal(t, test.isVerified, derived.GetTail(stored.TailEpoch) == proto.TailVerified, name)
+	}
+}
