@@ -1,0 +1,124 @@
+// Package mutation removes each guard of the product in turn, and requires that a named test then fails.
+//
+// The table is testdata/*.yaml. Without flags the tests only check that the table matches the source.
+//
+//	go test ./test/mutation -timeout 0 -parallel 4 -apply
+//	go test ./test/mutation -timeout 0 -parallel 4 -run Simulation -schedules 3000 -v
+package mutation
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/config"
+)
+
+// sourceRoot is the directory to which the table's files and packages are relative.
+const sourceRoot = "../../internal"
+
+var (
+	appliesMutations = flag.Bool("apply", false, "build each mutant and run its test")
+	scheduleCount    = flag.Int("schedules", 0, "run this many random schedules on each mutant that has a simulation field")
+
+	failedTest = regexp.MustCompile(`(?m)^--- FAIL: \w+|^panic: .*`)
+)
+
+// mutation is one row of the table.
+type mutation struct {
+	Name string `yaml:"name"`
+	// Text occurs exactly once in File, and Replacement is the same code without the guard.
+	File        string `yaml:"file"`
+	Text        string `yaml:"text"`
+	Replacement string `yaml:"replacement"`
+	// Test is the test in Package that fails without the guard.
+	Package string `yaml:"package"`
+	Test    string `yaml:"test"`
+	// Redundant replaces Package and Test. It tells which other guard has the same effect.
+	Redundant string `yaml:"redundant"`
+	// Simulation is "caught" or "missed": the last measured result of the first 3,000 random schedules.
+	Simulation string `yaml:"simulation"`
+}
+
+// runMutations runs check as a parallel subtest for each row that selects accepts.
+func runMutations(t *testing.T, selects func(mutation) bool, check func(*testing.T, mutation)) {
+	paths, err := filepath.Glob("testdata/*.yaml")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		var rows []mutation
+		require.NoError(t, config.DecodeYAML(path, []byte(readFile(t, path)), &rows))
+		for _, row := range rows {
+			if selects(row) {
+				t.Run(row.Name, func(t *testing.T) {
+					t.Parallel()
+					check(t, row)
+				})
+			}
+		}
+	}
+}
+
+func readFile(t *testing.T, path string) string {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(content)
+}
+
+func TestTableMatchesSource(t *testing.T) {
+	runMutations(t, func(mutation) bool { return true }, func(t *testing.T, row mutation) {
+		require.Equal(t, 1, strings.Count(readFile(t, filepath.Join(sourceRoot, row.File)), row.Text), "occurrences of %q in %s", row.Text, row.File)
+		require.NotEqual(t, row.Text, row.Replacement)
+		require.Contains(t, []string{"", "caught", "missed"}, row.Simulation)
+		if row.Redundant != "" {
+			require.Empty(t, row.Test, "a redundant guard has no test")
+			return
+		}
+		paths, err := filepath.Glob(filepath.Join(sourceRoot, row.Package, "*_test.go"))
+		require.NoError(t, err)
+		require.True(t, slices.ContainsFunc(paths, func(path string) bool {
+			return strings.Contains(readFile(t, path), "\nfunc "+row.Test+"(t *testing.T)")
+		}), "package %q has no test %q", row.Package, row.Test)
+	})
+}
+
+func TestNamedTestFailsWithoutGuard(t *testing.T) {
+	if !*appliesMutations {
+		t.Skip("needs -apply")
+	}
+	runMutations(t, func(row mutation) bool { return row.Redundant == "" }, func(t *testing.T, row mutation) {
+		selection := "-test.run=^" + row.Test + "$"
+		output, err := exec.CommandContext(t.Context(), "go", "test", filepath.Join(sourceRoot, row.Package), selection).CombinedOutput()
+		require.NoError(t, err, "%s fails with the guard: %s", row.Test, output)
+		built := buildMutant(t, row, row.Package)
+		output, err = built.newCommand(t.Context(), selection).CombinedOutput()
+		if err != nil {
+			require.Regexp(t, failedTest, string(output), "the test binary failed, and no test did: %v", err)
+			t.Log(failedTest.FindString(string(output)))
+			return
+		}
+		output, _ = built.newCommand(t.Context(), "-test.failfast").CombinedOutput()
+		t.Errorf("%s passes without the guard; failures in package %s: %q", row.Test, row.Package, failedTest.FindAllString(string(output), -1))
+	})
+}
+
+func TestSimulationFindsMissingGuard(t *testing.T) {
+	if *scheduleCount == 0 {
+		t.Skip("needs -schedules")
+	}
+	runMutations(t, func(row mutation) bool { return row.Simulation != "" }, func(t *testing.T, row mutation) {
+		if violation := buildMutant(t, row, "sim").findViolation(t, *scheduleCount); violation != "" {
+			t.Logf("caught: %s", violation)
+		} else {
+			t.Log("missed")
+			require.Equal(t, "missed", row.Simulation, "%d schedules no longer catch this mutation", *scheduleCount)
+		}
+	})
+}

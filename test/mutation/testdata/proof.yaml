@@ -1,0 +1,310 @@
+- name: rule_seal
+  file: recovery/decide.go
+  text: "if record.Sealed {\n\t\tposition"
+  replacement: "if false {\n\t\tposition"
+  package: recovery
+  test: TestProvenDecisions
+  simulation: caught
+- name: rule_witness_in_write_set
+  file: recovery/decide.go
+  text: 'if !survivor.Witness {'
+  replacement: 'if false {'
+  package: incident
+  test: TestIncident01OnlyStaleCopyStaysDead
+  simulation: caught
+- name: rule_unbounded_tail_is_no_witness
+  file: recovery/survivor.go
+  text: 'evidence.Tail != proto.TailUnbounded'
+  replacement: 'true'
+  package: recovery
+  test: TestUnprovenDecisions
+  simulation: missed
+- name: rule_verified_tail
+  file: recovery/decide.go
+  text: 'survivor.Tail == proto.TailVerified'
+  replacement: 'true'
+  package: incident
+  test: TestIncident02LastReplicaWithLostTailTruncatesNobody
+  simulation: caught
+- name: rule_verified_tail_suffices
+  file: recovery/decide.go
+  text: 'case len(verified) > 0:'
+  replacement: 'case false:'
+  package: incident
+  test: TestIncident03OneOfLastTwoReplicasIsProvenAlone
+  simulation: caught
+- name: rule_primary_of_this_ballot
+  file: recovery/decide.go
+  text: 'survivor.PrimaryBallot == record.Ballot'
+  replacement: 'survivor.PrimaryBallot != 0'
+  package: recovery
+  test: TestProvenDecisions
+  simulation: caught
+- name: rule_lowest_verified
+  file: recovery/decide.go
+  text: 'slices.MinFunc(verified'
+  replacement: 'slices.MaxFunc(verified'
+  package: recovery
+  test: TestProvenDecisions
+  simulation: missed
+- name: rule_two_witnesses_suffice
+  file: recovery/decide.go
+  text: 'case len(prepared) >= 2:'
+  replacement: 'case false:'
+  package: incident
+  test: TestIncident09PowerCutDuringWritesNeedsNoApproval
+  simulation: caught
+- name: rule_longest_witness
+  file: recovery/decide.go
+  text: 'prepared[1], prepared[len(prepared)-1]'
+  replacement: 'prepared[0], prepared[0]'
+  package: incident
+  test: TestIncident32LongestWitnessWins
+  simulation: caught
+- name: rule_second_lowest
+  file: recovery/decide.go
+  text: 'RuleTwoWitnesses, prepared[1],'
+  replacement: 'RuleTwoWitnesses, prepared[0],'
+  package: recovery
+  test: TestDamagedDecisions
+  simulation: missed
+- name: rule_rebuilt_needs_all_copies
+  file: recovery/decide.go
+  text: 'len(survivors) < len(record.Copies)'
+  replacement: 'false'
+  package: recovery
+  test: TestUnprovenDecisions
+- name: rule_rebuilt_keeps_longest
+  file: recovery/decide.go
+  text: 'slices.MaxFunc(survivors'
+  replacement: 'slices.MinFunc(survivors'
+  package: recovery
+  test: TestProvenDecisions
+- name: rule_damaged_entry
+  file: recovery/survivor.go
+  text: '!span.Damaged && '
+  replacement: ''
+  package: recovery
+  test: TestDamagedDecisions
+  simulation: caught
+- name: rule_evidence_epoch
+  file: recovery/decide.go
+  text: 'item.Epoch == record.Epoch'
+  replacement: 'true'
+  package: recovery
+  test: TestEvidenceOfAnotherEpochOrPartitionIsIgnored
+- name: tail_power_cut
+  file: node/identity.go
+  text: 'verified = stored.TrustFsync'
+  replacement: 'verified = true'
+  package: incident
+  test: TestIncident02LastReplicaWithLostTailTruncatesNobody
+  simulation: caught
+- name: tail_mark_matches
+  file: node/identity.go
+  text: 'markLSN <= replay.LastLSN'
+  replacement: 'markLSN >= 0'
+  package: node
+  test: TestTailIsVerifiedOnlyByAMatchingMarkOrMarker
+  simulation: caught
+- name: tail_marker_matches
+  file: node/identity.go
+  text: 'wal.LSN(stored.LastLSN) <= replay.LastLSN'
+  replacement: 'true'
+  package: node
+  test: TestTailIsVerifiedOnlyByAMatchingMarkOrMarker
+  simulation: missed
+- name: tail_mark_names_run
+  file: node/identity.go
+  text: '(markRun == stored.Run || markRun == stored.LastRun)'
+  replacement: 'true'
+  package: node
+  test: TestTailIsVerifiedOnlyByAMatchingMarkOrMarker
+  simulation: missed
+- name: tail_mark_of_last_run
+  file: node/identity.go
+  text: ' || markRun == stored.LastRun'
+  replacement: ''
+  package: incident
+  test: TestProcessCrashAtAnyStepOfStartKeepsTailVerified
+- name: tail_mark_before_ack
+  file: node/log.go
+  text: 'n.options.Mark.Store(n.identity.current.Run, prepared)'
+  replacement: ''
+  package: node
+  test: TestMarkCoversEveryDurableRecord
+  simulation: caught
+- name: tail_stays_unverified
+  file: proto/stored.go
+  text: 'tailEpoch == i.TailEpoch'
+  replacement: 'tailEpoch+1 >= i.TailEpoch'
+  package: incident
+  test: TestIncident24TailStaysUnverifiedAcrossRestarts
+  simulation: caught
+- name: clip_evidence
+  file: recovery/survivor.go
+  text: 'if span.Last.Decree <= bound {'
+  replacement: 'if true {'
+  package: recovery
+  test: TestSurvivorsAreClippedBySeals
+  simulation: missed
+- name: clip_checkpoint
+  file: recovery/survivor.go
+  text: 'record.IsVoid(evidence.Checkpoint)'
+  replacement: 'false'
+  package: recovery
+  test: TestUnprovenDecisions
+  simulation: missed
+- name: clip_committed
+  file: recovery/survivor.go
+  text: 'survivor.Committed = prepared'
+  replacement: '_ = prepared'
+  package: recovery
+  test: TestSurvivorsAreClippedBySeals
+  simulation: missed
+- name: clip_log
+  file: replica/replica.go
+  text: "\tr.clipLog()"
+  replacement: ''
+  package: incident
+  test: TestIncident25SealVoidsEntriesOfLostTruncation
+  simulation: caught
+- name: clip_donated_entries
+  file: replica/assembly.go
+  text: 'r.record.IsVoid(entry.Position())'
+  replacement: 'false'
+  package: replica
+  test: TestAssemblerUsesNoVoidDonation
+  simulation: missed
+- name: clip_donated_checkpoint
+  file: replica/assembly.go
+  text: '!r.record.IsVoid(reply.Checkpoint.Position)'
+  replacement: 'true'
+  package: replica
+  test: TestAssemblerUsesNoVoidDonation
+  simulation: missed
+- name: floor
+  file: recovery/decide.go
+  text: 'end.required.Decree < decision.Floor'
+  replacement: 'false'
+  package: recovery
+  test: TestUnprovenDecisions
+  simulation: missed
+- name: floor_saved_committed
+  file: recovery/decide.go
+  text: 'max(savedCommitted, '
+  replacement: 'max(0, '
+  package: recovery
+  test: TestUnprovenDecisions
+- name: floor_last_seal
+  file: recovery/decide.go
+  text: ', record.LastSeal().Position.Decree)}'
+  replacement: ')}'
+  package: recovery
+  test: TestUnprovenDecisions
+- name: floor_survivor_committed
+  file: recovery/decide.go
+  text: 'max(decision.Floor, survivor.Committed.Decree)'
+  replacement: 'max(decision.Floor)'
+  package: recovery
+  test: TestUnprovenDecisions
+- name: floor_reset_by_approval
+  file: meta/state.go
+  text: 'partition.Committed = record.LastSeal().Position.Decree'
+  replacement: ''
+  package: incident
+  test: TestIncident31ApprovalResetsFloor
+  simulation: caught
+- name: floor_progress_of_this_ballot
+  file: meta/state.go
+  text: '!partition.Record.Sealed && partition.Record.Ballot == progress.Ballot'
+  replacement: 'true'
+  package: meta
+  test: TestProgressCountsOnlyForTheOpenBallot
+  simulation: missed
+- name: assembly_is_durable
+  file: replica/assembly.go
+  text: 'r.prepared < assembly.target.Decree || '
+  replacement: ''
+  package: replica
+  test: TestAssemblyCompletesOnlyWhenTheSealedPositionIsDurable
+  simulation: caught
+- name: assembly_before_service
+  file: meta/plan_sealed.go
+  text: 'case request != nil:'
+  replacement: "case l.getSession(holder.Node).live && request == nil:\n\t\t\tcomplete = append(complete, holder)\n\t\tcase request != nil:"
+  package: incident
+  test: TestIncident04PartlyAssembledCopyIsNoWitness
+  simulation: caught
+- name: token_partition_prefix
+  file: recovery/loss.go
+  text: '"p%d-%x", record.Partition,'
+  replacement: '"p%d-%x", 0,'
+  package: recovery
+  test: TestLossReportOfEachSource
+- name: token_partition_in_hash
+  file: recovery/loss.go
+  text: 'hash, record.Partition,'
+  replacement: 'hash,'
+  package: recovery
+  test: TestTokenBindsWhatAnApprovalLoses
+- name: token_epoch
+  file: recovery/loss.go
+  text: 'record.Epoch, kept,'
+  replacement: 'kept,'
+  package: recovery
+  test: TestTokenBindsWhatAnApprovalLoses
+- name: token_position
+  file: recovery/loss.go
+  text: ', kept, loss.First'
+  replacement: ', loss.First'
+  package: recovery
+  test: TestTokenBindsWhatAnApprovalLoses
+- name: token_first_decree
+  file: recovery/loss.go
+  text: 'kept, loss.First,'
+  replacement: 'kept,'
+  redundant: 'The first decree is the one after the position, which token_position covers.'
+- name: token_last_decree
+  file: recovery/loss.go
+  text: 'kept, loss.First, loss.Last)'
+  replacement: 'kept, loss.First)'
+  package: recovery
+  test: TestTokenBindsWhatAnApprovalLoses
+- name: token_block_file
+  file: recovery/loss.go
+  text: 'hash, block.File,'
+  replacement: 'hash,'
+  package: recovery
+  test: TestTokenBindsWhatAnApprovalLoses
+- name: token_block_index
+  file: recovery/loss.go
+  text: 'block.File, block.Block)'
+  replacement: 'block.File)'
+  package: recovery
+  test: TestTokenBindsWhatAnApprovalLoses
+- name: token_checked_by_survey
+  file: meta/recover.go
+  text: 'case loss.Token != token:'
+  replacement: 'case false:'
+  package: incident
+  test: TestWrongTokenFencesNothing
+- name: token_checked_after_fence
+  file: meta/recover.go
+  text: 'decision.Loss.Token != pending.token'
+  replacement: 'false'
+  package: incident
+  test: TestIncident07CopyThatArrivesDuringApprovalInvalidatesToken
+  simulation: missed
+- name: diagnosis_does_not_fence
+  file: node/heartbeat.go
+  text: 'if item.Ballot != 0 {'
+  replacement: "if fence.Survey != 0 {\n\t\t\titem.Ballot = n.getOrEmptyReplica(item.Partition).GetPromised() + 1\n\t\t}\n\t\tif item.Ballot != 0 {"
+  package: incident
+  test: TestDiagnoseChangesNothing
+- name: diagnosis_does_not_write
+  file: node/heartbeat.go
+  text: 'if item.Ballot != 0 {'
+  replacement: "if fence.Survey != 0 {\n\t\t\tn.appendRecord(&proto.LogHeader{Revision: &n.identity.newest}, nil)\n\t\t}\n\t\tif item.Ballot != 0 {"
+  package: incident
+  test: TestDiagnoseChangesNothing
