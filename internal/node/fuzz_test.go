@@ -80,7 +80,7 @@ func startPrimary(t *testing.T) *queueDriver {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, driver.node.Close()) })
 	driver.runUntilIdle()
-	driver.node.HandleMetaMessage(&proto.Registered{Run: testRun, Generation: 1})
+	driver.node.HandleMetaMessage(&proto.Registered{Run: testRun, Current: testRun, Generation: 1})
 	driver.node.HandleMetaMessage(&proto.Assignment{Run: testRun, Renewal: 1, Records: []*proto.Record{newPrimaryRecord()}})
 	driver.runUntilIdle()
 	require.True(t, driver.node.HasLease())

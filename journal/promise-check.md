@@ -1,0 +1,70 @@
+# The independent promise check
+
+The drills and the simulation share code and assumptions with the product. `test/promises` shares none: it was
+written from the documents, and uses only the `salvor` binary, its own RESP client and Porcupine.
+
+```sh
+go test ./test/promises -duration 1s -timeout 30m -v    # one pass: about 5 minutes if nothing fails
+go test ./test/promises -duration 2m -run 'TestPromises/auto/lost_blocks' -seed 7 -v
+```
+
+## Promises and checks
+
+| Promise | Check |
+| --- | --- |
+| P1: no acknowledged write is lost without an approval | All 3,000 main keys are read after each repair, and again after a final power cut of everything. Only writes whose receipts are in an approved range may be lost |
+| P1: the report is exact | Each receipt above `best_copy` is inside the decree range and the time window. An absent key is inside `key_ranges` |
+| P2: no service without proof | No success while only a dropped, restored, wiped or lying disk is up. `UNAVAILABLE`, `unproven`, exit code 3 |
+| P3: one primary | A decree is acknowledged once. Decrees follow real time, and ballots never fall. Requests wait at a paused primary until it wakes |
+| P4: linearizable per key | A zone test for keys with unique values, and Porcupine for keys with `DEL`. Reads also follow the order of receipts |
+| P4: a lone reader serves reads only | Every key reads, and no write succeeds; the prefix is `READONLY` |
+| P5: a rerun decides the same | The tool and the leader are killed three times in one recovery. Seals equal the earlier diagnosis, never change, and keep each acknowledged receipt |
+| P6: only equal blocks merge | Most blocks are bad on every copy. A read gets the current value or `DAMAGED`, and after an approval no older value |
+| Error prefixes | No read returns the value of a refused write. No prefix is undocumented |
+| Receipts | The partition is `crc32_ieee(key) mod partition_count`. New decrees start above a lost range |
+| Pipelines | Each reply fits its command. A command observes its pipeline's earlier writes of the key, and no later one |
+| Approvals | Stale, altered and other partitions' tokens exit with 1. A repeat exits with 0. A discarded write is never served again |
+| Quarantine, alarms | The export has every key of an approved loss, and a returning node raises an alarm |
+| Manual mode | A dead partition stays dead until `recover` |
+| Metadata is off the data path | Reads and writes succeed with all members killed. A node that is cut off refuses after the isolation timeout |
+| Lost metadata | After a wipe or a rollback of all members, `meta rebuild` and `recover` lose nothing |
+| Bad sectors, failed and full disks | Service returns without an approval, `scrub` exits with 0, and full disks still serve reads |
+| `SCAN` | On the idle cluster it returns exactly the keys that `GET` finds |
+| `--json`, state names | Each command prints one JSON document, and the states follow the faults |
+
+Not checked: P7, `ok-to-stop`, `drain`, `rebuild`, TLS, the Go client, `--trust-fsync`, `--restored`, clock jumps, and
+the memory and connection limits of RESP.
+
+## Method
+
+Each of 21 scenarios runs in auto and in manual mode, on a fresh cluster of 8 nodes, 4 racks and 24 partitions, with a
+6 s isolation timeout and a 512 KiB memory table. Ten connections per node send pipelines of one to five commands on
+Zipf-distributed keys, at most about 3,400 operations per second in all. The load is closed-loop; half of the
+connections time out after 1 s, so that requests keep arriving at a blocked node. The seed selects the faults, but not
+their timing.
+
+Porcupine's search is exponential in the concurrent writes of one key, and a failover blocks dozens on the hottest
+key. Those keys therefore use the zone test of Gibbons and Korach. A unit test compares it with Porcupine on 5,000
+random histories, and 22 doctored records each have to produce their violation.
+
+## Counts
+
+The first check (up to commit 498bbf0) ran 82 clusters and recorded 4,181,468 operations: 3,774,524 successes, 357,160
+refusals, 989 `UNKNOWN` and 48,795 without a reply. It covered 342 approvals, 13,226 observations of seals, and 2,759
+operations in intervals that forbid success. It found no lost write and no wrong answer, and three defects:
+
+| Defect | Scenario | Failed runs |
+| --- | --- | --- |
+| After `meta rebuild --gone`, `n0` has an empty address. Requests to it fail, and partitions stay degraded | `metadata_loss_with_gone_node` | 2 of 2 |
+| When all three disks of a partition fill at once, no node sends evidence. The partition is dead, and its report offers to restart it empty | `full_disks_serve_reads` | 1 of 2 |
+| `scrub` reports one unrepairable block on every run, while `diagnose` lists nothing and all keys read | `random_destruction_with_replacement` | 1 of 4 |
+
+The first two were found by running the commands of the interface by hand, and became scenarios afterwards.
+`failed_and_full_disks` had passed, with small values only.
+
+Three runs failed because the test was wrong:
+
+- `lost_blocks`, twice: the documents do not name the fields of `key_ranges`, and the guess was wrong.
+- `lone_reader`, once: it required two returning witnesses to reopen a partition whose lone reader is cut off. The
+  seal ended with an entry that only the reader held, so the refusal was correct. The scenario now accepts exactly
+  that diagnosis.

@@ -1,0 +1,225 @@
+package promises
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	nodeCount        = 8
+	rackCount        = 4
+	partitionCount   = 24
+	isolationTimeout = 6 * time.Second
+	conditionTimeout = 60 * time.Second
+)
+
+// cluster drives one local cluster through the salvor binary.
+type cluster struct {
+	t          *testing.T
+	binary     string
+	directory  string
+	mode       string
+	random     *rand.Rand
+	nodes      []string
+	addresses  map[string]string
+	generation int
+	transcript bytes.Buffer
+	stopLoad   func()
+
+	pipelineCount atomic.Int64
+	mutex         sync.Mutex // Guards record.Operations while the load runs.
+	record        record
+}
+
+type statusOutput struct {
+	Leader string
+	Nodes  []struct {
+		Name          string
+		ClientAddress string `json:"client_address"`
+	}
+	Partitions map[string]int
+	Alarms     []any
+}
+
+type partitionOutput struct {
+	ID              uint64
+	State, Primary  string
+	Replicas        []string
+	Verdict, Reason string
+	RecoveryPoint   *position `json:"recovery_point"`
+	WaitingFor      []string  `json:"waiting_for"`
+	Loss            *lossReport
+	Survivors       []struct{ Node string }
+}
+
+func (c *cluster) getTime() time.Duration { return time.Since(c.record.Start) }
+
+func (c *cluster) newCommand(arguments ...string) *exec.Cmd {
+	if arguments[0] == "local" {
+		arguments = slices.Concat(arguments, []string{"--dir", c.directory})
+	}
+	command := exec.Command(c.binary, slices.Concat(arguments, []string{"--json"})...)
+	command.Env = append(os.Environ(), "SALVOR_CLUSTER="+filepath.Join(c.directory, "cluster.yaml"))
+	return command
+}
+
+// runCommand returns the exit code, and decodes standard output into result, which may be nil. The output must be
+// exactly one JSON document.
+func (c *cluster) runCommand(result any, arguments ...string) (exitCode int, output string) {
+	command, start := c.newCommand(arguments...), c.getTime()
+	stdout, err := command.Output()
+	require.NotNil(c.t, command.ProcessState, "salvor %v: %v", arguments, err)
+	var compact bytes.Buffer
+	require.NoError(c.t, json.Compact(&compact, stdout), "salvor %v printed %q", arguments, stdout)
+	exitCode, output = command.ProcessState.ExitCode(), compact.String()
+	fmt.Fprintf(&c.transcript, "%s %.3f..%.3f %v: exit code %d: %s\n", c.record.Start.Add(start).Format(time.StampMilli),
+		start.Seconds(), c.getTime().Seconds(), arguments, exitCode, output)
+	if result != nil {
+		require.NoError(c.t, json.Unmarshal(stdout, result))
+	}
+	return exitCode, output
+}
+
+func (c *cluster) requireExitCode(expected int, result any, arguments ...string) {
+	c.t.Helper()
+	exitCode, output := c.runCommand(result, arguments...)
+	require.Equal(c.t, expected, exitCode, "exit code of salvor %v: %.1500s", arguments, output)
+}
+
+// runLocal runs "salvor local" with the space-separated words of the arguments.
+func (c *cluster) runLocal(arguments ...string) {
+	c.t.Helper()
+	c.requireExitCode(0, nil, strings.Fields("local "+strings.Join(arguments, " "))...)
+}
+
+func (c *cluster) waitUntil(description string, condition func() (satisfied bool, state any)) {
+	c.t.Helper()
+	for deadline := time.Now().Add(conditionTimeout); ; time.Sleep(100 * time.Millisecond) {
+		satisfied, state := condition()
+		if satisfied {
+			return
+		}
+		require.True(c.t, time.Now().Before(deadline), "timeout after %v waiting until %s: %+v", conditionTimeout, description, state)
+	}
+}
+
+// runLoadFor leaves the current faults in effect for a random duration in [minimum, maximum] milliseconds.
+func (c *cluster) runLoadFor(minimum, maximum int) {
+	time.Sleep(time.Duration(minimum+c.random.IntN(maximum-minimum+1)) * time.Millisecond)
+}
+
+func (c *cluster) getStatus() (status statusOutput) {
+	c.runCommand(&status, "status")
+	return status
+}
+
+func (c *cluster) getPartitions(arguments ...string) []partitionOutput {
+	var output struct{ Partitions []partitionOutput }
+	c.runCommand(&output, arguments...)
+	return output.Partitions
+}
+
+func (c *cluster) waitForPartition(id uint64, description string, condition func(partitionOutput) bool) (partition partitionOutput) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprint("partition ", id, " ", description), func() (bool, any) {
+		partitions := c.getPartitions("partitions")
+		if len(partitions) == 0 {
+			return false, "no answer"
+		}
+		partition = partitions[id]
+		return condition(partition), partition
+	})
+	return partition
+}
+
+func (c *cluster) waitForState(id uint64, state string) partitionOutput {
+	c.t.Helper()
+	return c.waitForPartition(id, "is "+state, func(partition partitionOutput) bool { return partition.State == state })
+}
+
+// restoreService ends all faults, and requires three replicas, writes and reads everywhere without an approval.
+func (c *cluster) restoreService() {
+	c.t.Helper()
+	c.runLocal("heal")
+	c.runLocal("start all")
+	c.waitUntilHealthy()
+	var probeKeys []string
+	for partition := range uint64(partitionCount) {
+		probeKeys = append(probeKeys, c.getKeys(partition)[0])
+	}
+	c.requireSuccess("GET", c.getKeys(), c.nodes...)
+	for _, node := range c.nodes { // Every node must route to every partition.
+		c.requireSuccess("PUT", probeKeys, node)
+	}
+	c.waitUntilHealthy() // The first status may have predated the detection of the fault.
+	c.recordSeals()
+}
+
+func (c *cluster) waitUntilHealthy() {
+	c.t.Helper()
+	c.waitUntil("all partitions are healthy", func() (bool, any) {
+		if c.mode == "manual" {
+			c.runCommand(nil, "recover", "--wait", "5s")
+		}
+		status := c.getStatus()
+		return status.Partitions["healthy"] == partitionCount, fmt.Sprint(status.Partitions, status.Alarms)
+	})
+}
+
+func (c *cluster) recordSeals() {
+	for partition := range uint64(partitionCount) {
+		var history struct {
+			Seals []struct {
+				Epoch         uint64
+				Kind          string
+				Time          time.Time
+				RecoveryPoint position `json:"recovery_point"`
+			}
+		}
+		c.requireExitCode(0, &history, "history", "--partition", fmt.Sprint(partition))
+		for _, entry := range history.Seals {
+			c.record.Seals = append(c.record.Seals,
+				seal{partition, c.generation, entry.Epoch, entry.Time.Sub(c.record.Start), entry.RecoveryPoint})
+		}
+	}
+}
+
+func (c *cluster) chooseNode() string { return c.nodes[c.random.IntN(nodeCount)] }
+
+func (c *cluster) chooseOne(options ...string) string { return options[c.random.IntN(len(options))] }
+
+// chooseTargets returns count distinct names out of prefix0 to prefix(total-1), separated by spaces.
+func (c *cluster) chooseTargets(prefix string, total, count int) string {
+	var names []string
+	for _, index := range c.random.Perm(total)[:count] {
+		names = append(names, fmt.Sprint(prefix, index))
+	}
+	return strings.Join(names, " ")
+}
+
+func (c *cluster) getOtherNodes(excluded ...string) []string {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(node string) bool { return slices.Contains(excluded, node) })
+}
+
+func (c *cluster) copyDirectory(process, source, destination string) {
+	source, destination = filepath.Join(c.directory, process, source), filepath.Join(c.directory, process, destination)
+	require.NoError(c.t, os.RemoveAll(destination))
+	require.NoError(c.t, os.CopyFS(destination, os.DirFS(source)))
+	fmt.Fprintf(&c.transcript, "%.3f copied %s to %s\n", c.getTime().Seconds(), source, destination)
+}
+
+func (c *cluster) saveImage(process string)    { c.copyDirectory(process, "data", "image") }
+func (c *cluster) restoreImage(process string) { c.copyDirectory(process, "image", "data") }

@@ -1,0 +1,111 @@
+package promises
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newValidRecord has one partition, in which decree 3 is lost with an approval.
+func newValidRecord() *record {
+	start := time.Unix(1000, 0)
+	r := &record{Start: start, PartitionCount: 1}
+	for index, op := range []operation{
+		{Command: "PUT", Value: "a", Receipt: &receipt{0, 1, 1}},
+		{Command: "PUT", Value: "b", Receipt: &receipt{0, 1, 2}},
+		{Command: "GET", Value: "b"},
+		{Command: "PUT", Value: "c", Receipt: &receipt{0, 1, 3}},
+		{Command: "GET", Value: "c"},
+		{Command: "PUT", Value: "d", Outcome: refused, Error: "UNAVAILABLE partition 0"},
+		{Command: "GET", Value: "b"},
+		{Command: "PUT", Value: "e", Receipt: &receipt{0, 2, 101}},
+		{Command: "SET", Value: "f", Outcome: unknown, Error: "UNKNOWN timeout"},
+		{Command: "GET", Value: "e"},
+		{Command: "GET", Value: "f"},
+		{Command: "DEL"},
+		{Command: "GET"},
+	} {
+		op.Key, op.Node, op.Pipeline = "key", "n0", int64(index)
+		op.Call, op.Return = time.Duration(10*index+1), time.Duration(10*index+5)
+		if op.Outcome == "" {
+			op.Outcome = succeeded
+		}
+		r.Operations = append(r.Operations, op)
+	}
+	r.Approvals = []approval{{Call: 57, Return: 59, Loss: lossReport{
+		BestCopy: position{1, 2}, FirstDecree: 3, LastDecree: 100, FromTime: start.Add(15), ToTime: start.Add(57),
+	}}}
+	r.Seals = []seal{{Epoch: 1, Time: 28, Point: position{1, 2}}, {Epoch: 1, Time: 28, Point: position{1, 2}}}
+	r.Windows = []refusalWindow{{From: 50, To: 57}}
+	return r
+}
+
+func TestCheckerAcceptsValidRecord(t *testing.T) {
+	require.Empty(t, checkRecord(newValidRecord()))
+}
+
+func TestCheckerRejectsDoctoredRecords(t *testing.T) {
+	for _, test := range []struct {
+		name, expectedKind string
+		modify             func(r *record, operations []operation)
+	}{
+		{"loss without an approval", "not_linearizable", func(r *record, _ []operation) { r.Approvals = nil }},
+		{"loss below the range", "not_linearizable", func(_ *record, o []operation) { o[6].Value = "a" }},
+		{"stale read before the approval", "not_linearizable", func(_ *record, o []operation) { o[4].Value = "b" }},
+		{"absent key", "not_linearizable", func(_ *record, o []operation) { o[2].Value = "" }},
+		{"deleted value returns", "not_linearizable", func(_ *record, o []operation) { o[12].Value = "f" }},
+		{"lost value returns", "discarded_write_served", func(_ *record, o []operation) { o[6].Value = "c" }},
+		{"refused write is read", "refused_write_applied", func(_ *record, o []operation) { o[6].Value = "d" }},
+		{"unwritten value", "phantom_value", func(_ *record, o []operation) { o[2].Value = "z" }},
+		{"read before the write", "phantom_value", func(_ *record, o []operation) { o[2].Value = "e" }},
+		{"undocumented prefix", "unexpected_reply", func(_ *record, o []operation) { o[5].Error = "MOVED 1" }},
+		{"receipt of another partition", "wrong_partition", func(_ *record, o []operation) { o[0].Receipt.Partition = 1 }},
+		{"one decree twice", "duplicate_receipt", func(_ *record, o []operation) { o[1].Receipt.Decree = 1 }},
+		{"former primary acknowledges", "ballot_regression", func(_ *record, o []operation) { o[0].Receipt.Ballot = 2 }},
+		{"decrees against real time", "receipt_order", func(_ *record, o []operation) { o[0].Receipt.Decree = 4 }},
+		{"reads against decrees", "decree_order", func(_ *record, o []operation) { o[0].Return, o[2].Value = 15, "a" }},
+		{"decree inside the lost range", "decree_reused_after_approval", func(_ *record, o []operation) { o[7].Receipt.Decree = 4 }},
+		{"range too short", "write_outside_loss_range", func(r *record, _ []operation) { r.Approvals[0].Loss.FirstDecree = 4 }},
+		{"time window too short", "write_outside_loss_time", func(r *record, _ []operation) { r.Approvals[0].Loss.ToTime = r.Start }},
+		{"rerun decides differently", "seal_changed", func(r *record, _ []operation) { r.Seals[1].Point.Decree = 3 }},
+		{"seal too low", "seal_below_acknowledged_write", func(r *record, _ []operation) { r.Seals[0].Time = 40 }},
+		{"dead partition serves", "served_without_proof", func(r *record, _ []operation) { r.Windows[0].From = 40 }},
+		{"read overtakes its pipeline", "pipeline_order", func(_ *record, o []operation) {
+			o[2].Pipeline, o[2].Index, o[2].Call, o[2].Value = o[1].Pipeline, 1, o[1].Call, "a"
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			r := newValidRecord()
+			test.modify(r, r.Operations)
+			violations := checkRecord(r)
+			require.True(t, slices.ContainsFunc(violations, func(v violation) bool { return v.Kind == test.expectedKind }),
+				"expected %s in %v", test.expectedKind, violations)
+		})
+	}
+}
+
+func TestZonesAgreeWithPorcupine(t *testing.T) {
+	random, verdictCounts := rand.New(rand.NewPCG(1, 1)), map[int]int{}
+	for range 5000 {
+		var operations []operation
+		writes := []operation{{}}
+		for index := range 7 {
+			op := operation{Command: "PUT", Value: strconv.Itoa(index), Outcome: succeeded, Call: time.Duration(random.IntN(30))}
+			op.Return = op.Call + time.Duration(random.IntN(15))
+			if source := writes[random.IntN(len(writes))]; random.IntN(2) == 0 && source.Call <= op.Return {
+				op.Command, op.Value = "GET", source.Value
+			} else if writes = append(writes, op); random.IntN(4) == 0 {
+				op.Outcome = unknown
+			}
+			operations = append(operations, op)
+		}
+		violationCount := len(checkZones(operations))
+		require.Len(t, checkWithPorcupine(operations), violationCount, "%+v", operations)
+		verdictCounts[violationCount]++
+	}
+	require.Greater(t, min(verdictCounts[0], verdictCounts[1]), 500)
+}

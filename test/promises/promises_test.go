@@ -1,0 +1,155 @@
+package promises
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	duration        = flag.Duration("duration", 0, "repeat all fault scenarios until this duration has elapsed; 0 skips them")
+	seed            = flag.Uint64("seed", 0, "seed of the faults and the load; 0 selects a random seed")
+	outputDirectory = flag.String("output-directory", filepath.Join(os.TempDir(), "promise-findings"), "receives the evidence of failed scenarios")
+)
+
+type scenario struct {
+	name         string
+	run          func(*cluster)
+	receiptsOnly bool
+	// replacesCopies shortens the replacement delays, so that copies move during the faults.
+	replacesCopies bool
+}
+
+var scenarios = []scenario{
+	{name: "overlapping_crashes", run: runOverlappingCrashes, replacesCopies: true},
+	{name: "random_destruction", run: runRandomDestruction, receiptsOnly: true},
+	{name: "random_destruction_with_replacement", run: runRandomDestruction, receiptsOnly: true, replacesCopies: true},
+	{name: "approved_loss", run: runApprovedLoss, receiptsOnly: true},
+	{name: "lost_blocks", run: runLostBlocks, receiptsOnly: true},
+	{name: "metadata_loss", run: runMetadataLoss},
+	{name: "destroyed_write_set", run: runDestroyedWriteSet, receiptsOnly: true},
+	{name: "power_cut_with_lying_disk", run: runPowerCutWithLyingDisk},
+	{name: "bad_sectors", run: runBadSectors},
+	{name: "interrupted_recovery", run: runInterruptedRecovery},
+	{name: "failed_and_full_disks", run: runFailedAndFullDisks},
+	{name: "wipe_and_restore", run: runWipeAndRestore},
+	{name: "metadata_faults", run: runMetadataFaults},
+	{name: "network_cuts", run: runNetworkCuts, replacesCopies: true},
+	{name: "paused_primary", run: runPausedPrimary, replacesCopies: true},
+	{name: "full_disks_serve_reads", run: runFullDisksServeReads},
+	{name: "metadata_loss_with_gone_node", run: runMetadataLossWithGoneNode, receiptsOnly: true},
+	{name: "stale_copy", run: runStaleCopy},
+	{name: "false_witnesses", run: runFalseWitnesses},
+	{name: "lone_reader", run: runLoneReader},
+	{name: "isolation_timeout", run: runIsolationTimeout},
+}
+
+func TestPromises(t *testing.T) {
+	if *duration == 0 {
+		t.Skip("the fault scenarios need -duration")
+	}
+	binary := filepath.Join(t.TempDir(), "salvor")
+	output, err := exec.Command("go", "build", "-o", binary, "../../cmd/salvor").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	if *seed == 0 {
+		*seed = uint64(rand.Uint32())
+	}
+	t.Logf("-seed %d", *seed)
+	deadline := time.Now().Add(*duration)
+	for modeIndex, mode := range []string{"auto", "manual"} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			for pass := 0; pass == 0 || time.Now().Before(deadline); pass++ {
+				for index, current := range scenarios {
+					t.Run(current.name, func(t *testing.T) {
+						random := rand.New(rand.NewPCG(*seed, uint64(pass<<16|index<<1|modeIndex)))
+						runScenario(&cluster{t: t, binary: binary, mode: mode, random: random}, current)
+					})
+				}
+			}
+		})
+	}
+}
+
+func runScenario(c *cluster, current scenario) {
+	c.directory = filepath.Join(c.t.TempDir(), "cluster")
+	c.record = record{Start: time.Now(), PartitionCount: partitionCount}
+	settings := fmt.Sprint("--set memory_table_size=512KiB --set isolation_timeout=", isolationTimeout)
+	if current.replacesCopies {
+		settings += " --set replace_lone_after=500ms --set replace_after=1s"
+	}
+	c.runLocal(fmt.Sprintf("up --nodes %d --racks %d --partitions %d --recovery %s", nodeCount, rackCount, partitionCount, c.mode), settings)
+	c.stopLoad = func() {}
+	defer finishScenario(c, current.name)
+	c.addresses = map[string]string{}
+	for _, node := range c.getStatus().Nodes {
+		c.nodes, c.addresses[node.Name] = append(c.nodes, node.Name), node.ClientAddress
+	}
+	c.requireSuccess("PUT", c.getKeys(), c.nodes...)
+	c.stopLoad = c.startLoad(current.receiptsOnly)
+	c.runLoadFor(1000, 1500)
+	current.run(c)
+	c.restoreService()
+	c.stopLoad()
+	c.verifyScan()
+	// Memory and caches must not hide a loss on disk.
+	c.runLocal("power-cut --torn all")
+	c.restoreService()
+}
+
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: ).*`)
+
+// finishScenario checks the record, also after a failed step, and keeps the evidence of any failure.
+func finishScenario(c *cluster, name string) {
+	if c.t.Failed() {
+		c.runCommand(nil, "partitions")
+		c.runCommand(nil, "diagnose")
+	}
+	c.runCommand(nil, "local", "down")
+	c.stopLoad()
+	violations := checkRecord(&c.record)
+	for _, found := range violations[:min(len(violations), 4)] {
+		c.t.Errorf("1 of %d violations: %s: %s", len(violations), found.Kind, found.Evidence)
+	}
+	counts := map[string]int{"approvals": len(c.record.Approvals), "seal_observations": len(c.record.Seals)}
+	for _, op := range c.record.Operations {
+		if op.Outcome == succeeded {
+			counts[op.Command]++
+		} else {
+			counts[getErrorPrefix(op.Error)]++
+		}
+	}
+	for _, window := range c.record.Windows {
+		counts["window_operations"] += len(c.record.getWindowOperations(window))
+	}
+	c.t.Log("counts:", counts)
+
+	files := map[string][]byte{"commands.log": c.transcript.Bytes()}
+	for _, process := range slices.Concat(c.nodes, []string{"m0", "m1", "m2"}) {
+		content, err := os.ReadFile(filepath.Join(c.directory, process, "log"))
+		require.NoError(c.t, err)
+		assert.Empty(c.t, string(crashPattern.Find(content)), "crash of %s", process)
+		files[process+".log"] = content
+	}
+	if !c.t.Failed() {
+		return
+	}
+	files["record.json"], _ = json.Marshal(c.record) // Record types always encode.
+	directory := filepath.Join(*outputDirectory, fmt.Sprint(name, "-", c.mode, "-", c.record.Start.Format("150405")))
+	require.NoError(c.t, os.MkdirAll(directory, 0o755))
+	for file := range files {
+		require.NoError(c.t, os.WriteFile(filepath.Join(directory, file), files[file], 0o644))
+	}
+	c.t.Log("evidence:", directory)
+}

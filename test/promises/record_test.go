@@ -1,0 +1,103 @@
+package promises
+
+import (
+	"hash/crc32"
+	"time"
+)
+
+type outcome string
+
+const (
+	succeeded outcome = "ok"
+	refused   outcome = "refused" // The error prefix states that a write was not applied.
+	unknown   outcome = "unknown" // UNKNOWN, a timeout or a broken connection.
+)
+
+type receipt struct{ Partition, Ballot, Decree uint64 }
+
+// operation is one key of one command. All times in a record are monotonic offsets from record.Start.
+type operation struct {
+	Command      string
+	Key          string
+	Value        string // The unique value written or the value read; empty if the key is absent.
+	Node         string
+	Pipeline     int64 // Identifies the commands that were sent together on one connection.
+	Index        int   // The index of the command in its pipeline.
+	Call, Return time.Duration
+	Outcome      outcome
+	Error        string   `json:",omitempty"`
+	Receipt      *receipt `json:",omitempty"`
+}
+
+func (o operation) isRead() bool { return o.Command == "GET" || o.Command == "MGET" }
+
+type position struct{ Ballot, Decree uint64 }
+
+// keyRange includes both ends. An empty End means no upper bound.
+type keyRange struct{ Start, End string }
+
+type lossReport struct {
+	BestCopy         position   `json:"best_copy"`
+	FirstDecree      uint64     `json:"first_decree"`
+	LastDecree       uint64     `json:"last_decree"`
+	LastDecreeSource string     `json:"last_decree_source"`
+	CommittedThrough uint64     `json:"committed_through"`
+	FromTime         time.Time  `json:"from_time"`
+	ToTime           time.Time  `json:"to_time"`
+	Keys             []string   `json:"keys"`
+	KeyRanges        []keyRange `json:"key_ranges"`
+	Token            string     `json:"token"`
+}
+
+// approval is a loss report that the test approved between Call and Return.
+type approval struct {
+	Partition    uint64
+	Call, Return time.Duration
+	Loss         lossReport
+}
+
+func (a approval) coversWrite(write operation) bool {
+	return write.Receipt != nil && write.Call < a.Return &&
+		a.Loss.FirstDecree <= write.Receipt.Decree && write.Receipt.Decree <= a.Loss.LastDecree
+}
+
+// seal is one observation of a proven recovery point in the output of salvor history.
+type seal struct {
+	Partition  uint64
+	Generation int // The count of metadata rebuilds before the observation.
+	Epoch      uint64
+	Time       time.Duration
+	Point      position
+}
+
+// refusalWindow is an interval in which the faults forbid any success on Partition, or through Node if it is set.
+type refusalWindow struct {
+	Partition  uint64
+	Node       string
+	From, To   time.Duration
+	AllowReads bool
+	Reason     string
+}
+
+type record struct {
+	Start          time.Time
+	PartitionCount uint64
+	Operations     []operation
+	Approvals      []approval
+	Seals          []seal
+	Windows        []refusalWindow
+}
+
+func (r *record) getPartition(key string) uint64 {
+	return uint64(crc32.ChecksumIEEE([]byte(key))) % r.PartitionCount
+}
+
+// getApprovals returns the approvals of one partition, oldest first.
+func (r *record) getApprovals(partition uint64) (approvals []approval) {
+	for _, approved := range r.Approvals {
+		if approved.Partition == partition {
+			approvals = append(approvals, approved)
+		}
+	}
+	return approvals
+}
