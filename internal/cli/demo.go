@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/drill"
+	"github.com/pinecrest-freight/salvor/internal/triage"
 )
 
 func newDemoCommand() *cobra.Command {
@@ -29,7 +30,9 @@ refused, recover, and verify every acknowledged write. No process or file remain
 		return runDrill(command, printDemoReport, func(ctx context.Context) (*drill.Report, error) {
 			return drill.RunDemo(ctx, drill.DemoOptions{
 				Output: output, Pause: pause.getOrDefault(5 * time.Second),
-				PrintDiagnosis: func(diagnosis *admin.Diagnosis) { PrintDiagnosis(output, diagnosis, "") },
+				PrintDiagnosis: func(status *admin.Status, diagnosis *admin.Diagnosis) {
+					printTriage(output, triage.Summarize(diagnosis, status.Nodes, true), "")
+				},
 				PrintPartition: func(partition admin.PartitionDiagnosis) { PrintPartitionDiagnosis(output, partition, "") },
 			})
 		})

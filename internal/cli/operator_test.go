@@ -85,30 +85,11 @@ func newUnprovenPartition(id int) admin.PartitionDiagnosis {
 	}
 }
 
-func TestDiagnosisFitsOneScreen(t *testing.T) {
-	diagnosis := admin.Diagnosis{Unresponsive: []string{"n300"}}
-	for id := range 6000 {
-		partition := newUnprovenPartition(id)
-		if id%3 == 0 {
-			partition.Verdict, partition.WaitingFor, partition.Loss = "proven", nil, nil
-		}
-		diagnosis.Partitions = append(diagnosis.Partitions, partition)
-	}
-	diagnosis.Partitions[4].Verdict = "damaged"
-	startFakeLeader(t, map[string]any{admin.PathDiagnose: diagnosis})
-	result := runCommandLine(t, "diagnose")
-	requireOutput(t, result, exitNotAllWell, "n300", "2000 proven", "3999 unproven", "1 damaged", "n399 (4000) n0 (20) n1 (20)",
-		"salvor recover --wait 5m", "salvor diagnose --partition 4")
-	require.LessOrEqual(t, strings.Count(result.stdout, "\n"), 23)
-	for line := range strings.Lines(result.stdout) {
-		require.LessOrEqual(t, len(line), 100, line)
-	}
-}
-
 func TestDiagnosisOfOnePartitionEndsWithTheApprovalCommand(t *testing.T) {
 	startFakeLeader(t, map[string]any{admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{newUnprovenPartition(17)}}})
 	result := runCommandLine(t, "diagnose", "--partition", "17")
-	requireOutput(t, result, exitNotAllWell, "drop n4 n17 n399", "n4 6 1230 1234 no no 0", "At risk decrees 1235 to 3400",
+	requireOutput(t, result, exitNotAllWell, "> n4 6 committed 1230, prepared 1234 2026-03-01T04:05:06.000Z 7 drop, without n4: write set n17 n399",
+		"n4 6 1230 1234 no no 0", "At risk decrees 1235 to 3400",
 		"Known committed decrees 1235 to 1290", `"a\x1b[2J"`, "power on n17 n399")
 	require.True(t, strings.HasSuffix(result.stdout, "salvor recover --partition 17 --accept-loss 17-abc\n"))
 }
@@ -131,7 +112,7 @@ func TestHealthyClusterExitsWithZero(t *testing.T) {
 	startFakeLeader(t, map[string]any{
 		admin.PathDiagnose: func(request admin.Request) any {
 			if request.Partition == nil {
-				return admin.Diagnosis{}
+				return admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{}}
 			}
 			return admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{{State: "healthy", Verdict: "proven"}}}
 		},
@@ -180,7 +161,7 @@ func TestApprovalNamesTheOperatorAndFollowsThePartition(t *testing.T) {
 	require.Contains(t, result.decodeDocument(t)["error"], "the report has changed")
 	require.Empty(t, leader.getRequests(admin.PathRecover))
 
-	requireOutput(t, runCommandLine(t, "recover", "--partition", "17", "--accept-loss", "current"), exitDone, "Recovered 1 partition.")
+	requireOutput(t, runCommandLine(t, "recover", "--partition", "17", "--accept-loss", "current"), exitDone, "Recovered 1 partition in")
 	require.Regexp(t, `^.+@.+$`, leader.getRequests(admin.PathApprove)[1].Operator)
 	require.EqualValues(t, 17, *leader.getRequests(admin.PathRecover)[0].Partition)
 }

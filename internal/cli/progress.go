@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strings"
 	"time"
 )
 
@@ -19,4 +20,13 @@ func newProgressPrinter(output io.Writer) func(format string, arguments ...any) 
 			fmt.Fprintf(output, "[%5.1fs] %s\n", time.Since(start).Seconds(), line)
 		}
 	}
+}
+
+func formatProgressBar(doneCount, totalCount int) string {
+	const width = 20
+	filled := width
+	if totalCount > 0 {
+		filled = width * doneCount / totalCount
+	}
+	return strings.Repeat("#", filled) + strings.Repeat(".", width-filled)
 }

@@ -19,7 +19,7 @@ import (
 
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "recover [--wait 5m] [--partition N [--accept-loss TOKEN]]",
+		Use:   "recover [--wait 5m | --dry-run] [--partition N [--accept-loss TOKEN]]",
 		Short: "Apply every proven recovery, or approve one loss report",
 		Long: `Apply every proven recovery. This never loses an acknowledged write, and is safe to interrupt and repeat.
 
@@ -31,15 +31,21 @@ The exit code is 3 if a partition is still dead.`,
 	wait := addParsedFlag(command, "wait", "follow nodes as they rejoin for up to `DURATION` (default: use only the nodes that are alive)", parseDuration)
 	partition := addParsedFlag(command, "partition", "recover only partition `N`", parsePartition)
 	token := addParsedFlag(command, "accept-loss", "approve the loss report that `TOKEN` identifies", parseToken)
+	isDryRun := command.Flags().Bool("dry-run", false, "show what the present evidence would recover, and change nothing")
+	command.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	return newOperatorCommand(command, func(o operation) error {
 		if token.value != nil && partition.value == nil {
 			return newUsageError("--accept-loss needs exactly one --partition: there is no bulk approval")
 		}
+		if *isDryRun {
+			return previewRecovery(o, partition.value, token.value)
+		}
+		start := time.Now()
 		recovery, err := runRecovery(o, partition.value, token.value, wait.getOrDefault(0))
 		if err != nil {
 			return err
 		}
-		err = printResult(o.Command, recovery, func(output io.Writer) { printRecovery(output, recovery, o.getClusterArgument()) })
+		err = printResult(o.Command, recovery, func(output io.Writer) { printRecovery(output, recovery, time.Since(start), o.getClusterArgument()) })
 		if err == nil && (len(recovery.Unrecovered) > 0 || recovery.InProgress > 0) {
 			return errNotAllWell
 		}
@@ -57,7 +63,9 @@ func parseToken(text string) (string, error) {
 func runRecovery(o operation, partition *proto.PartitionID, token *string, wait time.Duration) (*admin.Recovery, error) {
 	printProgress := newProgressPrinter(o.ErrOrStderr())
 	progress := func(recovery *admin.Recovery) {
-		printProgress("%d recovered, %d dead, %d in progress", len(recovery.Recovered), len(recovery.Unrecovered), recovery.InProgress)
+		recoveredCount, deadCount := len(recovery.Recovered), len(recovery.Unrecovered)
+		printProgress("%s %d of %d recovered, %d in progress, %d waiting for nodes or an approval", formatProgressBar(recoveredCount, recoveredCount+deadCount),
+			recoveredCount, recoveredCount+deadCount, recovery.InProgress, max(0, deadCount-recovery.InProgress))
 	}
 	switch {
 	case partition == nil:
@@ -90,16 +98,32 @@ func getOperatorName() (string, error) {
 	return name + "@" + host, err
 }
 
-func printRecovery(output io.Writer, recovery *admin.Recovery, clusterFile string) {
-	fmt.Fprintf(output, "Recovered %s.\n", formatCount(len(recovery.Recovered), "partition"))
-	printRows(output, recovery.Recovered, maxListedRows, func(partition admin.Recovered) string {
-		return fmt.Sprintf("  partition %d at %s", partition.ID, formatPoint(partition.RecoveryPoint))
-	})
+func printRecovery(output io.Writer, recovery *admin.Recovery, elapsed time.Duration, clusterFile string) {
+	fmt.Fprintf(output, "Recovered %s in %.1f s.\n", formatCount(len(recovery.Recovered), "partition"), elapsed.Seconds())
+	printRecovered(output, recovery.Recovered)
 	if recovery.InProgress > 0 {
 		fmt.Fprintf(output, "Still in progress: %s.\n", formatCount(recovery.InProgress, "partition"))
 	}
-	if len(recovery.Unrecovered) > 0 {
-		fmt.Fprintf(output, "Still dead: %s (%s).\n\nNext: %s\n", formatCount(len(recovery.Unrecovered), "partition"),
-			formatList(recovery.Unrecovered, maxListedNames), formatCommandLine("diagnose", clusterFile))
+	printUnrecovered(output, "Still dead", recovery.Unrecovered, clusterFile)
+	if len(recovery.Unrecovered) == 0 && recovery.InProgress == 0 {
+		fmt.Fprintf(output, "\nNext: %s\n", formatCommandLine("status", clusterFile))
 	}
+}
+
+func printRecovered(output io.Writer, partitions []admin.Recovered) {
+	printRows(output, partitions, maxListedRows, func(partition admin.Recovered) string {
+		return fmt.Sprintf("  partition %d at %s", partition.ID, formatPoint(partition.RecoveryPoint))
+	})
+}
+
+func printUnrecovered(output io.Writer, label string, partitions []proto.PartitionID, clusterFile string) {
+	if len(partitions) == 0 {
+		return
+	}
+	next := "diagnose"
+	if len(partitions) == 1 {
+		next = fmt.Sprintf("diagnose --partition %d", partitions[0])
+	}
+	fmt.Fprintf(output, "%s: %s (%s).\n\nNext: %s\n", label, formatCount(len(partitions), "partition"),
+		formatList(partitions, maxListedNames), formatCommandLine(next, clusterFile))
 }

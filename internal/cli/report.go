@@ -1,160 +1,143 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/triage"
 )
 
-// Limits on the lists in one partition's report.
 const (
-	maxListedDrops = 8
-	maxListedKeys  = 10
+	defaultReportPeriod = 24 * time.Hour
+	// maxReportRows bounds each table of the Markdown. The JSON has every row.
+	maxReportRows = 200
 )
 
-var ruleDescriptions = map[string]string{
-	"seal":          "an earlier decision fixed the end of the history",
-	"verified_tail": "a witness knows where its log ended",
-	"two_witnesses": "the fault model lets only one witness lose synced writes",
-	"none":          "a proof needs a seal, a witness with a verified tail, or two witnesses",
+// incidentReport is the JSON of `salvor report`.
+type incidentReport struct {
+	ClusterID string             `json:"cluster_id"`
+	Since     time.Time          `json:"since"`
+	Time      time.Time          `json:"time"`
+	Status    *admin.Status      `json:"status"`
+	Triage    *triage.Summary    `json:"triage"`
+	Timeline  []admin.EventGroup `json:"timeline"`
+	Decisions []admin.EventGroup `json:"decisions"`
+	Approvals []admin.Approval   `json:"approvals"`
+	AtRisk    []rangeAtRisk      `json:"at_risk"`
 }
 
-var boundDescriptions = map[string]string{
-	"seal":         "the sealed position",
-	"witness":      "the witnesses' recovery point",
-	"decree_limit": "the decree limit; not all of these decrees need have been used",
+// rangeAtRisk is a loss report that nobody has approved.
+type rangeAtRisk struct {
+	Partition  proto.PartitionID `json:"partition"`
+	Verdict    string            `json:"verdict"`
+	WaitingFor []string          `json:"waiting_for"`
+	Loss       *admin.Loss       `json:"loss"`
 }
 
-// PrintPartitionDiagnosis prints one partition's drop history, evidence and loss report. The commands that it
-// suggests name clusterFile, unless that is empty.
-func PrintPartitionDiagnosis(output io.Writer, partition admin.PartitionDiagnosis, clusterFile string) {
-	fmt.Fprintf(output, "Partition %d is %s: %s\n", partition.ID, partition.State, partition.Verdict)
-	table := newTable(output)
-	fmt.Fprintf(table, "  Reason\t%s\n", partition.Reason)
-	fmt.Fprintf(table, "  Rule\t%s (%s)\n", partition.Rule, ruleDescriptions[partition.Rule])
-	if partition.RecoveryPoint != nil {
-		fmt.Fprintf(table, "  Recovery point\t%s; sealed: %s\n", formatPoint(*partition.RecoveryPoint), formatBool(partition.Sealed))
+func newReportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "report [--since 24h]",
+		Short: "Print an incident report in Markdown: timeline, decisions, approvals and ranges at risk",
 	}
-	if len(partition.WaitingFor) > 0 {
-		fmt.Fprintf(table, "  Waiting for\t%s\n", formatList(partition.WaitingFor, math.MaxInt))
-	}
-	table.Flush()
-
-	fmt.Fprintln(output, "\nDrop history, oldest first:")
-	drops := partition.DropHistory
-	if omitted := len(drops) - maxListedDrops; omitted > 0 {
-		fmt.Fprintf(output, "  %s: %s\n", formatCount(omitted, "earlier change"),
-			formatCommandLine(fmt.Sprintf("history --partition %d", partition.ID), clusterFile))
-		drops = drops[omitted:]
-	}
-	printEvents(output, drops)
-	fmt.Fprintln(output, "\nSurvivors (a witness is a member of the last write set):")
-	printSurvivors(output, partition.Survivors)
-
-	recoverCommand := fmt.Sprintf("recover --partition %d", partition.ID)
-	if partition.Loss == nil {
-		if partition.State == stateDead {
-			fmt.Fprintf(output, "\nNext: %s\n", formatCommandLine(recoverCommand, clusterFile))
+	period := addParsedFlag(command, "since", "cover the last `DURATION` (default 24h)", parseDuration)
+	return newOperatorCommand(command, func(o operation) error {
+		report, err := buildIncidentReport(o, period.getOrDefault(defaultReportPeriod))
+		if err != nil {
+			return err
 		}
-		return
-	}
-	fmt.Fprintln(output, "\nLoss report:")
-	printLoss(output, partition.Loss)
-	fmt.Fprintln(output)
-	if len(partition.WaitingFor) > 0 {
-		fmt.Fprintf(output, "To avoid this loss, power on %s, and run:\n  %s\n", formatList(partition.WaitingFor, math.MaxInt),
-			formatCommandLine(recoverCommand+" --wait 5m", clusterFile))
-	}
-	fmt.Fprintf(output, "To accept this loss, which cannot be undone, run:\n  %s\n",
-		formatCommandLine(recoverCommand+" --accept-loss "+quoteArgument(partition.Loss.Token), clusterFile))
-}
-
-func printEvents(output io.Writer, events []admin.Event) {
-	if len(events) == 0 {
-		fmt.Fprintln(output, "  none")
-		return
-	}
-	table := newTable(output)
-	fmt.Fprintln(table, "  EPOCH\tBALLOT\tTIME\tCHANGE\tDROPPED\tWRITE SET\tPRIMARY\tREASON")
-	for _, event := range events {
-		fmt.Fprintf(table, "  %d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", event.Epoch, event.Ballot, formatTime(event.Time), event.Kind,
-			formatList(event.Dropped, math.MaxInt), formatList(event.WriteSet, math.MaxInt), cmp.Or(event.Primary, "-"), event.Reason)
-	}
-	table.Flush()
-}
-
-func printSurvivors(output io.Writer, survivors []admin.Survivor) {
-	if len(survivors) == 0 {
-		fmt.Fprintln(output, "  none")
-		return
-	}
-	table := newTable(output)
-	fmt.Fprintln(table, "  NODE\tBALLOT\tCOMMITTED\tPREPARED\tWITNESS\tTAIL VERIFIED\tDAMAGED ENTRIES")
-	for _, survivor := range survivors {
-		fmt.Fprintf(table, "  %s\t%d\t%d\t%d\t%s\t%s\t%d\n", survivor.Node, survivor.Ballot, survivor.Committed, survivor.Prepared,
-			formatBool(survivor.Witness), formatBool(survivor.TailVerified), survivor.DamagedEntries)
-	}
-	table.Flush()
-}
-
-func printLoss(output io.Writer, loss *admin.Loss) {
-	table := newTable(output)
-	if loss.LastDecreeSource != "block" {
-		printDecreeLoss(table, loss)
-	}
-	if len(loss.KeyRanges) > 0 {
-		fmt.Fprintf(table, "  Lost blocks\t%d; keys in these ranges may be lost:\n", len(loss.KeyRanges))
-	}
-	table.Flush()
-	printRows(output, loss.KeyRanges, maxListedKeys, func(keys admin.KeyRange) string {
-		end := "the last key"
-		if len(keys.End) > 0 {
-			end = formatKey(keys.End)
-		}
-		return fmt.Sprintf("    %s to %s (block %d of %s)", formatKey(keys.Start), end, keys.Block, keys.File)
+		return printResult(o.Command, report, report.printMarkdown)
 	})
-	if len(loss.Keys) > 0 {
-		fmt.Fprintln(output, "  Keys known to be affected (there may be others):")
-		printRows(output, loss.Keys, maxListedKeys, func(key admin.Text) string { return "    " + formatKey(key) })
-	}
 }
 
-func printDecreeLoss(table io.Writer, loss *admin.Loss) {
-	if loss.BestCopy.Decree == 0 {
-		fmt.Fprintln(table, "  Kept\tNOTHING: no copy holds a usable write, and an approval restarts the partition EMPTY")
-	} else {
-		fmt.Fprintf(table, "  Kept\teverything through %s\n", formatPoint(loss.BestCopy))
+func buildIncidentReport(o operation, period time.Duration) (*incidentReport, error) {
+	now := time.Now().UTC()
+	state, err := o.getTriage()
+	if err != nil {
+		return nil, err
 	}
-	fmt.Fprintf(table, "  At risk\tdecrees %d to %d\n", loss.FirstDecree, loss.LastDecree)
-	fmt.Fprintf(table, "  Upper bound\t%s\n", boundDescriptions[loss.LastDecreeSource])
-	if loss.CommittedThrough >= loss.FirstDecree {
-		fmt.Fprintf(table, "  Known committed\tdecrees %d to %d; an approval certainly loses them\n", loss.FirstDecree, loss.CommittedThrough)
-	} else {
-		fmt.Fprintln(table, "  Known committed\tnone, but any of them may have been acknowledged")
+	events, err := o.client.ListEvents(o.Context(), now.Add(-period))
+	if err != nil {
+		return nil, err
 	}
-	fmt.Fprintf(table, "  Written between\t%s and %s\n", formatTime(loss.FromTime), formatTime(loss.ToTime))
+	slices.SortStableFunc(events.Approvals, func(a, b admin.Approval) int { return a.Time.Compare(b.Time) })
+	report := &incidentReport{
+		ClusterID: o.cluster.ID, Since: now.Add(-period), Time: now, Status: state.Status, Triage: state.Summary,
+		Timeline: triage.BuildTimeline(events.Groups), Decisions: triage.CountDecisions(events.Groups), Approvals: events.Approvals,
+	}
+	for _, partition := range state.Diagnosis.Partitions {
+		if partition.Loss != nil {
+			report.AtRisk = append(report.AtRisk, rangeAtRisk{partition.ID, partition.Verdict, partition.WaitingFor, partition.Loss})
+		}
+	}
+	return report, nil
 }
 
-func formatKey(key admin.Text) string { return `"` + key.String() + `"` }
+// printMarkdown prints keys and operator names inside code fences only, so they cannot add markup.
+func (r *incidentReport) printMarkdown(output io.Writer) {
+	fmt.Fprintf(output, "# Incident report of cluster %s\n\nCovers %s to %s.\n\n## Present state\n\n```text\n", r.ClusterID, formatTime(r.Since), formatTime(r.Time))
+	printClusterSummary(output, r.Status)
+	fmt.Fprintln(output)
+	printTriage(output, r.Triage, "")
+	fmt.Fprintln(output, "```")
+	if len(r.Triage.Nodes) > maxListedRows {
+		fmt.Fprintf(output, "\nAll racks to power on, in order: %s\n\nAll nodes to power on, in order: %s\n", formatPlan(r.Triage.Racks), formatPlan(r.Triage.Nodes))
+	}
 
-func formatPoint(point admin.Point) string {
-	return fmt.Sprintf("decree %d (ballot %d)", point.Decree, point.Ballot)
+	fmt.Fprint(output, "\n## Timeline\n\nEach row counts similar changes that were close in time, the newest row last.\n\n")
+	if omittedCount := len(r.Timeline) - maxReportRows; omittedCount > 0 {
+		fmt.Fprintf(output, "Omitted: %s (--json lists all).\n\n", formatCount(omittedCount, "earlier row"))
+	}
+	printMarkdownTable(output, "From | Seconds | Change | Count | Dropped | First of them", r.Timeline[max(0, len(r.Timeline)-maxReportRows):], func(group admin.EventGroup) string {
+		return fmt.Sprintf("%s | %.1f | %s | %d | %s | partition %d: %s", formatTime(group.First), group.Last.Sub(group.First).Seconds(),
+			group.Kind, group.Count, formatList(group.Dropped, maxListedNames), group.Partition, group.Reason)
+	})
+
+	fmt.Fprint(output, "\n## Decisions\n\nRecoveries and failovers that a rule proved. `salvor history --partition N` shows the evidence of each.\n\n")
+	printMarkdownTable(output, "Rule | Proof | Count | First | Last", r.Decisions, func(group admin.EventGroup) string {
+		return fmt.Sprintf("`%s` | %s | %d | %s | %s", group.Rule, ruleDescriptions[group.Rule], group.Count, formatTime(group.First), formatTime(group.Last))
+	})
+
+	fmt.Fprintf(output, "\n## Approvals\n\n%s.\n", formatCount(len(r.Approvals), "approval"))
+	for _, approval := range r.Approvals {
+		fmt.Fprintf(output, "\n### Partition %d\n\n```text\nApproved by %s at %s: %s\n", approval.Partition, admin.Text(approval.Operator), formatTime(approval.Time), approval.Reason)
+		printSurvivors(output, approval.Evidence)
+		printLoss(output, approval.Loss)
+		fmt.Fprintln(output, "```")
+	}
+
+	fmt.Fprint(output, "\n## Ranges at risk\n\nLoss reports that nobody has approved. `salvor diagnose --partition N` shows the keys of each.\n\n")
+	printMarkdownTable(output, "Partition | Verdict | Decrees | Known committed through | From | To | Lost blocks | Waiting for", r.AtRisk, rangeAtRisk.formatRow)
 }
 
-func formatTime(moment time.Time) string {
-	if moment.Unix() <= 0 {
-		return "unknown"
+func (r rangeAtRisk) formatRow() string {
+	decrees := "- | - | - | -"
+	if r.Loss.LastDecree > 0 {
+		decrees = fmt.Sprintf("%d to %d | %d | %s | %s", r.Loss.FirstDecree, r.Loss.LastDecree, r.Loss.CommittedThrough, formatTime(r.Loss.FromTime), formatTime(r.Loss.ToTime))
 	}
-	return moment.UTC().Format("2006-01-02T15:04:05.000Z")
+	return fmt.Sprintf("%d | %s | %s | %d | %s", r.Partition, r.Verdict, decrees, len(r.Loss.KeyRanges), formatList(r.WaitingFor, math.MaxInt))
 }
 
-func formatBool(value bool) string {
-	if value {
-		return "yes"
+func formatPlan(steps []triage.Step) string {
+	names := make([]string, len(steps))
+	for index, step := range steps {
+		names[index] = step.Name
 	}
-	return "no"
+	return formatList(names, math.MaxInt)
+}
+
+func printMarkdownTable[Row any](output io.Writer, header string, rows []Row, formatRow func(Row) string) {
+	if len(rows) == 0 {
+		fmt.Fprintln(output, "None.")
+		return
+	}
+	fmt.Fprintf(output, "| %s |\n|%s\n", header, strings.Repeat(" --- |", strings.Count(header, "|")+1))
+	printRows(output, rows, maxReportRows, func(row Row) string { return "| " + formatRow(row) + " |" })
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -42,6 +43,7 @@ func newRootCommand() *cobra.Command {
 		Long: `Salvor is a replicated key-value store that recovers dead partitions with proof.
 
 Exit codes: 0 done; 1 failed or refused; 2 wrong usage; 3 the command ran, and not all is well.`,
+		Version:       getVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -52,6 +54,8 @@ Exit codes: 0 done; 1 failed or refused; 2 wrong usage; 3 the command ran, and n
 		newDiagnoseCommand(),
 		newRecoverCommand(),
 		newHistoryCommand(),
+		newReportCommand(),
+		newWebCommand(),
 		newCheckpointCommand(),
 		newScrubCommand(),
 		newInspectCommand(),
@@ -74,6 +78,12 @@ Exit codes: 0 done; 1 failed or refused; 2 wrong usage; 3 the command ran, and n
 		newCheckCommand(),
 	)
 	return root
+}
+
+// getVersion returns the module version that the Go toolchain recorded: a tag, or a pseudo-version of the commit.
+func getVersion() string {
+	info, _ := debug.ReadBuildInfo() // Every binary that is built in module mode has it.
+	return info.Main.Version + " " + info.GoVersion
 }
 
 // addGroup adds commands under one heading of the help text.

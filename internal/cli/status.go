@@ -31,6 +31,13 @@ func newStatusCommand() *cobra.Command {
 }
 
 func printStatus(output io.Writer, status *admin.Status, clusterFile string) {
+	printClusterSummary(output, status)
+	if status.Partitions.Dead > 0 {
+		fmt.Fprintf(output, "\nNext: %s\n", formatCommandLine("diagnose", clusterFile))
+	}
+}
+
+func printClusterSummary(output io.Writer, status *admin.Status) {
 	var alive, down, decommissioned, racks, downRacks []string
 	var tableBytes int64
 	hasLiveNode := map[string]bool{}
@@ -67,7 +74,13 @@ func printStatus(output io.Writer, status *admin.Status, clusterFile string) {
 	printNames("  down", down)
 	printNames("  whole racks down", downRacks)
 	printNames("  decommissioned", decommissioned)
-	fmt.Fprintf(table, "Rebuild\t%s remaining, %s copied\n", formatBytes(status.Rebuild.BytesRemaining), formatBytes(status.Rebuild.BytesCopied))
+	fmt.Fprintf(table, "Rebuild\t%s remaining, %s copied", formatBytes(status.Rebuild.BytesRemaining), formatBytes(status.Rebuild.BytesCopied))
+	if status.Rebuild.Paused {
+		fmt.Fprint(table, ", PAUSED")
+	} else if status.Rebuild.EstimatedSeconds > 0 {
+		fmt.Fprintf(table, ", %s/s, about %.0f s left", formatBytes(status.Rebuild.BytesPerSecond), status.Rebuild.EstimatedSeconds)
+	}
+	fmt.Fprintln(table)
 	fmt.Fprintf(table, "Metadata leader\t%s\n", status.Leader)
 	if len(status.Nodes) <= maxListedNames {
 		for _, node := range status.Nodes {
@@ -76,9 +89,6 @@ func printStatus(output io.Writer, status *admin.Status, clusterFile string) {
 	}
 	table.Flush()
 	printRows(output, status.Alarms, maxListedRows, func(alarm string) string { return "ALARM: " + alarm })
-	if status.Partitions.Dead > 0 {
-		fmt.Fprintf(output, "\nNext: %s\n", formatCommandLine("diagnose", clusterFile))
-	}
 }
 
 func formatBytes(count int64) string { return humanize.Bytes(uint64(max(count, 0))) }

@@ -1,4 +1,4 @@
-// Package consensus replicates a state machine over a static group of members, on hashicorp/raft.
+// Package consensus replicates a state machine over a configured group of members, on hashicorp/raft.
 //
 // The library decides elections and commitment. This package supplies its stores on a vfs.FS, filters
 // its RPCs, and keeps a member that has lost durable state from voting as if it had not (join.go).

@@ -19,6 +19,8 @@ type greeting struct {
 	Version   int
 	ClusterID string
 	Name      string
+	// Members must be equal on both sides, so that the quorums of a group and of its grown form never mix.
+	Members []string
 	// RecordedRun is the receiver's latest run that the sender knows, or zero.
 	RecordedRun run
 }
@@ -84,7 +86,9 @@ func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
 }
 
 func (m *Member) createGreeting(peer string) greeting {
-	return greeting{Version: protocolVersion, ClusterID: m.config.ClusterID, Name: m.config.Name, RecordedRun: m.state.get().PeerRuns[peer]}
+	return greeting{
+		Version: protocolVersion, ClusterID: m.config.ClusterID, Name: m.config.Name, Members: m.config.Members, RecordedRun: m.state.get().PeerRuns[peer],
+	}
 }
 
 // checkGreeting compares the peer's record of this member with this disk's runs, and returns this
@@ -93,6 +97,9 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 	if received.Version != protocolVersion || received.ClusterID != m.config.ClusterID || !slices.Contains(m.peers, received.Name) {
 		return peerStatus{}, fmt.Errorf("member %q of cluster %q with protocol version %d is not a peer in cluster %q with protocol version %d",
 			received.Name, received.ClusterID, received.Version, m.config.ClusterID, protocolVersion)
+	}
+	if !slices.Equal(received.Members, m.config.Members) {
+		return peerStatus{}, fmt.Errorf("member %q was started with members %q, and member %q with %q", received.Name, received.Members, m.config.Name, m.config.Members)
 	}
 	recorded := received.RecordedRun
 	var isContradicted bool

@@ -102,8 +102,12 @@ func (m *Member) join() bool {
 	})
 }
 
-// markJoined sets hasJoined unless a handshake has found the disk to be stale.
+// markJoined sets hasJoined unless a handshake has found the disk to be stale. It first stores the
+// configured members, so a disk that has exchanged Raft RPCs in a grown group never returns to the smaller one.
 func (m *Member) markJoined() bool {
+	if m.state.update(func(state *memberState) { state.Members = m.config.Members }) != nil {
+		return false
+	}
 	m.state.writeMutex.Lock()
 	defer m.state.writeMutex.Unlock()
 	m.hasJoined.Store(m.ctx.Err() == nil && m.state.get().Disk == diskValid)

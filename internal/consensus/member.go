@@ -26,7 +26,7 @@ var errStopped = errors.New("the member was stopped")
 type Config struct {
 	ClusterID string
 	Name      string
-	// Members holds the names of all 1, 3 or 5 members. It cannot change.
+	// Members holds the names of all 1, 3 or 5 members. The only permitted change adds two to three.
 	Members []string
 	// FS holds the member's files, under raft/.
 	FS vfs.FS

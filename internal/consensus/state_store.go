@@ -46,7 +46,8 @@ type memberState struct {
 	Version   int
 	ClusterID string
 	Name      string
-	Members   []string
+	// Members is the group in which this disk last joined, or was created.
+	Members []string
 
 	Term     uint64
 	VoteTerm uint64
@@ -112,8 +113,8 @@ func openStateStore(config Config, fail func(error)) (*stateStore, error) {
 	case state.ClusterID != config.ClusterID || state.Name != config.Name:
 		return nil, fmt.Errorf("the data directory belongs to member %q of cluster %q, not to member %q of cluster %q",
 			state.Name, state.ClusterID, config.Name, config.ClusterID)
-	case !slices.Equal(state.Members, config.Members):
-		return nil, fmt.Errorf("the data directory was created for members %q, not %q; membership is static", state.Members, config.Members)
+	case !canAdoptMembers(state.Members, config.Members):
+		return nil, fmt.Errorf("the data directory belongs to members %q, not %q; the only permitted change adds two members to three", state.Members, config.Members)
 	}
 	store := &stateStore{fileSystem: config.FS, fail: fail}
 	for _, name := range config.Members {
@@ -122,6 +123,13 @@ func openStateStore(config Config, fail func(error)) (*stateStore, error) {
 	store.term.Store(state.Term)
 	store.saved.Store(&state)
 	return store, nil
+}
+
+// canAdoptMembers reports whether a disk of the group stored may serve the group configured. That holds if the
+// stored members are all kept, and form a quorum: the added ones then join as members that lost their disks.
+func canAdoptMembers(stored, configured []string) bool {
+	isRemoved := func(name string) bool { return !slices.Contains(configured, name) }
+	return !slices.ContainsFunc(stored, isRemoved) && len(stored) > len(configured)/2
 }
 
 func (s *stateStore) get() memberState { return *s.saved.Load() }

@@ -22,7 +22,7 @@ type DemoOptions struct {
 	// Executable is the salvor binary. The default is the running one.
 	Executable string
 	// PrintDiagnosis and PrintPartition print as `salvor diagnose` does.
-	PrintDiagnosis func(*admin.Diagnosis)
+	PrintDiagnosis func(*admin.Status, *admin.Diagnosis)
 	PrintPartition func(admin.PartitionDiagnosis)
 }
 
@@ -142,7 +142,7 @@ func (d *demo) cutPower(ctx context.Context) error {
 		return err
 	}
 	d.printLine("Partitions: %s.\n\n$ salvor diagnose", status.Partitions)
-	d.PrintDiagnosis(diagnosis)
+	d.PrintDiagnosis(status, diagnosis)
 	return nil
 }
 

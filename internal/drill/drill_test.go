@@ -89,7 +89,7 @@ func testDemo(t *testing.T, executable string) {
 	var verdicts []string
 	report, err := RunDemo(t.Context(), DemoOptions{
 		Output: t.Output(), Executable: executable,
-		PrintDiagnosis: func(diagnosis *admin.Diagnosis) { require.NotEmpty(t, diagnosis.Partitions) },
+		PrintDiagnosis: func(_ *admin.Status, diagnosis *admin.Diagnosis) { require.NotEmpty(t, diagnosis.Partitions) },
 		PrintPartition: func(partition admin.PartitionDiagnosis) { verdicts = append(verdicts, partition.Verdict) },
 	})
 	require.NoError(t, err)

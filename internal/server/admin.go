@@ -30,6 +30,7 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	handleAdmin(mux, s, admin.PathPartitions, func(leader *meta.Leader, _ *admin.Request, done func(admin.PartitionList, error)) {
 		done(leader.ListPartitions(), nil)
 	})
+	handleAdmin(mux, s, admin.PathEvents, listEvents)
 	handleAdmin(mux, s, admin.PathTimings, func(leader *meta.Leader, _ *admin.Request, done func(admin.Timings, error)) {
 		done(leader.GetTimings(), nil)
 	})

@@ -1,0 +1,81 @@
+package admin
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+const streamBufferSize = 256 << 10
+
+// CopyDiagnosis writes the Diagnosis of all partitions to output as the leader encoded it, and reports whether
+// it lists none. leader is Status.Leader.
+func (c *Client) CopyDiagnosis(ctx context.Context, leader string, output io.Writer) (isEmpty bool, err error) {
+	const emptyPrefix = `{"partitions":[]`
+	err = c.streamDiagnosis(ctx, leader, func(document *bufio.Reader) error {
+		prefix, err := document.Peek(len(emptyPrefix))
+		if isEmpty = string(prefix) == emptyPrefix; err == nil {
+			_, err = document.WriteTo(output)
+		}
+		return err
+	})
+	return isEmpty, err
+}
+
+// DiagnoseBriefly is Diagnose of all partitions without their drop histories, at a fraction of the cost
+// (journal/triage.md). leader is Status.Leader.
+func (c *Client) DiagnoseBriefly(ctx context.Context, leader string) (*Diagnosis, error) {
+	skipEvents := jsonv2.UnmarshalFromFunc(func(decoder *jsontext.Decoder, _ *[]Event) error {
+		_, err := decoder.ReadValue()
+		return err
+	})
+	diagnosis := Diagnosis{Partitions: make([]PartitionDiagnosis, 0, c.cluster.Partitions)}
+	return &diagnosis, c.streamDiagnosis(ctx, leader, func(document *bufio.Reader) error {
+		return jsonv2.UnmarshalRead(document, &diagnosis, jsonv2.WithUnmarshalers(skipEvents), jsontext.AllowDuplicateNames(true))
+	})
+}
+
+// streamDiagnosis calls read once with the document, which may have tens of megabytes. Only if leader no longer
+// answers as the leader does it ask all members, and hold the whole document in memory.
+func (c *Client) streamDiagnosis(ctx context.Context, leader string, read func(document *bufio.Reader) error) error {
+	streamContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The timeout ends with the response's header, because a pager may read the document slowly.
+	timer := time.AfterFunc(c.RequestTimeout, cancel)
+	response, err := c.requestDiagnosis(streamContext, leader)
+	timer.Stop()
+	var document io.Reader
+	if err == nil {
+		defer response.Body.Close()
+		document = response.Body
+	}
+	if err != nil || response.StatusCode != http.StatusOK {
+		body, err := callLeader[json.RawMessage](ctx, c, PathDiagnose, Request{})
+		if err != nil {
+			return err
+		}
+		document = bytes.NewReader(append(*body, '\n'))
+	}
+	if err := read(bufio.NewReaderSize(document, streamBufferSize)); err != nil {
+		return fmt.Errorf("read the answer to %s: %w", PathDiagnose, err)
+	}
+	return nil
+}
+
+func (c *Client) requestDiagnosis(ctx context.Context, member string) (*http.Response, error) {
+	index, _ := c.cluster.FindMeta(member) // An unknown name selects the first member, which declines unless it leads.
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.cluster.Metas[index].AdminAddress+PathDiagnose, strings.NewReader("{}"))
+	if err != nil {
+		return nil, err
+	}
+	return c.transport.RoundTrip(request)
+}

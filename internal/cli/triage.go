@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/pinecrest-freight/salvor/internal/triage"
+)
+
+// printTriage prints a summary that fits one screen for any number of partitions. The commands that it
+// suggests name clusterFile, unless that is empty.
+func printTriage(output io.Writer, summary *triage.Summary, clusterFile string) {
+	printUnresponsive(output, summary.Unresponsive)
+	switch {
+	case len(summary.Causes) == 0:
+		fmt.Fprintln(output, "No partition is dead or damaged.")
+		return
+	case summary.BlockedCount == 0 && !summary.NeedsRecover:
+		fmt.Fprintf(output, "Failing over: %s. Nothing is lost, and no action is needed.\n", formatCount(summary.ProvenCount, "partition"))
+		return
+	case summary.BlockedCount == 0:
+		fmt.Fprintf(output, "Proven, with nothing lost: %s. A failover finishes by itself; the others wait for you.\n", formatCount(summary.ProvenCount, "partition"))
+	default:
+		fmt.Fprintf(output, "Needing attention: %s.\n", formatCount(summary.BlockedCount, "partition"))
+		table := newTable(output)
+		fmt.Fprintln(table, "  COUNT\tVERDICT\tEXAMPLE\tCAUSE")
+		for _, cause := range summary.Causes {
+			fmt.Fprintf(table, "  %d\t%s\t%d\t%s\n", cause.Count, cause.Verdict, cause.Example, cause.Description)
+		}
+		table.Flush()
+		printPowerOnPlans(output, summary)
+	}
+	printNextCommands(output, summary, clusterFile)
+}
+
+func printPowerOnPlans(output io.Writer, summary *triage.Summary) {
+	if len(summary.Nodes) == 0 {
+		return
+	}
+	fmt.Fprintln(output, "\nPower on in this order, by rack or by node. After a power cut, a proof takes two copies.")
+	table := newTable(output)
+	fmt.Fprintln(table, "  RACK\tPROVES\tTOTAL\t|\tNODE\tPROVES\tTOTAL")
+	for row := range min(len(summary.Nodes), maxListedRows+1) {
+		fmt.Fprintf(table, "  %s\t|\t%s\n", formatPlanRow(summary.Racks, row), formatPlanRow(summary.Nodes, row))
+	}
+	table.Flush()
+}
+
+// formatPlanRow returns three cells. Row maxListedRows sums the remaining steps.
+func formatPlanRow(steps []triage.Step, row int) string {
+	if row >= len(steps) {
+		return "\t\t"
+	}
+	step := steps[row]
+	if last := steps[len(steps)-1]; row == maxListedRows && step != last {
+		step = triage.Step{Name: fmt.Sprintf("%d more", len(steps)-row), ProvenCount: last.TotalCount - steps[row-1].TotalCount, TotalCount: last.TotalCount}
+	}
+	return fmt.Sprintf("%s\t%d\t%d", step.Name, step.ProvenCount, step.TotalCount)
+}
+
+func printNextCommands(output io.Writer, summary *triage.Summary, clusterFile string) {
+	fmt.Fprintln(output, "\nNext:")
+	printCommand := func(purpose, arguments string) {
+		fmt.Fprintf(output, "  %s: %s\n", purpose, formatCommandLine(arguments, clusterFile))
+	}
+	switch {
+	case len(summary.Nodes) > 0:
+		printCommand("Power them on, and run", "recover --wait 5m")
+	case summary.NeedsRecover:
+		printCommand("Recover what is proven", "recover")
+	case summary.BlockedCount > summary.UnprovableCount:
+		printCommand("Live nodes have yet to answer; repeat", "diagnose")
+	}
+	if summary.UnprovableCount > 0 {
+		printCommand(fmt.Sprintf("%d may need an approval; read a loss report", summary.UnprovableCount),
+			fmt.Sprintf("diagnose --partition %d", *summary.UnprovableExample))
+	} else if summary.BlockedCount > 0 {
+		printCommand("Look at one partition", fmt.Sprintf("diagnose --partition %d", summary.Causes[0].Example))
+	}
+}

@@ -1,0 +1,17 @@
+package server
+
+import (
+	"encoding/json"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/meta"
+)
+
+func listEvents(leader *meta.Leader, request *admin.Request, done func(admin.EventPage, error)) {
+	var query admin.EventQuery
+	if json.Unmarshal(request.Cursor, &query) != nil {
+		done(admin.EventPage{}, errMalformed)
+		return
+	}
+	done(leader.ListEvents(query), nil)
+}

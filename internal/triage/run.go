@@ -1,0 +1,29 @@
+package triage
+
+import (
+	"context"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/config"
+)
+
+// Result is a cluster's status, the diagnosis that followed it, and their summary.
+type Result struct {
+	Status *admin.Status
+	// Diagnosis has no drop histories.
+	Diagnosis *admin.Diagnosis
+	Summary   *Summary
+}
+
+// Run diagnoses the whole cluster. It changes nothing.
+func Run(ctx context.Context, client *admin.Client, cluster *config.Cluster) (*Result, error) {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	diagnosis, err := client.DiagnoseBriefly(ctx, status.Leader)
+	if err != nil {
+		return nil, err
+	}
+	return &Result{status, diagnosis, Summarize(diagnosis, status.Nodes, cluster.Recovery == config.RecoveryManual)}, nil
+}
