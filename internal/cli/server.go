@@ -86,6 +86,7 @@ func newMetaCommand() *cobra.Command {
 // processFlags are the flags that meta and node share.
 type processFlags struct {
 	name, dataDirectory, faultDirectory, listenHost, cpuProfile string
+	logFormat                                                   *parsedFlag[string]
 }
 
 func addProcessFlags(command *cobra.Command) *processFlags {
@@ -96,6 +97,7 @@ func addProcessFlags(command *cobra.Command) *processFlags {
 	flags.StringVar(&values.listenHost, "listen", "", "bind `HOST`, such as 0.0.0.0, instead of the host in the cluster file")
 	flags.StringVar(&values.faultDirectory, "fault-dir", "", "enable fault injection, with its state in `DIR`; for tests only")
 	flags.StringVar(&values.cpuProfile, "cpu-profile", "", "write a CPU profile to `FILE` on a graceful stop")
+	values.logFormat = addParsedFlag(command, "log-format", "`FORMAT` of the log on standard error: text or json (default text)", newChoiceParser("text", "json"))
 	requireFlags(command, "name", "data-dir")
 	return values
 }
@@ -107,11 +109,11 @@ func (f *processFlags) runProcess(command *cobra.Command, cluster *config.Cluste
 	if f.dataDirectory == "" {
 		return newUsageError("--data-dir is empty")
 	}
-	process := server.Process{
-		Cluster: cluster,
-		Name:    f.name,
-		Logger:  slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)).With("process", f.name),
+	var logHandler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), nil)
+	if f.logFormat.String() == "json" {
+		logHandler = slog.NewJSONHandler(command.ErrOrStderr(), nil)
 	}
+	process := server.Process{Cluster: cluster, Name: f.name, Logger: slog.New(logHandler).With("process", f.name)}
 	var err error
 	if process.Credential, err = credentials.LoadProcess(cluster, f.name, role); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/credentials"
+	"github.com/pinecrest-freight/salvor/internal/metrics"
 )
 
 // Limits of an HTTP listener.
@@ -27,6 +28,9 @@ const roleAnyone credentials.Role = "anyone"
 
 // requiredRoles holds the least role of each endpoint. Any other path needs an operator.
 var requiredRoles = map[string]credentials.Role{
+	metrics.PathHealth:         roleAnyone,
+	metrics.PathReadiness:      roleAnyone,
+	metrics.PathMetrics:        credentials.RoleReader,
 	admin.PathStatus:           credentials.RoleReader,
 	admin.PathPartitions:       credentials.RoleReader,
 	admin.PathDiagnose:         credentials.RoleReader,

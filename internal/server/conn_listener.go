@@ -11,6 +11,8 @@ type connListener struct {
 	conns   chan net.Conn
 	closed  chan struct{}
 	once    sync.Once
+	// onClose, if not nil, runs at the first Close.
+	onClose func()
 }
 
 func newConnListener(address net.Addr) *connListener {
@@ -35,7 +37,12 @@ func (l *connListener) Accept() (net.Conn, error) {
 }
 
 func (l *connListener) Close() error {
-	l.once.Do(func() { close(l.closed) })
+	l.once.Do(func() {
+		close(l.closed)
+		if l.onClose != nil {
+			l.onClose()
+		}
+	})
 	return nil
 }
 

@@ -60,6 +60,8 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	}
 	s.service = meta.NewService(s, cluster, options.Logger)
 	s.loop.flush = s.service.Flush
+	monitor := options.startMonitor(s, &s.loop, s.exitOnError)
+	defer monitor.stop()
 
 	raftListener := newConnListener(options.Listener.Addr())
 	addresses := make(map[string]string)
@@ -78,6 +80,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 		return err
 	}
 
+	monitor.replayed.Store(true)
 	running, stopRunning := context.WithCancel(ctx)
 	defer stopRunning()
 	go s.loop.runTicks(running, meta.TickInterval, s.service.Tick)

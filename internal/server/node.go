@@ -50,6 +50,7 @@ type nodeServer struct {
 	node     *node.Node
 	endpoint *transport.Endpoint
 	metas    *metaLinks
+	counters nodeCounters
 
 	peers       map[proto.NodeID]*peer
 	peersByName map[string]proto.NodeID
@@ -87,6 +88,8 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	running, stopRunning := context.WithCancel(context.Background())
 	defer stopRunning()
 	s.metas = newMetaLinks(s, cluster.Metas)
+	monitor := options.startMonitor(s, &s.loop, s.exitOnError)
+	defer monitor.stop()
 
 	// The connections to the metadata service open while the log is replayed. Their events wait for the loop.
 	s.loop.mutex.Lock()
@@ -103,6 +106,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 		return err
 	}
 
+	monitor.replayed.Store(true)
 	respServer := resp.NewServer(cluster, s.endpoint, options.Name)
 	s.work.Go(func() { s.runSyncs(running, rate.NewLimiter(rate.Limit(cluster.Settings.SyncRate), syncBurst)) })
 	go s.loop.runTicks(running, node.TickInterval, func() {
@@ -184,7 +188,9 @@ func (s *nodeServer) runSyncs(ctx context.Context, limiter *rate.Limiter) {
 		}
 		for more := true; more; {
 			time.Sleep(limiter.Reserve().Delay())
+			start := time.Now()
 			prepared, pending, err := s.node.SyncLog()
+			s.counters.countSync(start)
 			s.loop.run(func() { s.node.HandleSynced(prepared, err) })
 			more = pending
 		}
@@ -240,6 +246,7 @@ func (s *nodeServer) SendBulk(to proto.NodeID, message proto.Message) {
 func (s *nodeServer) SendMeta(message proto.Message) { s.metas.send(message) }
 
 func (s *nodeServer) SendClient(connection uint64, message proto.Message) {
+	s.counters.countResponses(message)
 	if conn := s.clients[connection]; conn != nil {
 		conn.Send(message)
 	}

@@ -31,8 +31,11 @@ const (
 // ErrMismatch marks a peer of another protocol version, cluster, name or channel, or a refused certificate.
 var ErrMismatch = errors.New("handshake mismatch")
 
+// FirstByte begins every connection. It begins no TLS record and no HTTP method.
+const FirstByte = 'S'
+
 const (
-	helloMagic      = "SLVR"
+	helloMagic      = string(FirstByte) + "LVR"
 	helloHeaderSize = 9
 	protocolVersion = 1
 	// tlsFlag is the high bit of the channel byte.

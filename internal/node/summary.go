@@ -1,0 +1,15 @@
+package node
+
+import "github.com/pinecrest-freight/salvor/internal/proto"
+
+// Summary is what a node tells monitoring.
+type Summary struct {
+	proto.NodeStats
+	ReplicaCount int
+}
+
+// GetSummary changes nothing.
+func (n *Node) GetSummary() Summary { return Summary{n.getStats(), len(n.replicas)} }
+
+// IsStopping reports whether Stop has been called, or the node has failed.
+func (n *Node) IsStopping() bool { return n.stopDeadline != 0 || n.exited }
