@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -12,22 +13,25 @@ import (
 
 func newIssueCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "issue ROLE NAME...",
+		Use:   "issue (ROLE NAME... | authority)",
 		Short: "Issue credentials for further operators, clients or processes",
 		Long: `Write NAME.pem to the cluster's credentials directory, which must hold ca.key. It never overwrites a file.
 
 ROLE is operator, reader (commands that change nothing, and metrics), client (the Go client), node or meta.
-A node or member must be in the cluster file. An approval is recorded under the operator's NAME.`,
+A node or member must be in the cluster file. An approval is recorded under the operator's NAME.
+
+'issue authority' creates the credentials directory anew, as 'init' does. Move the old directory away first.`,
 		Example: "  salvor issue operator ada --valid-for 2160h\n  salvor issue node n3 n4",
-		Args:    cobra.MinimumNArgs(2),
+		Args:    cobra.MinimumNArgs(1),
 	}
 	addClusterFlag(command)
 	validity := addParsedFlag(command, "valid-for", "the credentials expire after `DURATION` (default 10 years)", parseDuration)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		createsAuthority := slices.Equal(arguments, []string{"authority"}) && validity.value == nil
 		role, err := newChoiceParser(credentials.RoleOperator, credentials.RoleReader, credentials.RoleClient,
 			credentials.RoleNode, credentials.RoleMeta)(arguments[0])
-		if err != nil {
-			return newUsageError("ROLE is %q; %w", arguments[0], err)
+		if !createsAuthority && (err != nil || len(arguments) == 1) {
+			return newUsageError("expected operator, reader, client, node or meta with at least one NAME, or authority alone; found %q", arguments)
 		}
 		cluster, err := loadCluster(command)
 		if err != nil {
@@ -41,7 +45,12 @@ A node or member must be in the cluster file. An approval is recorded under the 
 		for _, name := range arguments[1:] {
 			identities, files = append(identities, credentials.Identity{Role: role, Name: name}), append(files, credentials.GetFile(cluster, name))
 		}
-		if err := credentials.Issue(cluster, validity.getOrDefault(credentials.DefaultValidity), identities...); err != nil {
+		if createsAuthority {
+			files, err = []string{cluster.GetCredentialsDirectory()}, credentials.Create(cluster)
+		} else {
+			err = credentials.Issue(cluster, validity.getOrDefault(credentials.DefaultValidity), identities...)
+		}
+		if err != nil {
 			return err
 		}
 		return printResult(command, map[string]any{"files": files}, func(output io.Writer) {

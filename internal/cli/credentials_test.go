@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -26,4 +27,10 @@ func TestInitCreatesCredentialsAndIssueAddsToThem(t *testing.T) {
 	require.Equal(t, exitUsage, runCommandLine(t, "issue", "root", "bob").exitCode)
 	require.Contains(t, runCommandLine(t, "issue", "node", "n3").stderr, "add it first")
 	require.Contains(t, runCommandLine(t, "status", "--credential", credentials.GetFile(cluster, "n0")).stderr, `identifies node "n0"`)
+
+	require.Contains(t, runCommandLine(t, "issue", "authority").stderr, "file exists")
+	oldDirectory := filepath.Join(t.TempDir(), "old")
+	require.NoError(t, os.Rename(cluster.GetCredentialsDirectory(), oldDirectory))
+	requireOutput(t, runCommandLine(t, "issue", "authority"), exitDone)
+	require.Contains(t, runCommandLine(t, "status", "--credential", filepath.Join(oldDirectory, "ada.pem")).stderr, "unknown authority")
 }
