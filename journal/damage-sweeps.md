@@ -43,6 +43,8 @@ covers keys that have a newer value elsewhere. Its large cases are lost index bl
 
 ## What the sweeps found
 
+Each of these is fixed, and has a test.
+
 - A repair gave up on a donor that had just served it (1 of 360 merges). Two requests met one outage and expired
   one tick apart, and counted as two timeouts. A request now counts only if no timeout has been counted since it
   was sent.

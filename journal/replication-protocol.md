@@ -59,3 +59,15 @@ A replica stores a record asynchronously, so the newest stored one can miss a dr
 later one. A rebuilt record is therefore sealed at the longest of all its copies, and only when each of them holds some
 record of the partition. "Two witnesses of the newest record" was the first draft, and is wrong: A and B fail together,
 C and a new D take writes and are wiped, and A and B vouch for each other.
+
+## A log without any space still answers a fence
+
+With all three disks full of large values, the log's reserve was gone, no promise could be stored, no evidence came, and
+the partition was dead although every copy was intact. Refusing entries early enough would need a queue in front of
+preallocation on the hot path. Instead evidence describes only durable entries, and a node whose group commit has
+found no space answers at once. Its promise holds for that run; a later run has no role until a new epoch grants one.
+
+## Completion is reported after the tail is verified on disk
+
+Reporting at once saved two syncs in each recovery from a power cut. But a process crash in that window left a member
+of the new write set unverified, and a partition that then lost its other member needed an approval for no reason.

@@ -5,5 +5,5 @@
 //
 //	go test ./internal/damage -full -v | grep -v -e === -e PASS
 //	go test ./internal/damage -seed 7
-//	go test ./internal/damage -full -trace -v -run 'TestLogEntryAssignments/cases/^1234$'
+//	go test ./internal/damage -full -args -trace -v -run 'TestLogEntryAssignments/cases/^1234$'
 package damage

@@ -239,3 +239,20 @@ func FuzzDecodeRecords(f *testing.F) {
 		require.True(t, bytes.HasPrefix(data, encoded))
 	})
 }
+
+func TestMirroredWriteToAFullDiskIsAtomicAtEveryStep(t *testing.T) {
+	for step, writeErr := 1, errors.New("not written"); writeErr != nil; step++ {
+		require.Less(t, step, 100, writeErr)
+		for seed := range uint64(8) {
+			disk := newFrozenDisk()
+			require.NoError(t, vfs.WriteMirrored(disk.FS(), "a", []byte("old")))
+			disk.SetFreeBytes(new(int64(0)))
+			disk.FailFromMutation(step)
+			writeErr = vfs.WriteMirrored(disk.FS(), "a", []byte("new"))
+			require.NoError(t, disk.CutPower(PowerCut{Torn: true, Seed: seed}))
+			value, _, err := vfs.ReadMirrored(disk.FS(), "a")
+			require.NoError(t, err)
+			require.True(t, string(value) == "new" || writeErr != nil && string(value) == "old", "step %d", step)
+		}
+	}
+}

@@ -199,6 +199,9 @@ func (l *Leader) completeLoss(record *proto.Record, loss *recovery.Loss) *Stored
 		return nil
 	}
 	stored := StoredLoss(*loss)
+	if history := l.state.Partitions[record.Partition].History; stored.FromTime == 0 && len(history) > 0 && history[0].Epoch <= 2 {
+		stored.FromTime = history[0].Time // The partition was first opened then.
+	}
 	if stored.ToTime == 0 {
 		stored.ToTime = l.driver.GetWallTime()
 		if primary := record.FindServer(); primary != nil && loss.Source == recovery.SourceDecreeLimit {

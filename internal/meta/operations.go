@@ -112,6 +112,12 @@ func (l *Leader) CheckReady(partition *proto.PartitionID) error {
 	}
 }
 
+// IsViewCurrent reports whether no node is about to be declared down, because its connection has closed or a
+// new leader has not heard from it. A report waits for that, so it agrees with the next one.
+func (l *Leader) IsViewCurrent() bool {
+	return l.halted || !slices.ContainsFunc(l.sessions, func(s *session) bool { return s.presumed || s.live && s.disconnected })
+}
+
 func (l *Leader) getNodeNames(nodes []proto.NodeID) []string {
 	names := make([]string, len(nodes))
 	for index, node := range nodes {

@@ -29,6 +29,8 @@ type session struct {
 	// live is set from the run's first message until expiresAt. presumed is set instead for a run that the
 	// leader has not heard from yet, until the lease that an earlier leader may have granted has passed.
 	live, presumed bool
+	// disconnected is set from the close of the connection until the next message.
+	disconnected bool
 	// left is set when the run has given up its lease for good.
 	left               bool
 	heardAt, expiresAt time.Duration
@@ -131,6 +133,7 @@ func (l *Leader) HandleNodeMessage(node proto.NodeID, message proto.Message) {
 func (l *Leader) HandleDisconnect(node proto.NodeID) {
 	if int(node) < len(l.sessions) && l.sessions[node].live {
 		l.sessions[node].expiresAt = min(l.sessions[node].expiresAt, l.driver.Now()+disconnectTimeout)
+		l.sessions[node].disconnected = true
 	}
 }
 
@@ -190,7 +193,7 @@ func (l *Leader) markHeard(session *session) {
 	if session.heardAt = l.now; session.left || session.unreceivedCount > maxUnreceivedRenewals {
 		return
 	}
-	session.expiresAt = l.addDrift(l.now, l.cluster.Settings.Lease)
+	session.expiresAt, session.disconnected = l.addDrift(l.now, l.cluster.Settings.Lease), false
 	if !session.live {
 		session.live, session.presumed = true, false
 		l.markNodeDirty(session)

@@ -94,7 +94,9 @@ func (s *State) apply(revision proto.Revision, command *Command) {
 // stampAll makes every node and record part of the entry being applied.
 func (s *State) stampAll() {
 	for index := range s.Nodes {
-		s.Nodes[index].Index = s.Applied.Index
+		if node := &s.Nodes[index]; node.Address.Name != "" { // A node that is gone has no address.
+			node.Index = s.Applied.Index
+		}
 	}
 	for _, partition := range s.Partitions {
 		partition.Record.Revision = s.Applied

@@ -50,6 +50,9 @@ func (l *Leader) PollTask(kind proto.TaskKind, id uint64, done func(admin.TaskSt
 		}
 	}, func(down, silent []string, err error) {
 		state.Done, state.Unreachable = state.Done && len(silent) == 0, append(down, silent...)
+		if !slices.ContainsFunc(l.sessions, func(s *session) bool { return s.live }) {
+			state.Errors = append(state.Errors, "no node is alive")
+		}
 		done(state, err)
 	})
 }

@@ -122,15 +122,26 @@ func (n *Node) handleFence(fence *proto.Fence) {
 	if fence.Run != n.identity.current.Run {
 		return
 	}
-	reply := &proto.FenceReply{Run: fence.Run, Survey: fence.Survey, Evidence: make([]proto.Evidence, 0, len(fence.Items))}
-	member := proto.Member{Node: n.env.Node, Generation: n.identity.current.Generation}
 	for _, item := range fence.Items {
 		if item.Ballot != 0 {
 			n.getOrCreateReplica(item.Partition).Fence(item.Ballot)
 		}
-		reply.Evidence = append(reply.Evidence, n.getOrEmptyReplica(item.Partition).GetEvidence(item.Epoch, member))
 	}
-	n.runWhenDurable(func() { n.driver.SendMeta(reply) })
+	sendEvidence := func() {
+		reply := &proto.FenceReply{Run: fence.Run, Survey: fence.Survey, Evidence: make([]proto.Evidence, len(fence.Items))}
+		member := proto.Member{Node: n.env.Node, Generation: n.identity.current.Generation}
+		for index, item := range fence.Items {
+			reply.Evidence[index] = n.getOrEmptyReplica(item.Partition).GetEvidence(item.Epoch, member)
+		}
+		n.driver.SendMeta(reply)
+	}
+	// A log without any space cannot store the promise. It then holds for this run, and a later run has no role
+	// until a new epoch grants one, which voids this evidence.
+	if fence.Survey != 0 || n.log.isOutOfSpace {
+		sendEvidence()
+	} else {
+		n.runWhenDurable(sendEvidence)
+	}
 }
 
 func (n *Node) tickHeartbeat(now time.Duration) {

@@ -37,8 +37,8 @@ type logState struct {
 	waiters []syncWaiter
 	// damaged is set while the log's files have a bad sector. Rewriting them from memory repairs it.
 	damaged bool
-	// needsRetry is set when a group commit found no disk space. The next tick repeats it.
-	needsRetry bool
+	// isOutOfSpace is set while group commits find no disk space. Each tick repeats them.
+	isOutOfSpace bool
 	// tablesFullUntil is nonzero after a table found no space.
 	tablesFullUntil time.Duration
 	// stalledTickCount counts the ticks since a group commit with work last finished.
@@ -71,7 +71,7 @@ func (n *Node) HasSpace() bool {
 
 // isDiskUnusable reports whether the disk is full, or has finished no group commit for two stall timeouts.
 func (n *Node) isDiskUnusable() bool {
-	return !n.HasSpace() || time.Duration(n.log.stalledTickCount)*TickInterval > 2*n.env.StallTimeout
+	return !n.HasSpace() || n.log.isOutOfSpace || time.Duration(n.log.stalledTickCount)*TickInterval > 2*n.env.StallTimeout
 }
 
 func (n *Node) requestSync() {
@@ -91,9 +91,7 @@ func (n *Node) SyncLog() (prepared wal.LSN, more bool, err error) {
 // HandleSynced takes a result of SyncLog.
 func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 	log := &n.log
-	if errors.Is(err, wal.ErrNoSpace) {
-		log.needsRetry = true
-	} else if err != nil {
+	if log.isOutOfSpace = errors.Is(err, wal.ErrNoSpace); err != nil && !log.isOutOfSpace {
 		n.fail(fmt.Errorf("the log failed, so the disk is out of service: %w", err))
 	}
 	if n.exited || prepared <= log.durable {
@@ -132,7 +130,8 @@ func (n *Node) runWhenDurable(callback func()) {
 // maintainLog starts a preallocation or a reclamation when the log needs one.
 func (n *Node) maintainLog(now time.Duration) {
 	log := &n.log
-	if !log.preallocating && now >= log.preallocateAt && log.NeedsPreallocation() {
+	// A reclamation can end a full disk. A pause after that would let entries use up the reserve unnoticed.
+	if !log.preallocating && (now >= log.preallocateAt || log.Log.HasSpace()) && log.NeedsPreallocation() {
 		log.preallocating = true
 		var err error
 		n.driver.Go(func() { err = log.Preallocate() }, func() {

@@ -200,8 +200,7 @@ func (n *Node) Tick() {
 	if n.log.durable < n.log.appended {
 		n.log.stalledTickCount++
 	}
-	if n.log.needsRetry {
-		n.log.needsRetry = false
+	if n.log.isOutOfSpace {
 		n.driver.RequestSync()
 	}
 	if n.isActive() {

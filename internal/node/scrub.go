@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
@@ -69,7 +70,7 @@ func (n *Node) scrubTables(replicas []*replica.Replica, throttled bool, done fun
 	return n.env.Tables.Scrub(func(partition proto.PartitionID) *proto.Manifest {
 		// A copy without a role may be stale, and no peer keeps the tables of a stale manifest.
 		if r := n.byPartition[partition]; r != nil && r.GetRole() != proto.RoleNone {
-			return r.GetManifest()
+			return r.GetScrubManifest()
 		}
 		return nil
 	}, partitions, throttled, done)
@@ -105,6 +106,7 @@ func (n *Node) scrubQuarantine(counts *proto.ScrubCounts) error {
 		counts.Checked++
 		if data, degraded, readErr := quarantine.Read(n.options.FS, name); readErr != nil {
 			counts.Unrepairable++
+			err = errors.Join(err, fmt.Errorf("%w; remove its file to clear this", readErr))
 		} else if degraded {
 			counts.Repaired++
 			err = errors.Join(err, quarantine.Write(n.options.FS, name, data))

@@ -53,7 +53,7 @@ type Request struct {
 
 // RequestBatch carries requests from a client to a node. The node may answer them in any order.
 type RequestBatch struct {
-	Requests []Request
+	Requests []Request `msg:",limit=4096"`
 }
 
 // Response answers one Request.

@@ -5484,6 +5484,10 @@ func (z *RequestBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Requests")
 			return
 		}
+		if zb0002 > 4096 {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Requests) >= int(zb0002) {
 			z.Requests = (z.Requests)[:zb0002]
 		} else {

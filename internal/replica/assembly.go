@@ -6,6 +6,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/transfer"
+	"github.com/pinecrest-freight/salvor/internal/wal"
 )
 
 // maxDonationSize bounds the entries of one EntryReply.
@@ -21,6 +22,8 @@ type assemblyState struct {
 	retryAt      time.Duration
 	// complete is set once the replica durably holds target.
 	complete bool
+	// reportLSN locates the state that verifies the tail, until that is durable. Completion is reported after it.
+	reportLSN wal.LSN
 }
 
 func (s *assemblyState) isAsking(donor proto.NodeID) bool {
@@ -93,16 +96,24 @@ func (r *Replica) tickAssembly(now time.Duration) {
 
 func (r *Replica) maybeFinishAssembly() {
 	assembly := r.assembly
+	if assembly.reportLSN != 0 && assembly.reportLSN <= r.durableLSN {
+		assembly.reportLSN = 0
+		r.env.ScheduleChanges(r)
+	}
 	if assembly.complete || r.prepared < assembly.target.Decree || r.log.getLast() != assembly.target {
 		return
 	}
 	assembly.complete = true
 	r.cancelCheckpointFetch()
+	wasVerified := r.tailEpoch == r.env.Identity.TailEpoch
 	r.tailEpoch = r.env.Identity.TailEpoch
 	r.advanceCommitted(assembly.target.Decree)
 	r.applyInstalls()
-	r.saveState()
-	r.env.ScheduleChanges(r)
+	if r.saveState(); wasVerified {
+		r.env.ScheduleChanges(r)
+	} else {
+		assembly.reportLSN = r.stateLSN
+	}
 }
 
 // HandleEntryRequest donates entries. Any copy may, with or without a role: the receiver verifies them.

@@ -5,19 +5,23 @@ import "github.com/pinecrest-freight/salvor/internal/proto"
 // maxEvidenceKeys bounds the keys that one replica contributes to a loss report.
 const maxEvidenceKeys = 1000
 
-// GetEvidence describes what the replica holds.
+// GetEvidence describes what the replica holds durably.
 func (r *Replica) GetEvidence(epoch proto.Epoch, member proto.Member) proto.Evidence {
 	log := &r.log
+	count := len(log.entries)
+	for count > 0 && log.slots[count-1].lsn > r.durableLSN && log.entries[count-1].Decree > r.prepared {
+		count--
+	}
 	evidence := proto.Evidence{
 		Partition: r.partition, Epoch: epoch, Member: member,
 		Promised:   r.promised,
 		Checkpoint: log.manifest.Position, CheckpointTime: log.manifest.Time,
-		Committed:     r.GetCommitted(),
+		Committed:     log.getPrefixPosition(min(count, log.countThrough(r.committed))),
 		Tail:          r.env.Identity.GetTail(r.tailEpoch),
 		PrimaryBallot: r.primaryBallot,
 		LostBlocks:    r.getLostBlocks(),
 	}
-	for index := range log.entries {
+	for index := range count {
 		entry := &log.entries[index]
 		damaged := len(log.damaged) > 0 && log.isDamaged(entry.Decree)
 		last := len(evidence.Spans) - 1

@@ -29,6 +29,7 @@ func (r *Replica) becomeFollower() {
 		r.saveState()
 		r.follower.grantLSN = r.stateLSN
 	}
+	r.applyInstalls() // The end of the previous role cancelled the fetch of a committed install.
 	r.requestResend()
 }
 

@@ -91,6 +91,9 @@ func (r *Replica) finishRead(caller Caller, ballot proto.Ballot, response proto.
 		r.env.ScheduleChanges(r)
 		r.refuse(caller, proto.StatusDamaged, err.Error())
 	case err != nil:
+		if !errors.Is(err, transfer.ErrOverloaded) {
+			r.env.ReportError(r.partition, err)
+		}
 		r.refuse(caller, proto.StatusTryAgain, err.Error())
 	case r.env.HasLease():
 		r.env.Respond(caller, response)

@@ -176,14 +176,14 @@ func (r *Replica) clipLog() {
 		count--
 	}
 	keep := r.log.getPrefixPosition(count)
-	if keep.Decree < r.committed || r.record.IsVoid(keep) {
-		_, seal := r.record.GetDecreeBound(r.log.getLast().Ballot)
+	// A copy's committed point lags, so any entry beyond an approval may have been acknowledged.
+	if _, seal := r.record.GetDecreeBound(r.log.getLast().Ballot); keep.Decree < r.committed || r.record.IsVoid(keep) || seal.Approved {
 		cause := "a recovery that was taken as proven: a fault outside the fault model occurred"
 		if seal.Approved {
 			cause = "an approved loss"
 		}
-		r.env.RaiseAlarm(fmt.Sprintf("partition %d: this copy had committed decree %d, beyond decree %d of %s; the excess is in quarantine",
-			r.partition, r.committed, seal.Position.Decree, cause))
+		r.env.RaiseAlarm(fmt.Sprintf("partition %d: this copy reached decree %d and had committed %d, beyond decree %d of %s; the excess is in quarantine",
+			r.partition, r.log.getLast().Decree, r.committed, seal.Position.Decree, cause))
 	}
 	if r.record.IsVoid(keep) {
 		r.discardLog(proto.Truncation{})
@@ -290,7 +290,7 @@ func (r *Replica) AppendChanges(changes []proto.ChangeRequest) []proto.ChangeReq
 	switch {
 	case r.primary != nil:
 		r.listPrimaryChanges(add)
-	case r.assembly != nil && r.assembly.complete && r.grant.Role == proto.RoleAssembler:
+	case r.assembly != nil && r.assembly.complete && r.assembly.reportLSN == 0 && r.grant.Role == proto.RoleAssembler:
 		add(proto.ChangeRequest{Kind: proto.ChangeAssembled, Since: r.grant.Since})
 	case r.grant.Role == proto.RoleRetired:
 		add(proto.ChangeRequest{Kind: proto.ChangeDeleted, Since: r.grant.Since})

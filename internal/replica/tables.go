@@ -174,6 +174,19 @@ func (r *Replica) switchManifest(manifest *proto.Manifest) {
 	r.manifestLSN = r.stateLSN
 }
 
+// GetScrubManifest returns the checkpoint, with the tables added that the replica holds for pending installs.
+func (r *Replica) GetScrubManifest() *proto.Manifest {
+	manifest := *r.log.manifest
+	for _, pending := range r.tables.installs {
+		for _, file := range pending.manifest.Files {
+			if !slices.Contains(manifest.Files, file) && r.env.Tables.HasFiles(r.partition, pending.manifest) {
+				manifest.Files = append(slices.Clip(manifest.Files), file)
+			}
+		}
+	}
+	return &manifest
+}
+
 // releaseTables deletes the tables that the replica no longer needs.
 func (r *Replica) releaseTables() {
 	keep := []*proto.Manifest{r.log.manifest}

@@ -82,6 +82,7 @@ func (s *metaServer) newAdminHandler() http.Handler {
 }
 
 func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, operation adminOperation[Result]) {
+	isReport := path == admin.PathStatus || path == admin.PathPartitions || path == admin.PathDiagnose
 	worksAfterRollback := path == admin.PathStatus || path == admin.PathRebuildMeta
 	mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, httpRequest *http.Request) {
 		request, err := decodeAdminRequest(writer, httpRequest)
@@ -93,7 +94,7 @@ func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, ope
 		finished := make(chan error, 1)
 		s.loop.run(func() {
 			leader := s.service.GetLeader()
-			if leader == nil {
+			if leader == nil || isReport && !leader.IsViewCurrent() {
 				finished <- meta.ErrNotLeader
 			} else if err := leader.CheckReady(request.Partition); err != nil && (!worksAfterRollback || !errors.Is(err, meta.ErrRolledBack)) {
 				finished <- err

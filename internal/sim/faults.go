@@ -30,7 +30,7 @@ var faultKinds = []func(*schedule, *Node){
 	(*schedule).killNode, (*schedule).stopNode, (*schedule).cutPower, (*schedule).cutPowerOfMany, (*schedule).cutPowerDuringIO,
 	(*schedule).loseSyncedWrites, (*schedule).wipeNode, (*schedule).restoreImage, (*schedule).pauseNode,
 	(*schedule).isolateNode, (*schedule).cutOneWay, (*schedule).cutFromMeta,
-	(*schedule).damageLog, (*schedule).damageTables, (*schedule).failIO, (*schedule).fillDisk, (*schedule).stallDisk, (*schedule).drainNode, (*schedule).decommissionNode, (*schedule).shiftWallClock,
+	(*schedule).damageLog, (*schedule).damageTables, (*schedule).failIO, (*schedule).fillDisk, (*schedule).cutPowerOnSend, (*schedule).dropMessages, (*schedule).stallDisk, (*schedule).drainNode, (*schedule).decommissionNode, (*schedule).shiftWallClock,
 	(*schedule).replaceLeader, (*schedule).pauseLeader, (*schedule).approveLoss, (*schedule).runOperatorCommand,
 }
 
@@ -87,6 +87,44 @@ func (s *schedule) cutPowerDuringIO(node *Node) {
 	s.machines[node.ID].losesPowerOnExit, s.machines[node.ID].needsRestart = true, true
 	node.Disk.FailFromMutation(1 + s.random.IntN(12))
 	s.sendRequests(2)
+}
+
+// cutPowerOnSend cuts the power of node, or of all nodes, just after it has next promised something: in an
+// acknowledgement, in evidence, in a change request or in a registration.
+func (s *schedule) cutPowerOnSend(node *Node) {
+	s.countFault("power cut at a promise", node.Address())
+	s.Filter = func(from, _ Address, message proto.Message) Fate {
+		isPromise := false
+		switch message := message.(type) {
+		case *proto.Replication:
+			isPromise = len(message.Acks) > 0
+		case *proto.Heartbeat:
+			isPromise = len(message.Changes) > 0
+		case *proto.FenceReply, *proto.Register:
+			isPromise = true
+		}
+		if from == node.Address() && isPromise {
+			s.Filter = nil
+			s.during(s.drawDuration(0, 2*networkLatency), func() {
+				if s.cutPower(node); s.random.IntN(2) == 0 {
+					s.cutPowerOfMany(node)
+				}
+			})
+		}
+		return Deliver
+	}
+}
+
+// dropMessages loses single messages for a while, without breaking their connections.
+func (s *schedule) dropMessages(*Node) {
+	s.countFault("single message loss", "")
+	end := s.now + s.drawPause()
+	s.Filter = func(Address, Address, proto.Message) Fate {
+		if s.now < end && s.random.IntN(8) == 0 {
+			return Drop
+		}
+		return Deliver
+	}
 }
 
 func (s *schedule) loseSyncedWrites(*Node) {

@@ -17,6 +17,7 @@ const settleRoundCount = 30
 // approval if its surviving data holds a proof.
 func (s *schedule) checkLiveness() error {
 	s.tracef("the faults end")
+	s.Filter = nil
 	s.Heal()
 	s.Run(time.Second) // Operator requests that are in flight end.
 	if s.meta.leader == nil {

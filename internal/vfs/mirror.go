@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 )
@@ -32,7 +33,40 @@ func WriteMirrored(fileSystem FS, name string, data []byte) error {
 		return err
 	}
 	encoded := encodeMirrorCopy(name, mirrorCopy{sequence: previous.sequence + 1, data: data})
-	return WriteAtomic(fileSystem, name, slices.Repeat(encoded, 2))
+	err = WriteAtomic(fileSystem, name, slices.Repeat(encoded, 2))
+	if errors.Is(err, syscall.ENOSPC) && previous.sequence != 0 && overwriteCopies(fileSystem, name, encoded) == nil {
+		return nil
+	}
+	return err
+}
+
+// overwriteCopies stores encoded in both halves of a file of that size, which needs no disk space. It starts
+// with the half that does not hold the value, so a crash leaves the old or the new value.
+func overwriteCopies(fileSystem FS, name string, encoded []byte) (err error) {
+	file, err := fileSystem.Open(name)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	length := int64(len(encoded))
+	if size, err := file.Size(); err != nil || size != 2*length {
+		return errors.Join(err, syscall.ENOSPC)
+	}
+	first, _ := readMirrorCopy(file, name, 0, length)
+	second, _ := readMirrorCopy(file, name, length, length)
+	offsets := []int64{0, length}
+	if second.sequence < first.sequence {
+		slices.Reverse(offsets)
+	}
+	for _, offset := range offsets {
+		if _, err := file.WriteAt(encoded, offset); err != nil {
+			return err
+		}
+		if err := file.Sync(); err != nil {
+			return err
+		}
+	}
+	return fileSystem.SyncDirectory(path.Dir(name))
 }
 
 // ReadMirrored returns the value that WriteMirrored stored, and writes nothing. If degraded is set, only

@@ -147,8 +147,8 @@
   simulation: missed
 - name: i3_evidence_after_sync
   file: node/heartbeat.go
-  text: 'n.runWhenDurable(func() { n.driver.SendMeta(reply) })'
-  replacement: 'n.driver.SendMeta(reply)'
+  text: 'n.runWhenDurable(sendEvidence)'
+  replacement: 'sendEvidence()'
   package: node
   test: TestEvidenceIsSentOnceTheFenceIsDurable
   simulation: missed
