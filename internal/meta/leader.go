@@ -44,6 +44,8 @@ type Leader struct {
 	// advancingCount counts the partitions with advancing set. deferred lists those that wait for it to fall.
 	advancingCount int
 	deferred       []proto.PartitionID
+	// stateCounts counts the partitions by their counted state. Only the states other than dead are exact.
+	stateCounts [proto.StateHealthy + 1]int
 	// calmAt is when advancingCount was last below massRecoveryCount.
 	calmAt time.Duration
 	// command is the next Raft entry, and proposals holds those in flight.
@@ -70,6 +72,7 @@ type partitionState struct {
 	advancing bool
 	// awaited is set while a recover request follows the partition.
 	awaited bool
+	counted proto.PartitionState
 	// wakeAt is the earliest timer, or 0.
 	wakeAt time.Duration
 	// changedAt is when the current epoch was applied, or when the leadership began.
@@ -160,6 +163,7 @@ func (l *Leader) handleRecordChanged(record *proto.Record) {
 	state := &l.partitions[record.Partition]
 	state.proposed, state.round, state.changedAt = false, nil, l.now
 	state.stages.noteRecord(record, l.now)
+	l.countState(record.Partition)
 	l.markDirty(record.Partition)
 	for _, holder := range record.Copies {
 		session := l.getSession(holder.Node)
@@ -232,6 +236,7 @@ func (l *Leader) planDirty() {
 			l.advancingCount--
 		}
 		l.routes.markChanged(partition)
+		l.countState(partition)
 	}
 	l.dirty = l.dirty[count:]
 }

@@ -11,7 +11,7 @@ const (
 	// maxClockDriftPercent bounds how much slower one monotonic clock runs than another.
 	maxClockDriftPercent = 2
 	// confirmationInterval is the least time between the starts of two leadership confirmations.
-	confirmationInterval = 5 * time.Millisecond
+	confirmationInterval = 20 * time.Millisecond
 )
 
 // renewalState batches lease renewals. Each is granted only after a quorum has confirmed the leadership

@@ -210,6 +210,9 @@ func (l *Leader) markDead(session *session) {
 		session.live, session.presumed, session.unavailableSince = false, false, l.now
 	}
 	l.markNodeDirty(session)
+	for _, partition := range session.partitions {
+		l.countState(partition)
+	}
 }
 
 func (l *Leader) expireSessions() {

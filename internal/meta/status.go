@@ -28,6 +28,15 @@ func (l *Leader) GetPartitionState(partition proto.PartitionID) proto.PartitionS
 	return proto.StateHealthy
 }
 
+// countState brings stateCounts up to date with partition. A scan of all partitions would take the leader's
+// time from a recovery whenever someone watches it.
+func (l *Leader) countState(partition proto.PartitionID) {
+	state := &l.partitions[partition]
+	l.stateCounts[state.counted]--
+	state.counted = l.GetPartitionState(partition)
+	l.stateCounts[state.counted]++
+}
+
 // GetStatus summarizes the cluster. It asks no node.
 func (l *Leader) GetStatus() admin.Status {
 	status := admin.Status{Nodes: []admin.NodeStatus{}, Alarms: []string{}}
@@ -56,13 +65,8 @@ func (l *Leader) GetStatus() admin.Status {
 			status.Alarms = append(status.Alarms, name+": "+alarm)
 		}
 	}
-	counts := [...]int{proto.StateDead: l.cluster.Partitions - len(l.partitions), proto.StateHealthy: 0}
-	for partition := range l.partitions {
-		counts[l.GetPartitionState(proto.PartitionID(partition))]++
-	}
-	status.Partitions = admin.PartitionCounts{
-		Healthy: counts[proto.StateHealthy], Degraded: counts[proto.StateDegraded], ReadOnly: counts[proto.StateReadOnly], Dead: counts[proto.StateDead],
-	}
+	healthy, degraded, readOnly := l.stateCounts[proto.StateHealthy], l.stateCounts[proto.StateDegraded], l.stateCounts[proto.StateReadOnly]
+	status.Partitions = admin.PartitionCounts{Healthy: healthy, Degraded: degraded, ReadOnly: readOnly, Dead: l.cluster.Partitions - healthy - degraded - readOnly}
 	return status
 }
 

@@ -78,6 +78,9 @@ func (s *schedule) verifyService(round int) error {
 	if problem != nil {
 		return problem
 	}
+	if counts := s.GetLeader().GetStatus().Partitions; counts.Healthy != s.Config.Partitions {
+		return fmt.Errorf("every partition is healthy, and the status counts %v", counts)
+	}
 	for index := range s.keyCount {
 		if call := s.Get(fmt.Sprintf("key%d", index)); !call.IsOK() {
 			return fmt.Errorf("liveness: a read of %s failed: %+v", call.Key, call.Response)
