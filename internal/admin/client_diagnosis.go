@@ -73,9 +73,14 @@ func (c *Client) streamDiagnosis(ctx context.Context, leader string, read func(d
 
 func (c *Client) requestDiagnosis(ctx context.Context, member string) (*http.Response, error) {
 	index, _ := c.cluster.FindMeta(member) // An unknown name selects the first member, which declines unless it leads.
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.cluster.Metas[index].AdminAddress+PathDiagnose, strings.NewReader("{}"))
+	scheme := "http://"
+	if c.CredentialName != "" {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+c.cluster.Metas[index].AdminAddress+PathDiagnose, strings.NewReader("{}"))
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set(ClusterHeader, c.cluster.ID)
 	return c.transport.RoundTrip(request)
 }

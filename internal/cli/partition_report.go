@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
 // Limits on the lists in one partition's report.
@@ -47,7 +46,7 @@ func PrintPartitionDiagnosis(output io.Writer, partition admin.PartitionDiagnosi
 	}
 	table.Flush()
 
-	fmt.Fprintln(output, "\nTimeline of the write set, oldest first; > marks the ballot at which a survivor's log ends:")
+	fmt.Fprintln(output, "\nTimeline of the write set, oldest first; > marks where a survivor's log ends:")
 	drops := partition.DropHistory
 	if omitted := len(drops) - maxListedDrops; omitted > 0 {
 		fmt.Fprintf(output, "  %s: %s\n", formatCount(omitted, "earlier change"),
@@ -76,19 +75,25 @@ func PrintPartitionDiagnosis(output io.Writer, partition admin.PartitionDiagnosi
 		formatCommandLine(recoverCommand+" --accept-loss "+quoteArgument(partition.Loss.Token), clusterFile))
 }
 
-// printTimeline prints each survivor after the last change whose ballot its log has reached.
+// printTimeline prints each survivor before the first change that has a later ballot, or that finally drops it.
 func printTimeline(output io.Writer, events []admin.Event, survivors []admin.Survivor) {
 	table := newTable(output)
 	fmt.Fprintln(table, "  TIME\tBALLOT\tCHANGE")
-	survivors = slices.SortedStableFunc(slices.Values(survivors), func(a, b admin.Survivor) int { return cmp.Compare(a.Ballot, b.Ballot) })
-	printSurvivorsBelow := func(ballot proto.Ballot) {
-		for ; len(survivors) > 0 && survivors[0].Ballot < ballot; survivors = survivors[1:] {
-			survivor := survivors[0]
-			fmt.Fprintf(table, "  > %s\t%d\tcommitted %d, prepared %d\n", survivor.Node, survivor.Ballot, survivor.Committed, survivor.Prepared)
+	survivors = slices.Clone(survivors)
+	printSurvivorsIf := func(hasEnded func(admin.Survivor) bool) {
+		for _, survivor := range survivors {
+			if hasEnded(survivor) {
+				fmt.Fprintf(table, "  > %s\t%d\tcommitted %d, prepared %d\n", survivor.Node, survivor.Ballot, survivor.Committed, survivor.Prepared)
+			}
 		}
+		survivors = slices.DeleteFunc(survivors, hasEnded)
 	}
-	for _, event := range events {
-		printSurvivorsBelow(event.Ballot)
+	for index, event := range events {
+		printSurvivorsIf(func(survivor admin.Survivor) bool {
+			isMember := func(later admin.Event) bool { return slices.Contains(later.WriteSet, survivor.Node) }
+			return survivor.Ballot < event.Ballot ||
+				survivor.Ballot == event.Ballot && slices.Contains(event.Dropped, survivor.Node) && !slices.ContainsFunc(events[index:], isMember)
+		})
 		change := event.Kind
 		if len(event.Dropped) > 0 {
 			change += ", without " + formatList(event.Dropped, math.MaxInt)
@@ -96,7 +101,7 @@ func printTimeline(output io.Writer, events []admin.Event, survivors []admin.Sur
 		fmt.Fprintf(table, "  %s\t%d\t%s: write set %s, primary %s (%s)\n", formatTime(event.Time), event.Ballot, change,
 			formatList(event.WriteSet, math.MaxInt), cmp.Or(event.Primary, "-"), event.Reason)
 	}
-	printSurvivorsBelow(math.MaxUint64)
+	printSurvivorsIf(func(admin.Survivor) bool { return true })
 	table.Flush()
 }
 

@@ -55,6 +55,17 @@ func TestFailoverAsksForNoAction(t *testing.T) {
 	require.Equal(t, "Failing over: 1 partition. Nothing is lost, and no action is needed.\n", runCommandLine(t, "diagnose").stdout)
 }
 
+func TestTimelinePutsAStaleSurvivorBeforeItsDrop(t *testing.T) {
+	var output strings.Builder
+	printTimeline(&output, []admin.Event{
+		{Kind: "open", Ballot: 7, WriteSet: []string{"n0", "n1", "n2"}},
+		{Kind: "drop", Ballot: 7, Dropped: []string{"n0"}, WriteSet: []string{"n1", "n2"}},
+		{Kind: "add", Ballot: 7, WriteSet: []string{"n0", "n1", "n2"}},
+		{Kind: "drop", Ballot: 7, Dropped: []string{"n1"}, WriteSet: []string{"n0", "n2"}},
+	}, []admin.Survivor{{Node: "n0", Ballot: 7}, {Node: "n1", Ballot: 7}})
+	require.Regexp(t, `(?s)add.*> n1.*without n1.*> n0`, output.String())
+}
+
 func TestKeySelectsItsPartition(t *testing.T) {
 	leader := startFakeLeader(t, map[string]any{admin.PathDiagnose: admin.Diagnosis{}})
 	require.Equal(t, exitDone, runCommandLine(t, "diagnose", "--key", `parcel\x00`).exitCode)

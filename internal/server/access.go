@@ -35,6 +35,7 @@ var requiredRoles = map[string]credentials.Role{
 	admin.PathPartitions:       credentials.RoleReader,
 	admin.PathDiagnose:         credentials.RoleReader,
 	admin.PathHistory:          credentials.RoleReader,
+	admin.PathEvents:           credentials.RoleReader,
 	admin.PathTimings:          credentials.RoleReader,
 	admin.PathCheckStop:        credentials.RoleReader,
 	admin.PathRecover:          credentials.RoleOperator,

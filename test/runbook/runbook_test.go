@@ -1,0 +1,130 @@
+package runbook
+
+import (
+	"context"
+	"debug/elf"
+	"encoding/json"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	scriptTimeout = 2 * time.Minute
+	checkHistory  = `salvor check history.jsonl --cluster "$SALVOR_CLUSTER"` + "\n"
+)
+
+// expectation is what must hold after a section's commands.
+type expectation struct {
+	// verification is further commands that must succeed.
+	verification string
+	// patterns must match the output, in which each run of white space is one space.
+	patterns []string
+	// hasLoad is set if load.json must count no error.
+	hasLoad bool
+}
+
+var expectations = map[string]expectation{
+	"Power event": {verification: checkHistory, patterns: []string{
+		`24 unproven 0 no copy is reachable`, `r0 0 0 \| n\d 0 0 r1 24 24`, `Recovered 24 partitions`, "`two_witnesses` [^#]* \\| 24 \\|",
+	}},
+	"Bad rolling restart": {verification: checkHistory, patterns: []string{
+		`6 unproven 0 only stale`, `> n2 \d+ committed .*without n2`,
+	}},
+	"Safe rolling restart": {verification: checkHistory, patterns: []string{`n3 holds no role`}, hasLoad: true},
+	"Bad sectors":          {verification: checkHistory, patterns: []string{`[1-9]\d* repaired, 0 unrepairable\.`}},
+	"Lost metadata":        {verification: checkHistory, patterns: []string{`6 partitions can be proven, 0 need an approval`}},
+	"Approve a loss": {patterns: []string{
+		`Dry run: nothing was changed`, `[1-9]\d* writes to send again`, `### Partition 0 .{8}Approved by operator at`,
+	}},
+	"Replace a metadata member": {verification: verifyHistoryWithout("m0") + checkHistory},
+	"Grow to five metadata members": {
+		verification: verifyHistoryWithout("m0 m1") + checkHistory, patterns: []string{`n2 holds no role`}, hasLoad: true,
+	},
+}
+
+// verifyHistoryWithout returns commands that need the new members for a quorum, and for the partition's first event.
+func verifyHistoryWithout(members string) string {
+	return "stop_processes " + members + "\nsalvor history --partition 0 | grep -E '^ +2 .* open '\n"
+}
+
+// runScript returns the output of a Bash script that must succeed. It ends the script's background jobs.
+func runScript(t *testing.T, directory, script string) string {
+	ctx, cancel := context.WithTimeout(context.Background(), scriptTimeout)
+	defer cancel()
+	output, err := os.CreateTemp(directory, "output")
+	require.NoError(t, err)
+	defer output.Close()
+	command := exec.CommandContext(ctx, "bash", "-eu", "-c", script)
+	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = directory, output, output, &syscall.SysProcAttr{Setpgid: true}
+	require.NoError(t, command.Start())
+	runErr := command.Wait()
+	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // The group is empty unless the script failed.
+	text, err := os.ReadFile(output.Name())
+	require.NoError(t, err)
+	t.Log(string(text))
+	require.NoError(t, runErr)
+	return strings.Join(strings.Fields(string(text)), " ")
+}
+
+// installBinary puts a static salvor first on PATH.
+func installBinary(t *testing.T) {
+	directory := t.TempDir()
+	command := exec.Command("go", "install", "../../cmd/salvor")
+	command.Env = append(os.Environ(), "GOBIN="+directory, "CGO_ENABLED=0")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, string(output))
+	binary, err := elf.Open(filepath.Join(directory, "salvor"))
+	require.NoError(t, err)
+	defer binary.Close()
+	require.Nil(t, binary.Section(".interp"))
+	t.Setenv("PATH", directory+":"+os.Getenv("PATH"))
+}
+
+func TestInstalledBinary(t *testing.T) {
+	installBinary(t)
+	sections := readSections(t)
+	setup := convertToScript(t, sections["Setup"])
+	delete(sections, "Setup")
+	require.Equal(t, slices.Sorted(maps.Keys(expectations)), slices.Sorted(maps.Keys(sections)))
+	for title, expected := range expectations {
+		t.Run(title, func(t *testing.T) {
+			t.Parallel()
+			directory := t.TempDir()
+			t.Cleanup(func() { runScript(t, directory, "salvor local down --dir rehearsal") })
+			output := runScript(t, directory, setup+convertToScript(t, sections[title])+expected.verification)
+			for _, pattern := range expected.patterns {
+				require.Regexp(t, pattern, output)
+			}
+			if expected.hasLoad {
+				requireNoLoadError(t, filepath.Join(directory, "load.json"))
+			}
+		})
+	}
+	t.Run("demo", func(t *testing.T) {
+		t.Parallel()
+		require.Contains(t, runScript(t, t.TempDir(), "salvor demo --pause 0s"), "recovered with proof and without an approval")
+	})
+}
+
+func requireNoLoadError(t *testing.T, path string) {
+	document, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var report struct {
+		Total struct {
+			Errors map[string]int
+			Writes struct{ Count int }
+		}
+	}
+	require.NoError(t, json.Unmarshal(document, &report))
+	require.Positive(t, report.Total.Writes.Count)
+	require.Empty(t, report.Total.Errors)
+}
