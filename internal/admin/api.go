@@ -26,6 +26,8 @@ const (
 	PathRebuildMeta      = "/v1/meta/rebuild"      // Takes the Nodes that are gone for good. Returns MetaRebuild.
 	PathCheckStop        = "/v1/ok-to-stop"        // Takes Nodes. Returns StopCheck.
 	PathDrain            = "/v1/drain"             // Takes Node. Returns DrainState.
+	PathSetRebuild       = "/v1/rebuild/set"       // Takes Rebuild. Returns RebuildStatus.
+	PathEstimateRebuild  = "/v1/rebuild/estimate"  // Takes Nodes. Returns RebuildEstimate.
 	PathDecommission     = "/v1/decommission"      // Takes Nodes. Returns an empty object.
 )
 
@@ -35,11 +37,12 @@ type Request struct {
 	Token     string             `json:"token,omitempty"`
 	Operator  string             `json:"operator,omitempty"`
 	// TaskID is random and nonzero. Requests with one TaskID poll one task.
-	TaskID uint64   `json:"task_id,omitempty"`
-	Node   string   `json:"node,omitempty"`
-	Nodes  []string `json:"nodes,omitempty"`
-	Name   string   `json:"name,omitempty"`
-	Cursor []byte   `json:"cursor,omitempty"`
+	TaskID  uint64        `json:"task_id,omitempty"`
+	Node    string        `json:"node,omitempty"`
+	Nodes   []string      `json:"nodes,omitempty"`
+	Name    string        `json:"name,omitempty"`
+	Cursor  []byte        `json:"cursor,omitempty"`
+	Rebuild RebuildChange `json:"rebuild,omitzero"`
 }
 
 // Error is the body of a failed request.
@@ -67,6 +70,11 @@ type NodeStatus struct {
 	Generation     proto.Generation `json:"generation"`
 	Decommissioned bool             `json:"decommissioned"`
 	TableBytes     int64            `json:"table_bytes"`
+	// RebuildBytesReceived and RebuildBytesSent count the blocks of new copies in the current run.
+	RebuildBytesReceived int64 `json:"rebuild_bytes_received"`
+	RebuildBytesSent     int64 `json:"rebuild_bytes_sent"`
+	// RebuildBudget is the node's bytes per second for background work in each direction.
+	RebuildBudget int64 `json:"rebuild_budget"`
 }
 
 // PartitionCounts counts the partitions in each state.
@@ -92,6 +100,12 @@ type RebuildStatus struct {
 	LimitingNode string `json:"limiting_node"`
 	// LiveP99Milliseconds is the highest recent write p99 that a primary has measured.
 	LiveP99Milliseconds float64 `json:"live_p99_ms"`
+	DeadlineSeconds     float64 `json:"deadline_seconds"`
+	LatencyFactor       float64 `json:"latency_factor"`
+	// FixedRate is each node's bytes per second, or 0 if the controller finds the rate.
+	FixedRate int64 `json:"fixed_rate"`
+	// ConflictNodes exceed the latency budget in order to keep the deadline.
+	ConflictNodes []string `json:"conflict_nodes"`
 }
 
 // PartitionList lists all partitions by ID.

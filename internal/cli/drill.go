@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/signal"
 	"strings"
 	"syscall"
@@ -31,6 +32,9 @@ SCENARIO is a YAML file, or one of: ` + strings.Join(drill.ListBuiltIns(), ", ")
 	partitions := addParsedFlag(command, "partitions", "number of partitions (default from the scenario)", parseCount)
 	rate := addParsedFlag(command, "rate", "operations per second (default from the scenario)", parseCount)
 	getSeed, getProtocol := addFaultSeedFlag(command), addProtocolFlag(command)
+	throttle := addParsedFlag(command, "throttle", "of a rebuild step: controller, fixed (40 MB/s, scaled) or none (default controller)",
+		newChoiceParser(drill.ThrottleController, drill.ThrottleFixed, drill.ThrottleNone))
+	plotPath := command.Flags().String("plot", "", "write the plot of a rebuild step to `FILE` as SVG")
 	var options drill.Options
 	command.Flags().StringVar(&options.Directory, "dir", "", "new or empty `DIR` for the cluster (default a temporary directory)")
 	command.Flags().BoolVar(&options.TLS, "tls", false, "create credentials, and require TLS and authentication on every port")
@@ -50,7 +54,14 @@ SCENARIO is a YAML file, or one of: ` + strings.Join(drill.ListBuiltIns(), ", ")
 			return newUsageError("%w", err)
 		}
 		options.Seed, options.Protocol, options.Progress = getSeed(), getProtocol(), command.ErrOrStderr()
-		return runDrill(command, printDrillReport, func(ctx context.Context) (*drill.Report, error) { return drill.Run(ctx, scenario, options) })
+		options.Throttle = throttle.getOrDefault(drill.ThrottleController)
+		return runDrill(command, printDrillReport, func(ctx context.Context) (*drill.Report, error) {
+			report, err := drill.Run(ctx, scenario, options)
+			if err == nil && report.Rebuild != nil && *plotPath != "" {
+				err = os.WriteFile(*plotPath, report.FormatSVG(), 0o644)
+			}
+			return report, err
+		})
 	}
 	return command
 }
@@ -87,6 +98,9 @@ func printDrillReport(output io.Writer, report *drill.Report) {
 	if stalls := report.Stalls; stalls != nil {
 		fmt.Fprintf(table, "Longest write stall\t%.3f s with the primary on a watched node, %.3f s with a backup, %.3f s otherwise\n", stalls.Primary, stalls.Backup, stalls.Other)
 	}
+	if report.Rebuild != nil {
+		printDrillRebuild(table, report.Rebuild)
+	}
 	fmt.Fprintf(table, "Bytes moved\t%s (damaged: %s; all tables: %s)\n",
 		humanize.IBytes(uint64(report.BytesMoved)), humanize.IBytes(uint64(report.BytesDamaged)), humanize.IBytes(uint64(report.TableBytes)))
 	for _, scrub := range report.Scrubs {
@@ -98,6 +112,10 @@ func printDrillReport(output io.Writer, report *drill.Report) {
 	}
 	table.Flush()
 	fmt.Fprintln(output)
+	if report.Rebuild != nil {
+		report.PrintPlot(output)
+		fmt.Fprintln(output)
+	}
 	printLoadSummaries(output, report.Load)
 	fmt.Fprintln(output)
 	printCheckResult(output, report.Check)

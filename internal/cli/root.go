@@ -63,6 +63,7 @@ Exit codes: 0 done; 1 failed or refused; 2 wrong usage; 3 the command ran, and n
 		newOKToStopCommand(),
 		newDrainCommand(),
 		newDecommissionCommand(),
+		newRebuildCommand(),
 	)
 	addGroup(root, "Run a cluster:",
 		newLocalCommand(),

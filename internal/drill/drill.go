@@ -35,6 +35,8 @@ type Options struct {
 	TLS bool
 	// Executable is the salvor binary. The default is the running one.
 	Executable string
+	// Throttle applies to a rebuild step. The default is ThrottleController.
+	Throttle string
 	// Progress receives one line for each step.
 	Progress io.Writer
 }
@@ -64,6 +66,8 @@ type drill struct {
 	startTimes map[string]time.Time
 	// checkpointSequence is the load's last sequence at the end of the last checkpoint step.
 	checkpointSequence uint64
+	// partitionSize is that of the last preload step.
+	partitionSize int64
 	// measurement is nil before the probe step.
 	measurement *measurement
 }

@@ -63,6 +63,10 @@ func TestDrillsOnRealProcesses(t *testing.T) {
 			for index, current := range scenario.Steps {
 				if scenario.Steps[index].Sleep /= 2; current.Roll != nil {
 					current.Roll.Gap /= 2
+				} else if current.Rebuild != nil {
+					current.Rebuild.Baseline = 3 * time.Second
+				} else if current.Preload != nil {
+					current.Preload.PartitionSize = 128 << 10
 				}
 			}
 			report, err := runSmallDrill(t.Context(), t, scenario, executable, t.Output())

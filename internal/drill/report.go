@@ -33,6 +33,8 @@ type Report struct {
 	Recovery *Recovery `json:"recovery"`
 	// Stalls is nil if no watch step ran.
 	Stalls *Stalls `json:"write_stalls"`
+	// Rebuild is nil if no rebuild step finished.
+	Rebuild *Rebuild `json:"rebuild,omitempty"`
 	// BytesMoved counts assembly, catch-up and repair since the probe step, or since the start without one.
 	BytesMoved   int64 `json:"bytes_moved"`
 	BytesDamaged int64 `json:"bytes_damaged"`
@@ -117,6 +119,9 @@ func (d *drill) completeReport(ctx context.Context, historyPath string) error {
 	}
 	if d.watch != nil {
 		report.Stalls = d.watch.summarize(file.Operations)
+	}
+	if report.Rebuild != nil {
+		report.Rebuild.compareLoad(report.Load, d.scenario.Load.ValueSize)
 	}
 	report.addFailure(d.addFinalStatus(ctx))
 	report.addFailure(d.findCrash())

@@ -38,6 +38,14 @@ func (d *drill) runStep(ctx context.Context, s step) error {
 		return d.runSteps(ctx, planRoll(listRacks(d.cluster.Config), s.Roll))
 	case s.Chaos != nil:
 		return d.runSteps(ctx, planChaos(d.cluster.Config, d.random, s.Chaos.Rounds))
+	case s.Preload != nil:
+		return d.preloadData(ctx, s.Preload)
+	case s.Decommission != nil:
+		return d.decommissionNodes(ctx, s.Decommission)
+	case s.PauseRebuild != nil:
+		return d.pauseRebuild(ctx)
+	case s.Rebuild != nil:
+		return d.measureRebuild(ctx, s.Rebuild)
 	case s.Recover != nil:
 		_, err := d.admin.RecoverAll(ctx, d.scenario.Timeout, nil)
 		return err

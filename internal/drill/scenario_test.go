@@ -13,7 +13,7 @@ import (
 )
 
 func TestBuiltInScenariosAreValid(t *testing.T) {
-	require.Equal(t, []string{"bad-sectors", "chaos", "power-event", "rolling-restart"}, ListBuiltIns())
+	require.Equal(t, []string{"bad-sectors", "chaos", "power-event", "rebuild-storm", "rolling-restart"}, ListBuiltIns())
 	for _, name := range ListBuiltIns() {
 		_, err := LoadScenario(name)
 		require.NoError(t, err)

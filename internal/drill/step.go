@@ -35,6 +35,11 @@ type step struct {
 	Roll         *rollStep       `yaml:"roll,omitempty"`
 	Chaos        *chaosStep      `yaml:"chaos,omitempty"`
 
+	Preload      *preloadStep `yaml:"preload,omitempty"`
+	Decommission targets      `yaml:"decommission,omitempty"`
+	PauseRebuild *struct{}    `yaml:"pause_rebuild,omitempty"`
+	Rebuild      *rebuildStep `yaml:"rebuild,omitempty"`
+
 	Recover    *struct{}     `yaml:"recover,omitempty"`
 	Checkpoint *struct{}     `yaml:"checkpoint,omitempty"`
 	Scrub      *scrubStep    `yaml:"scrub,omitempty"`

@@ -44,3 +44,10 @@ func (d device) computeCapacity(freeBytes *int64) (int64, error) {
 	usedBytes, err := d.measureUsage()
 	return usedBytes + min(*freeBytes, unlimitedCapacity), err
 }
+
+func (f *faultFS) GetFreeBytes() (int64, error) {
+	freeBytes, err := f.device.GetFreeBytes()
+	f.quota.mutex.Lock()
+	defer f.quota.mutex.Unlock()
+	return min(freeBytes, max(f.quota.freeBytes, 0)), err
+}

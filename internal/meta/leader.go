@@ -56,6 +56,7 @@ type Leader struct {
 
 	renewals   renewalState
 	operations operationState
+	copying    copyingState
 	// progress holds the committed points to save at nextProgressAt.
 	progress       []proto.Progress
 	nextProgressAt time.Duration
@@ -93,6 +94,9 @@ type partitionState struct {
 	lostBlocksUntil time.Duration
 	approval        *approval
 	stages          stageTimes
+	// size is the bytes of one copy, as last reported. heldCount is the new copies that await the end of a pause.
+	size      int64
+	heldCount int
 }
 
 func newLeader(service *Service, term, stamp uint64) *Leader {
@@ -142,6 +146,9 @@ func (l *Leader) handleApplied(command *Command) {
 	for _, address := range command.Drains {
 		l.markNodeDirty(l.getSession(address.Node))
 	}
+	if command.Policy != nil {
+		l.handlePolicyChanged()
+	}
 	for _, change := range command.Changes {
 		l.handleRecordChanged(l.getRecord(change.Record.Partition))
 	}
@@ -164,6 +171,7 @@ func (l *Leader) handleRecordChanged(record *proto.Record) {
 	state.proposed, state.round, state.changedAt = false, nil, l.now
 	state.stages.noteRecord(record, l.now)
 	l.countState(record.Partition)
+	l.scheduleBalancing()
 	l.markDirty(record.Partition)
 	for _, holder := range record.Copies {
 		session := l.getSession(holder.Node)
@@ -178,6 +186,7 @@ func (l *Leader) tick() {
 	l.now = l.driver.Now()
 	l.expireSessions()
 	l.tickedAt = l.now
+	l.updateDemand()
 	for len(l.timers) > 0 && l.timers[0].deadline <= l.now {
 		expired := heap.Pop(&l.timers).(timer)
 		if state := &l.partitions[expired.partition]; state.wakeAt == expired.deadline {
@@ -201,6 +210,7 @@ func (l *Leader) flush() {
 	if len(l.proposals) < maxProposalCount {
 		if l.settled && !l.halted {
 			l.planDirty()
+			l.planBalance()
 		}
 		l.proposeCommand()
 	}
@@ -246,7 +256,7 @@ func (l *Leader) isRecoveringMany() bool {
 }
 
 func (l *Leader) proposeCommand() {
-	if command := &l.command; command.Rollback == "" && command.Rebuild == nil &&
+	if command := &l.command; command.Rollback == "" && command.Rebuild == nil && command.Policy == nil &&
 		len(command.Registrations)+len(command.Decommissions)+len(command.Drains)+len(command.Changes)+len(command.Limits)+len(command.Progress) == 0 {
 		return
 	}

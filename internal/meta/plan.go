@@ -64,7 +64,7 @@ func (l *Leader) plan(partition proto.PartitionID) {
 		grant := record.FindCopy(request.Node)
 		return request.Ballot != record.Ballot || grant == nil || grant.Since != request.Since
 	})
-	state.advancing = false
+	state.advancing, state.heldCount = false, 0
 	switch {
 	case state.approval != nil && !state.approval.stored:
 		l.planApproval(record)
@@ -174,6 +174,7 @@ func (l *Leader) propose(next *proto.Record, event *Event) {
 			event.Server = nextServer.Node
 		}
 	}
+	l.stampCopying(next)
 	state.proposed = true
 	l.command.Changes = append(l.command.Changes, Change{next, event})
 }

@@ -113,14 +113,18 @@ func (l *Leader) planLearners(record *proto.Record) bool {
 	for index := range record.Copies {
 		switch holder := &record.Copies[index]; {
 		case holder.Role != proto.RolePrimary && holder.Role != proto.RoleBackup:
-		case !l.state.GetNode(holder.Node).Decommissioned:
+		case !l.isLeaving(holder):
 			memberCount++
 		case holder.Role == proto.RoleBackup:
 			leaving = append(leaving, holder)
 		}
 	}
 	if memberCount >= proto.ReplicaCount && len(leaving) > 0 {
-		l.dropBackups(record, leaving, "the backup was decommissioned")
+		reason := "the backup was decommissioned"
+		if leaving[0].Leaving {
+			reason = "the backup was moved to a less loaded node"
+		}
+		l.dropBackups(record, leaving, reason)
 		return true
 	}
 	if memberCount == len(record.Copies) && memberCount == proto.ReplicaCount {
@@ -175,7 +179,7 @@ func (l *Leader) planLimit(record *proto.Record, primary *proto.Copy) bool {
 // needsHandoff reports whether a healthy partition's primary should give way to a preferred backup.
 func (l *Leader) needsHandoff(record *proto.Record, primary *proto.Copy) bool {
 	preferred := slices.IndexFunc(record.Copies, func(holder proto.Copy) bool {
-		return (holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup) && !l.state.GetNode(holder.Node).Decommissioned && !l.isDraining(holder.Node)
+		return (holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup) && !l.isLeaving(&holder) && !l.isDraining(holder.Node)
 	})
 	if preferred < 0 || record.Copies[preferred].Node == primary.Node || len(record.WriteSet) < proto.ReplicaCount {
 		return false

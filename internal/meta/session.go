@@ -41,6 +41,10 @@ type session struct {
 	// renewedAt is at or after the start of the run's lease, and formerRenewedAt of every earlier run's.
 	renewedAt, formerRenewedAt time.Duration
 	stats                      proto.NodeStats
+	// report is nil before the run's first. receiveRate and sendRate are its recent rebuild bytes per second.
+	report                *proto.RebuildReport
+	reportedAt            time.Duration
+	receiveRate, sendRate float64
 
 	// applied is the revision index that the run has reported, and sent the one that it has been sent.
 	applied, sent uint64
@@ -171,7 +175,7 @@ func (l *Leader) finishRegistration(request *proto.Register) {
 	session.registering = 0
 	if l.state.GetNode(session.node).Index == l.state.Applied.Index {
 		l.retiredBytesCopied += session.stats.BytesCopied
-		session.formerRenewedAt, session.stats = session.renewedAt, proto.NodeStats{}
+		session.formerRenewedAt, session.stats, session.report = session.renewedAt, proto.NodeStats{}, nil
 		session.applied, session.sent, session.requestedRenewal, session.renewal, session.fences = 0, 0, 0, 0, nil
 		session.isCurrent, session.changed, session.startup, session.registeredAt = false, nil, request.Startup, l.now
 		l.markDead(session)
@@ -196,6 +200,7 @@ func (l *Leader) markHeard(session *session) {
 	session.expiresAt, session.disconnected = l.addDrift(l.now, l.cluster.Settings.Lease), false
 	if !session.live {
 		session.live, session.presumed = true, false
+		l.scheduleBalancing()
 		l.markNodeDirty(session)
 		l.scheduleAssignment(session)
 	}
@@ -255,7 +260,9 @@ func (l *Leader) handleHeartbeat(session *session, heartbeat *proto.Heartbeat) {
 		session.unavailableSince = l.now
 		l.markNodeDirty(session)
 	}
-	session.stats = heartbeat.Stats
+	if session.stats = heartbeat.Stats; heartbeat.Rebuild != nil {
+		l.handleRebuildReport(session, heartbeat.Rebuild)
+	}
 	if heartbeat.Leaving {
 		session.left = true
 		l.markDead(session)
@@ -318,6 +325,7 @@ func (l *Leader) flushSession(session *session) {
 	if (session.live || session.renewal != 0) && !l.halted && session.assignmentDue && run != l.state.GetNode(session.node).ExpelledRun {
 		assignment := &proto.Assignment{
 			Run: run, After: session.sent, Revision: l.state.Applied, Renewal: session.renewal, Probe: session.probe,
+			Budget: l.getBudget(session.node),
 		}
 		if session.sent < l.state.Applied.Index {
 			assignment.Nodes = l.state.listAddresses(session.sent)

@@ -71,6 +71,9 @@ func (s *State) apply(revision proto.Revision, command *Command) {
 	for _, node := range command.Decommissions {
 		s.getOrCreateNode(node).Decommissioned = true
 	}
+	if command.Policy != nil {
+		s.Policy = *command.Policy
+	}
 	for _, address := range command.Drains {
 		s.getOrCreateNode(address.Node).DrainingRun = address.Run
 	}

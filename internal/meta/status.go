@@ -57,6 +57,10 @@ func (l *Leader) GetStatus() admin.Status {
 			Name: name, Rack: l.getRack(session.node), Alive: session.live, ClientAddress: address,
 			Generation: node.Generation, Decommissioned: node.Decommissioned, TableBytes: session.stats.TableBytes,
 		})
+		if report := session.report; report != nil {
+			added := &status.Nodes[len(status.Nodes)-1]
+			added.RebuildBytesReceived, added.RebuildBytesSent, added.RebuildBudget = report.BytesReceived, report.BytesSent, report.Rate
+		}
 		status.Rebuild.BytesCopied += session.stats.BytesCopied
 		if session.live {
 			status.Rebuild.BytesRemaining += session.stats.BytesRemaining
@@ -65,6 +69,7 @@ func (l *Leader) GetStatus() admin.Status {
 			status.Alarms = append(status.Alarms, name+": "+alarm)
 		}
 	}
+	l.describeRebuild(&status)
 	healthy, degraded, readOnly := l.stateCounts[proto.StateHealthy], l.stateCounts[proto.StateDegraded], l.stateCounts[proto.StateReadOnly]
 	status.Partitions = admin.PartitionCounts{Healthy: healthy, Degraded: degraded, ReadOnly: readOnly, Dead: l.cluster.Partitions - healthy - degraded - readOnly}
 	return status

@@ -1,10 +1,14 @@
 package meta
 
-import "github.com/pinecrest-freight/salvor/internal/proto"
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false
 
-//msgp:vartuple NodeRecord SurvivorSummary StoredLoss Event Partition State Change LimitChange Command
+//msgp:vartuple NodeRecord SurvivorSummary StoredLoss Event Partition State Change LimitChange Command RebuildPolicy
 //msgp:replace proto.NodeID with:uint32
 //msgp:replace proto.PartitionID with:uint32
 //msgp:replace proto.Generation with:uint32
@@ -98,6 +102,17 @@ type Partition struct {
 	History []Event
 }
 
+// RebuildPolicy is the operator's settings for the rebuild. A zero field has its default.
+type RebuildPolicy struct {
+	Paused        bool
+	Deadline      time.Duration
+	LatencyFactor float64
+	// FixedRate, if positive, is each node's bytes per second, in place of the controller.
+	FixedRate int64
+	// RestartedAt is when the deadline of running copies last started over, in Unix nanoseconds.
+	RestartedAt int64
+}
+
 // State is the replicated state of the metadata service.
 type State struct {
 	Applied proto.Revision
@@ -109,6 +124,7 @@ type State struct {
 	Partitions []Partition
 	// TermOffset is added to each Raft term. A rebuild raises it above every term of the cluster's past.
 	TermOffset uint64
+	Policy     RebuildPolicy
 }
 
 // Change replaces the record whose epoch precedes Record's.
@@ -137,4 +153,5 @@ type Command struct {
 	// Rebuild replaces a state that was rolled back.
 	Rebuild *State
 	Drains  []proto.NodeAddress
+	Policy  *RebuildPolicy
 }

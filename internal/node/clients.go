@@ -34,9 +34,13 @@ type clientState struct {
 // HandleRequests starts the requests of one client connection. Each gets exactly one response.
 func (n *Node) HandleRequests(connection uint64, batch *proto.RequestBatch) {
 	isolated := n.IsIsolated()
+	hasSample := false
 	for index := range batch.Requests {
 		request := &batch.Requests[index]
 		caller := replica.Caller{Connection: connection, ID: request.ID, Size: len(request.Key) + len(request.Value) + requestOverhead}
+		if !hasSample && request.Operation.IsWrite() {
+			hasSample, caller.SampledAt, caller.Partition = true, n.driver.Now(), request.Partition
+		}
 		n.clients.pendingBytes += caller.Size
 		r := n.byPartition[request.Partition]
 		if status, detail := n.admitRequest(r, request, isolated); status == proto.StatusOK {
@@ -92,6 +96,9 @@ func validateRequest(request *proto.Request, partitionCount int) error {
 func (h replicaHost) Respond(caller replica.Caller, response proto.Response) {
 	clients := &h.clients
 	clients.pendingBytes -= caller.Size
+	if caller.SampledAt != 0 && response.Status == proto.StatusOK {
+		h.shareLatency(caller.Partition, h.driver.Now()-caller.SampledAt)
+	}
 	index, found := clients.indexes[caller.Connection]
 	if !found {
 		if clients.indexes == nil {

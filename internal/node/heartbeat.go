@@ -47,6 +47,8 @@ func (n *Node) HandleMetaConnected() {
 	n.sendRegistration()
 	if n.isActive() {
 		clear(n.lease.savedProgress)
+		clear(n.budget.reportedSizes)
+		n.budget.measureAt = 0
 		n.lease.resume = true
 		n.sendHeartbeat(n.driver.Now())
 	}
@@ -91,7 +93,7 @@ func (n *Node) handleAssignment(assignment *proto.Assignment) {
 		for _, record := range assignment.Records {
 			n.applyRecord(record)
 		}
-		lease.applied = assignment.Revision
+		lease.applied, n.budget.assigned = assignment.Revision, assignment.Budget
 	}
 	// The run has applied the renewal's revision, so the renewal counts, from the heartbeat's send time.
 	if sequence := assignment.Renewal; sequence > lease.renewed && lease.sequence-sequence < uint64(len(lease.sentAt)) {
@@ -162,7 +164,7 @@ func (n *Node) sendHeartbeat(now time.Duration) {
 		n.saveRevision()
 	}
 	heartbeat := n.newHeartbeat(n.replicas)
-	heartbeat.Sequence = lease.sequence
+	heartbeat.Sequence, heartbeat.Rebuild = lease.sequence, n.newRebuildReport(now)
 	if now >= lease.nextProgressAt {
 		lease.nextProgressAt = now + n.options.Settings.ProgressInterval
 		heartbeat.Progress = n.collectProgress()

@@ -35,6 +35,8 @@ type Driver interface {
 	GetWallTime() int64
 	// Go runs work on another goroutine, and then done on the event loop.
 	Go(work, done func())
+	// RunAfter runs callback on the event loop after delay.
+	RunAfter(delay time.Duration, callback func())
 	// RequestSync makes the driver call SyncLog until it reports no more work, and HandleSynced with each result.
 	RequestSync()
 
@@ -88,6 +90,7 @@ type Node struct {
 	clients    clientState
 	quarantine quarantineState
 	tasks      taskState
+	budget     budgetState
 
 	// entryBytesCopied counts the entries received for assembly and catch-up.
 	entryBytesCopied int64
@@ -154,6 +157,9 @@ func (n *Node) HandlePeerMessage(from proto.NodeID, message proto.Message) {
 }
 
 func (n *Node) handleReplication(from proto.NodeID, batch *proto.Replication) {
+	for _, latency := range batch.Latencies {
+		n.budget.controller.AddSample(time.Duration(latency))
+	}
 	for index := range batch.Prepares {
 		if r := n.byPartition[batch.Prepares[index].Partition]; r != nil {
 			r.HandlePrepare(from, batch.Run, &batch.Prepares[index])
@@ -207,6 +213,7 @@ func (n *Node) Tick() {
 		for _, r := range n.replicas {
 			r.Tick(now)
 		}
+		n.tickBudget(now)
 		n.env.Tables.Tick()
 		n.tickHeartbeat(now)
 		n.limitMemory()

@@ -52,7 +52,7 @@ func (n *Node) sendOutbox(box *outbox) {
 	n.driver.SendLive(box.peer, message)
 	message.Prepares, message.Acks = resetSlice(message.Prepares), resetSlice(message.Acks)
 	message.EntryRequests, message.EntryReplies = resetSlice(message.EntryRequests), resetSlice(message.EntryReplies)
-	box.size = 0
+	message.Latencies, box.size = message.Latencies[:0], 0
 }
 
 func (n *Node) flushOutboxes() {

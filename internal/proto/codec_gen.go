@@ -199,8 +199,8 @@ func (z *Ack) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint64(o, z.After)
 	// array header, size 3
@@ -229,6 +229,11 @@ func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+	}
+	o, err = z.Budget.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Budget")
+		return
 	}
 	return
 }
@@ -373,6 +378,14 @@ func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Budget.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Budget")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -399,6 +412,7 @@ func (z *Assignment) Msgsize() (s int) {
 			s += z.Records[za0002].Msgsize()
 		}
 	}
+	s += z.Budget.Msgsize()
 	return
 }
 
@@ -433,8 +447,8 @@ func (z Ballot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendBytes(o, (z.Digest)[:])
 	o = msgp.AppendInt64(o, z.First)
@@ -448,6 +462,7 @@ func (z *BlockReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.Extents[za0002].Data)
 		o = msgp.AppendBool(o, z.Extents[za0002].Unverified)
 	}
+	o = msgp.AppendBool(o, z.Declined)
 	return
 }
 
@@ -559,6 +574,14 @@ func (z *BlockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Declined, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Declined")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -577,14 +600,15 @@ func (z *BlockReply) Msgsize() (s int) {
 	for za0002 := range z.Extents {
 		s += 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Extents[za0002].Data) + msgp.BoolSize
 	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o, err = z.File.MarshalMsg(o)
@@ -595,6 +619,7 @@ func (z *BlockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.First)
 	o = msgp.AppendInt64(o, z.Count)
 	o = msgp.AppendBool(o, z.Urgent)
+	o = msgp.AppendUint8(o, z.Priority)
 	return
 }
 
@@ -659,6 +684,14 @@ func (z *BlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Priority, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Priority")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -673,7 +706,87 @@ func (z *BlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size + z.File.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + z.File.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Budget) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendBool(o, z.Active)
+	o = msgp.AppendBool(o, z.Paused)
+	o = msgp.AppendInt64(o, z.Floor)
+	o = msgp.AppendInt64(o, z.FixedRate)
+	o = msgp.AppendFloat64(o, z.LatencyFactor)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Budget) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Active, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Active")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Paused, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Paused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Floor, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FixedRate, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FixedRate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LatencyFactor, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LatencyFactor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Budget) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size
 	return
 }
 
@@ -821,13 +934,14 @@ func (z *ChangeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendUint8(o, uint8(z.Role))
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendUint64(o, uint64(z.Since))
+	o = msgp.AppendBool(o, z.Leaving)
 	return
 }
 
@@ -900,6 +1014,14 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Leaving, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaving")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -914,7 +1036,7 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Copy) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size
+	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -2226,8 +2348,8 @@ func (z Generation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint64(o, z.Sequence)
@@ -2259,6 +2381,15 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Stats")
 		return
+	}
+	if z.Rebuild == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Rebuild.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rebuild")
+			return
+		}
 	}
 	return
 }
@@ -2420,6 +2551,25 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Rebuild = nil
+		} else {
+			if z.Rebuild == nil {
+				z.Rebuild = new(RebuildReport)
+			}
+			bts, err = z.Rebuild.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rebuild")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2443,6 +2593,11 @@ func (z *Heartbeat) Msgsize() (s int) {
 		s += z.Progress[za0002].Msgsize()
 	}
 	s += z.Stats.Msgsize()
+	if z.Rebuild == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Rebuild.Msgsize()
+	}
 	return
 }
 
@@ -3636,6 +3791,63 @@ func (z Operation) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z PartitionBytes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Partition))
+	o = msgp.AppendInt64(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PartitionBytes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partition")
+				return
+			}
+			z.Partition = PartitionID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PartitionBytes) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z PartitionID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint32(o, uint32(z))
@@ -4306,10 +4518,215 @@ func (z *Quarantined) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RebuildReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
+	for za0001 := range z.Copies {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.Copies[za0001].Partition))
+		o = msgp.AppendInt64(o, z.Copies[za0001].Bytes)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
+	for za0002 := range z.Sizes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.Sizes[za0002].Partition))
+		o = msgp.AppendInt64(o, z.Sizes[za0002].Bytes)
+	}
+	o = msgp.AppendInt64(o, z.BytesReceived)
+	o = msgp.AppendInt64(o, z.BytesSent)
+	o = msgp.AppendInt64(o, z.FreeBytes)
+	o = msgp.AppendInt64(o, z.Rate)
+	o = msgp.AppendInt64(o, z.LiveP99)
+	o = msgp.AppendBool(o, z.InConflict)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RebuildReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies")
+			return
+		}
+		if cap(z.Copies) >= int(zb0002) {
+			z.Copies = (z.Copies)[:zb0002]
+		} else {
+			z.Copies = make([]PartitionBytes, zb0002)
+		}
+		for za0001 := range z.Copies {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copies", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				{
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Copies", za0001, "Partition")
+						return
+					}
+					z.Copies[za0001].Partition = PartitionID(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Copies[za0001].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Copies", za0001, "Bytes")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sizes")
+			return
+		}
+		if cap(z.Sizes) >= int(zb0005) {
+			z.Sizes = (z.Sizes)[:zb0005]
+		} else {
+			z.Sizes = make([]PartitionBytes, zb0005)
+		}
+		for za0002 := range z.Sizes {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sizes", za0002)
+				return
+			}
+			for zb0006 > 0 {
+				{
+					var zb0007 uint32
+					zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Sizes", za0002, "Partition")
+						return
+					}
+					z.Sizes[za0002].Partition = PartitionID(zb0007)
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Sizes[za0002].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sizes", za0002, "Bytes")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BytesReceived, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BytesReceived")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BytesSent, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BytesSent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FreeBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FreeBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Rate, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LiveP99, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LiveP99")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.InConflict, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InConflict")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RebuildReport) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Copies) * (17 + msgp.Uint32Size + msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Sizes) * (17 + msgp.Uint32Size + msgp.Int64Size)) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 3
@@ -4362,6 +4779,7 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Rebuilt)
+	o = msgp.AppendInt64(o, z.CopyingSince)
 	return
 }
 
@@ -4597,6 +5015,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CopyingSince, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyingSince")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4631,7 +5057,7 @@ func (z *Record) Msgsize() (s int) {
 	for za0005 := range z.AcceptedBlocks {
 		s += z.AcceptedBlocks[za0005].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -5180,8 +5606,8 @@ func (z *ReplicaState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Replication) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Prepares)))
 	for za0001 := range z.Prepares {
@@ -5214,6 +5640,10 @@ func (z *Replication) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "EntryReplies", za0004)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Latencies)))
+	for za0005 := range z.Latencies {
+		o = msgp.AppendInt64(o, z.Latencies[za0005])
 	}
 	return
 }
@@ -5323,6 +5753,27 @@ func (z *Replication) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Latencies")
+			return
+		}
+		if cap(z.Latencies) >= int(zb0007) {
+			z.Latencies = (z.Latencies)[:zb0007]
+		} else {
+			z.Latencies = make([]int64, zb0007)
+		}
+		for za0005 := range z.Latencies {
+			z.Latencies[za0005], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Latencies", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5353,6 +5804,7 @@ func (z *Replication) Msgsize() (s int) {
 	for za0004 := range z.EntryReplies {
 		s += z.EntryReplies[za0004].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Latencies) * (msgp.Int64Size))
 	return
 }
 

@@ -45,6 +45,14 @@ type Manifest struct {
 // IsEmpty reports whether every key reads as absent.
 func (m *Manifest) IsEmpty() bool { return len(m.Files) == 0 && len(m.Gaps) == 0 }
 
+// GetSize returns the total size of the tables.
+func (m *Manifest) GetSize() (size int64) {
+	for index := range m.Files {
+		size += m.Files[index].Size
+	}
+	return size
+}
+
 // Gap carries a lost block's key range forward after its file is gone. It hides that range in every
 // older table and gap.
 type Gap struct {

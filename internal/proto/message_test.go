@@ -37,6 +37,8 @@ func fillValue(value reflect.Value, random *rand.Rand) {
 		}
 	case reflect.Bool:
 		value.SetBool(true)
+	case reflect.Float64:
+		value.SetFloat(1 + random.Float64())
 	case reflect.String:
 		value.SetString(string(rune('a' + random.Intn(26))))
 	case reflect.Int, reflect.Int64:

@@ -2,6 +2,7 @@ package proto
 
 //msgp:vartuple Startup Register Registered Redirect Progress NodeStats Heartbeat ChangeRequest Assignment
 //msgp:vartuple RecordDump FenceItem Fence FenceReply Task TaskReply QuarantineItem ScrubCounts
+//msgp:vartuple PartitionBytes RebuildReport Budget
 
 // Startup tells when a run passed each step of its start, in Unix nanoseconds.
 type Startup struct {
@@ -64,6 +65,34 @@ type NodeStats struct {
 	Alarms []string
 }
 
+// PartitionBytes is a number of bytes of one partition.
+type PartitionBytes struct {
+	Partition PartitionID
+	Bytes     int64
+}
+
+// RebuildReport is what the rebuild scheduler needs to know of a node's current run.
+type RebuildReport struct {
+	// Copies has the table bytes that each new copy lacks, and Sizes the changed sizes of served partitions.
+	Copies, Sizes            []PartitionBytes
+	BytesReceived, BytesSent int64
+	FreeBytes                int64
+	// Rate is the node's budget in bytes per second, and LiveP99 its write p99 in nanoseconds.
+	Rate, LiveP99 int64
+	// InConflict is set while the floor keeps the p99 above the latency budget.
+	InConflict bool
+}
+
+// Budget is the metadata leader's input to a node's rate controller.
+type Budget struct {
+	// Active is set while any node has a copy to rebuild.
+	Active, Paused bool
+	// Floor is the bytes per second that meet the deadline. FixedRate, if positive, replaces the controller.
+	Floor, FixedRate int64
+	// LatencyFactor is the allowed write p99, as a multiple of its value without a rebuild.
+	LatencyFactor float64
+}
+
 // ChangeKind is the kind of a ChangeRequest.
 type ChangeKind uint8
 
@@ -113,6 +142,8 @@ type Heartbeat struct {
 	Changes  []ChangeRequest
 	Progress []Progress
 	Stats    NodeStats
+	// Rebuild accompanies each request for a renewal.
+	Rebuild *RebuildReport
 }
 
 // Assignment brings a node from revision index After to Revision.
@@ -126,6 +157,7 @@ type Assignment struct {
 	Probe   bool
 	Nodes   []NodeAddress
 	Records []*Record
+	Budget  Budget
 }
 
 // FenceItem fences one partition at Ballot. Ballot 0 only asks for evidence.

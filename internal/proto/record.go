@@ -29,6 +29,8 @@ type Copy struct {
 	Generation Generation
 	// Since is the epoch of the grant. A learner keeps it when it joins the write set.
 	Since Epoch
+	// Leaving is set for a backup that gives way to a new copy on a less loaded node.
+	Leaving bool
 }
 
 // GetMember returns the disk that was granted the role.
@@ -78,6 +80,8 @@ type Record struct {
 	AcceptedBlocks []LostBlock
 	// Rebuilt is set for an open record that was taken from a replica, and so may miss the last changes.
 	Rebuilt bool
+	// CopyingSince is the start of the rebuild deadline in Unix nanoseconds, or 0 without a learner or assembler.
+	CopyingSince int64
 }
 
 // LastSeal returns the newest seal.

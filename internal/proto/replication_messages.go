@@ -71,4 +71,6 @@ type Replication struct {
 	Acks          []Ack
 	EntryRequests []EntryRequest
 	EntryReplies  []EntryReply
+	// Latencies samples, in nanoseconds, the recent writes that the sender replicated to the receiver.
+	Latencies []int64
 }

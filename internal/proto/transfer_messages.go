@@ -24,6 +24,8 @@ type BlockRequest struct {
 	Count     int64
 	// Urgent requests are not queued behind other requests.
 	Urgent bool
+	// Priority is nonzero for a rebuild, whose requests wait for the holder's budget. Higher is served first.
+	Priority uint8
 }
 
 // Extent is the content of consecutive blocks.
@@ -45,4 +47,6 @@ type BlockReply struct {
 	// Extents is in ascending order. A holder of the complete file reports a block as damaged by
 	// leaving it out.
 	Extents []Extent
+	// Declined is set when the holder's budget did not admit the request. It says nothing about the blocks.
+	Declined bool
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/transfer"
 	"github.com/pinecrest-freight/salvor/internal/wal"
 )
 
@@ -136,7 +135,7 @@ func (r *Replica) HandleEntryReply(from proto.NodeID, reply *proto.EntryReply) {
 		return
 	}
 	if reply.Checkpoint != nil && !r.record.IsVoid(reply.Checkpoint.Position) && reply.Checkpoint.Position.Decree > r.log.getIntactEnd() {
-		r.fetchCheckpoint(reply.Checkpoint, from, transfer.Recovery, r.continueAssembly)
+		r.fetchCheckpoint(reply.Checkpoint, from, r.continueAssembly)
 		return
 	}
 	entries := reply.Entries

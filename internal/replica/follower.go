@@ -86,7 +86,7 @@ func (r *Replica) HandlePrepare(from proto.NodeID, run proto.RunID, prepare *pro
 	}
 	if prepare.Checkpoint != nil {
 		if prepare.Checkpoint.Position.Decree > r.log.getIntactEnd() {
-			r.fetchCheckpoint(prepare.Checkpoint, from, transfer.CatchUp, r.requestResend)
+			r.fetchCheckpoint(prepare.Checkpoint, from, r.requestResend)
 			return
 		}
 		r.requestResend()

@@ -75,4 +75,7 @@ type Caller struct {
 	ID         uint64
 	// Size is the request's share of the node's bound on pending bytes.
 	Size int
+	// SampledAt is the arrival time of a write whose latency the node measures, and otherwise 0.
+	SampledAt time.Duration
+	Partition proto.PartitionID
 }

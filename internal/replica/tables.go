@@ -8,11 +8,15 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/transfer"
 )
 
+// maxCatchUpSize is the size of missing tables above which a learner's catch-up counts as a rebuild.
+const maxCatchUpSize = 64 << 20
+
 // tableFetch is a running or finished fetch of a manifest's tables.
 type tableFetch struct {
 	// id is the ID of the offer that the fetch serves.
 	id       uint64
 	manifest *proto.Manifest
+	urgency  transfer.Urgency
 	// done is set once every table is durable.
 	done   bool
 	cancel func()
@@ -38,7 +42,7 @@ type tableState struct {
 
 // startFetch fetches manifest's tables, and calls finished on success or failure unless it is cancelled.
 func (r *Replica) startFetch(manifest *proto.Manifest, source proto.NodeID, urgency transfer.Urgency, finished func(*tableFetch)) *tableFetch {
-	fetch := &tableFetch{manifest: manifest}
+	fetch := &tableFetch{manifest: manifest, urgency: urgency}
 	cancelled := false
 	cancel := r.env.Tables.Fetch(r.partition, manifest, source, urgency, func(err error) {
 		if cancelled {
@@ -93,12 +97,36 @@ func (r *Replica) addsLostBlocks(manifest *proto.Manifest) bool {
 	return len(r.env.Tables.GetLostBlocks(r.partition, added)) > 0
 }
 
-// fetchCheckpoint adopts another copy's committed checkpoint, and then calls resume.
-func (r *Replica) fetchCheckpoint(manifest *proto.Manifest, source proto.NodeID, urgency transfer.Urgency, resume func()) {
-	if running := r.tables.checkpoint; running != nil && isSameManifest(running.manifest, manifest) {
-		return
+// getUrgency returns the urgency of a fetch that brings the replica up to manifest. A returning copy does not
+// wait for the rebuild budget, unless it is far behind and the partition is writable without it.
+func (r *Replica) getUrgency(manifest *proto.Manifest) transfer.Urgency {
+	isNew := r.GetLastDecree() == 0
+	switch {
+	case r.assembly != nil && !isNew:
+		return transfer.Recovery
+	case r.assembly != nil && r.isFirstAssembler():
+		return transfer.SecondCopy
+	case isNew || r.grant.Role == proto.RoleLearner && r.env.Tables.CountMissingBytes(r.partition, manifest) > maxCatchUpSize:
+		return transfer.Rebuild
+	default:
+		return transfer.CatchUp
 	}
-	r.cancelCheckpointFetch()
+}
+
+func (r *Replica) isFirstAssembler() bool {
+	index := slices.IndexFunc(r.record.Copies, func(holder proto.Copy) bool { return holder.Role == proto.RoleAssembler })
+	return index >= 0 && r.record.Copies[index].Node == r.env.Node
+}
+
+// fetchCheckpoint adopts another copy's committed checkpoint, and then calls resume.
+func (r *Replica) fetchCheckpoint(manifest *proto.Manifest, source proto.NodeID, resume func()) {
+	urgency := r.getUrgency(manifest)
+	if running := r.tables.checkpoint; running != nil {
+		if isSameManifest(running.manifest, manifest) && urgency <= running.urgency {
+			return
+		}
+		defer running.cancel() // The files of both manifests are copied without a restart.
+	}
 	r.tables.checkpoint = r.startFetch(manifest, source, urgency, func(fetch *tableFetch) {
 		r.tables.checkpoint = nil
 		if !fetch.done {

@@ -74,6 +74,12 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	handleAdmin(mux, s, admin.PathDecommission, func(leader *meta.Leader, request *admin.Request, done func(struct{}, error)) {
 		leader.Decommission(request.Nodes, func(err error) { done(struct{}{}, err) })
 	})
+	handleAdmin(mux, s, admin.PathSetRebuild, func(leader *meta.Leader, request *admin.Request, done func(admin.RebuildStatus, error)) {
+		leader.SetRebuild(request.Rebuild, done)
+	})
+	handleAdmin(mux, s, admin.PathEstimateRebuild, func(leader *meta.Leader, request *admin.Request, done func(admin.RebuildEstimate, error)) {
+		done(leader.EstimateRebuild(request.Nodes))
+	})
 	handleAdmin(mux, s, admin.PathRebuildMeta, func(leader *meta.Leader, request *admin.Request, done func(admin.MetaRebuild, error)) {
 		leader.Rebuild(request.Nodes, done)
 	})

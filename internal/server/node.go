@@ -171,6 +171,10 @@ func (s *nodeServer) Go(work, done func()) {
 	})
 }
 
+func (s *nodeServer) RunAfter(delay time.Duration, callback func()) {
+	time.AfterFunc(delay, func() { s.loop.run(callback) })
+}
+
 func (s *nodeServer) RequestSync() {
 	select {
 	case s.syncRequests <- struct{}{}:

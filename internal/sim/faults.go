@@ -31,7 +31,7 @@ var faultKinds = []func(*schedule, *Node){
 	(*schedule).loseSyncedWrites, (*schedule).wipeNode, (*schedule).restoreImage, (*schedule).pauseNode,
 	(*schedule).isolateNode, (*schedule).cutOneWay, (*schedule).cutFromMeta,
 	(*schedule).damageLog, (*schedule).damageTables, (*schedule).failIO, (*schedule).fillDisk, (*schedule).cutPowerOnSend, (*schedule).dropMessages, (*schedule).stallDisk, (*schedule).drainNode, (*schedule).decommissionNode, (*schedule).shiftWallClock,
-	(*schedule).replaceLeader, (*schedule).pauseLeader, (*schedule).approveLoss, (*schedule).runOperatorCommand,
+	(*schedule).replaceLeader, (*schedule).pauseLeader, (*schedule).approveLoss, (*schedule).runOperatorCommand, (*schedule).changeRebuild,
 }
 
 func (s *schedule) restartLater(node *Node) {
@@ -263,6 +263,13 @@ func (s *schedule) decommissionNode(node *Node) {
 			leader.Decommission([]string{node.Address().String()}, func(err error) { done(struct{}{}, err) })
 		}, func(struct{}, error) {})
 	}
+}
+
+// changeRebuild pauses or resumes the rebuild, and sets a rate that is slow enough for faults to interrupt copies.
+func (s *schedule) changeRebuild(*Node) {
+	change := admin.RebuildChange{Paused: new(s.random.IntN(3) == 0), FixedRate: new(int64(s.random.IntN(2)) << 16)}
+	s.countFault("rebuild change", *change.Paused)
+	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.RebuildStatus, error)) { leader.SetRebuild(change, done) }, func(admin.RebuildStatus, error) {})
 }
 
 func (s *schedule) shiftWallClock(node *Node) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/recovery"
 )
@@ -36,6 +37,9 @@ func (s *schedule) checkLiveness() error {
 			if node.Start(); !node.IsRunning() && s.machines[node.ID].hasDamagedLog && s.machines[node.ID].hasReplacedDisk {
 				node.Wipe() // A disk with a mostly unreadable log file is replaced.
 			}
+		}
+		if s.GetState().Policy.Paused {
+			_, _ = s.SetRebuild(admin.RebuildChange{Paused: new(false)})
 		}
 		if s.options.Manual {
 			_, _ = s.Recover()

@@ -218,6 +218,8 @@ func (r *nodeRun) Go(work, done func()) {
 	})
 }
 
+func (r *nodeRun) RunAfter(delay time.Duration, callback func()) { r.after(delay, callback) }
+
 func (r *nodeRun) RequestSync() {
 	if r.syncRequested = r.syncing; r.syncing {
 		return

@@ -63,6 +63,11 @@ func (c *Cluster) Approve(partition proto.PartitionID, token string) (admin.Reco
 	})
 }
 
+// SetRebuild is `salvor rebuild pause`, `resume` and `set`.
+func (c *Cluster) SetRebuild(change admin.RebuildChange) (admin.RebuildStatus, error) {
+	return RunCommand(c, func(leader *meta.Leader, done func(admin.RebuildStatus, error)) { leader.SetRebuild(change, done) })
+}
+
 // RebuildMeta is `salvor meta rebuild`.
 func (c *Cluster) RebuildMeta(goneNodes ...string) (admin.MetaRebuild, error) {
 	c.meta.rebuilding = true

@@ -7,12 +7,13 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
-// trafficClass separates the windows of urgent requests from those of background requests.
+// trafficClass separates the windows of background, urgent and rebuild requests.
 type trafficClass uint8
 
 const (
 	backgroundClass trafficClass = iota
 	urgentClass
+	rebuildClass
 	classCount
 )
 
@@ -60,12 +61,20 @@ type admission struct {
 func (m *Manager) admitRequest(from *peer, urgency Urgency, size int64) (admission, bool) {
 	// The minimum size bounds the number of requests.
 	a := admission{peer: from, class: urgency.getClass(), size: max(size, vfs.SectorSize)}
-	if m.admittedBytes[a.class]+a.size > nodeWindow || from.admittedBytes[a.class]+a.size > from.window {
+	if m.admittedBytes[a.class]+a.size > nodeWindow || from.admittedBytes[a.class] > 0 && a.size > m.getFreeWindow(from, a.class) {
 		return admission{}, false
 	}
 	m.admittedBytes[a.class] += a.size
 	from.admittedBytes[a.class] += a.size
 	return a, true
+}
+
+func (m *Manager) getFreeWindow(p *peer, class trafficClass) int64 {
+	window := p.window
+	if class == rebuildClass {
+		window = min(window, max(m.budget.getBytesIn(peerWindowDuration), 2*m.budget.getRequestSize()))
+	}
+	return window - p.admittedBytes[class]
 }
 
 func (m *Manager) releaseAdmission(a admission) {

@@ -159,6 +159,9 @@ func (n *testNode) Go(work, done func()) {
 	})
 }
 
+// RunAfter rounds delay up to the next tick.
+func (n *testNode) RunAfter(delay time.Duration, callback func()) { n.runAfter(delay, callback) }
+
 func (n *testNode) SendBulk(to proto.NodeID, message proto.Message) {
 	c := n.cluster
 	decoded, err := proto.DecodeMessage(proto.AppendMessage(nil, message))

@@ -72,6 +72,10 @@ func (n *threadedNode) Go(work, done func()) {
 	})
 }
 
+func (n *threadedNode) RunAfter(delay time.Duration, callback func()) {
+	n.Go(func() { time.Sleep(delay) }, callback)
+}
+
 func (n *threadedNode) SendBulk(_ proto.NodeID, message proto.Message) {
 	n.workers.Go(func() {
 		if decoded, err := proto.DecodeMessage(proto.AppendMessage(nil, message)); err == nil {

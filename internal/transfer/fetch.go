@@ -13,19 +13,37 @@ type Urgency uint8
 
 // Urgencies.
 const (
+	// Rebuild fills a new copy, within the budget.
+	Rebuild Urgency = iota
+	// SecondCopy is a Rebuild for a partition that has one copy. It overtakes the others.
+	SecondCopy
 	// Checkpoint ships the files that a primary has just built.
-	Checkpoint Urgency = iota
-	// CatchUp brings a learner up to date.
+	Checkpoint
+	// CatchUp brings a returning copy up to date.
 	CatchUp
 	// Recovery makes a partition available. It has its own windows and workers.
 	Recovery
 )
 
-func (u Urgency) getClass() trafficClass {
-	if u == Recovery {
-		return urgentClass
+func (u Urgency) isRebuild() bool { return u <= SecondCopy }
+
+// getPriority returns the Priority of a proto.BlockRequest.
+func (u Urgency) getPriority() uint8 {
+	if u.isRebuild() {
+		return uint8(u) + 1
 	}
-	return backgroundClass
+	return 0
+}
+
+func (u Urgency) getClass() trafficClass {
+	switch {
+	case u == Recovery:
+		return urgentClass
+	case u.isRebuild():
+		return rebuildClass
+	default:
+		return backgroundClass
+	}
 }
 
 const (

@@ -91,7 +91,7 @@ func (m *Manager) probeHolders(p *pull, now time.Duration, includeAbsent bool) {
 
 // selectHolder returns the best holder that may have span: one with the complete file, and then the one
 // with the most window space. It returns nil if there is none.
-func (p *pull) selectHolder(span *pendingSpan) *holder {
+func (m *Manager) selectHolder(p *pull, span *pendingSpan) *holder {
 	class := p.urgency.getClass()
 	var best *holder
 	for _, h := range p.holders {
@@ -100,7 +100,7 @@ func (p *pull) selectHolder(span *pendingSpan) *holder {
 		}
 		if best == nil || cmp.Or(
 			cmp.Compare(h.presence, best.presence),
-			cmp.Compare(h.peer.window-h.peer.admittedBytes[class], best.peer.window-best.peer.admittedBytes[class]),
+			cmp.Compare(m.getFreeWindow(h.peer, class), m.getFreeWindow(best.peer, class)),
 		) > 0 {
 			best = h
 		}

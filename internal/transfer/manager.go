@@ -5,7 +5,7 @@
 // no callback runs before the method that received it has returned.
 //
 // Every block that enters the node passes through a pull (pull.go), and every request of a pull is
-// admitted by admitRequest (admission.go).
+// admitted by admitRequest (admission.go). A rebuild also waits for the budgets of both ends (budget.go).
 package transfer
 
 import (
@@ -30,6 +30,8 @@ type Host interface {
 	SendBulk(to proto.NodeID, message proto.Message)
 	// Go runs work on another goroutine, and then done on the event loop.
 	Go(work func(), done func())
+	// RunAfter runs callback on the event loop after delay.
+	RunAfter(delay time.Duration, callback func())
 	// GetHolders returns the other nodes that may hold the partition's files, stale and dead ones too.
 	GetHolders(proto.PartitionID) []proto.NodeID
 }
@@ -44,6 +46,8 @@ type Stats struct {
 	BytesRemaining int64
 	// TableBytes is the total size of the complete files.
 	TableBytes int64
+	// RebuildBytesReceived and RebuildBytesSent count the blocks of new copies.
+	RebuildBytesReceived, RebuildBytesSent int64
 }
 
 // Manager runs the table operations of one node.
@@ -65,6 +69,7 @@ type Manager struct {
 	peers      map[proto.NodeID]*peer
 	// admittedBytes counts the bytes of all admitted requests, by traffic class.
 	admittedBytes [classCount]int64
+	budget        budget
 
 	fileFetches map[table.FileKey]*fileFetch
 	// repairWaiters has an entry for each block that is being repaired.

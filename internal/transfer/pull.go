@@ -113,7 +113,7 @@ func (m *Manager) stopPull(p *pull, err error) {
 // because it is small and releases log space.
 func (m *Manager) advancePulls() {
 	now := m.host.Now()
-	for _, urgency := range [...]Urgency{Recovery, Checkpoint, CatchUp} {
+	for _, urgency := range [...]Urgency{Recovery, Checkpoint, CatchUp, SecondCopy, Rebuild} {
 		for _, p := range m.pulls {
 			if p.urgency == urgency {
 				m.advancePull(p, now)
@@ -127,12 +127,18 @@ func (m *Manager) advancePull(p *pull, now time.Duration) {
 	if p.finished {
 		return
 	}
-	if p.remainingBytes > minPeerWindow {
+	if p.remainingBytes > minPeerWindow && !p.urgency.isRebuild() {
 		m.probeHolders(p, now, false)
 	}
 	for index := 0; index < len(p.pending) && !p.pageInFlight; {
+		if p.urgency.isRebuild() {
+			if !m.hasBudget(&m.budget.inbound, m.advancePulls) {
+				break
+			}
+			m.probeHolders(p, now, false)
+		}
 		span := &p.pending[index]
-		if h := p.selectHolder(span); h != nil {
+		if h := m.selectHolder(p, span); h != nil {
 			if !m.sendRequest(p, span, h, now) {
 				break
 			}
@@ -160,10 +166,14 @@ func (p *pull) includesPage(span table.Span) bool { return p.layout.IsPage(span.
 func (m *Manager) sendRequest(p *pull, span *pendingSpan, h *holder, now time.Duration) bool {
 	part := *span
 	part.Count = min(span.Count, maxRequestSize/p.layout.BlockSize)
+	if p.urgency.isRebuild() {
+		part.Count = min(part.Count, max(1, m.budget.getRequestSize()/p.layout.BlockSize))
+	}
 	admission, admitted := m.admitRequest(h.peer, p.urgency, part.Count*p.layout.BlockSize)
 	if !admitted {
 		return false
 	}
+	m.chargeBytes(&m.budget.inbound, part.Count*p.layout.BlockSize, p.urgency.isRebuild())
 	// Pages are taken from the end, root first. The payload is taken from the start, for sequential I/O.
 	if p.pageInFlight = p.includesPage(span.Span); p.pageInFlight {
 		part.First = span.GetEnd() - part.Count
@@ -175,6 +185,7 @@ func (m *Manager) sendRequest(p *pull, span *pendingSpan, h *holder, now time.Du
 	p.requests = append(p.requests, &request{span: part, holder: h, admission: admission, sendTime: now, timeout: h.peer.timeout, timeoutCount: h.timeoutCount})
 	m.host.SendBulk(h.node, &proto.BlockRequest{
 		ID: p.id, Partition: p.partition, File: p.file, First: part.First, Count: part.Count, Urgent: p.urgency == Recovery,
+		Priority: p.urgency.getPriority(),
 	})
 	return true
 }

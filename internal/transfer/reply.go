@@ -43,8 +43,18 @@ func (m *Manager) handleReply(from proto.NodeID, reply *proto.BlockReply) {
 	}
 	r := p.requests[index]
 	p.requests = slices.Delete(p.requests, index, index+1)
+	if reply.Declined {
+		m.chargeBytes(&m.budget.inbound, -reply.Count*p.layout.BlockSize, true)
+		m.endRequest(p, r)
+		p.requeueSpan(r.span)
+		m.advancePulls()
+		return
+	}
 	h.peer.recordLatency(now-r.sendTime, r.admission.size)
 	for _, extent := range reply.Extents {
+		if p.urgency.isRebuild() {
+			m.stats.RebuildBytesReceived += int64(len(extent.Data))
+		}
 		if p.urgency == Checkpoint {
 			m.stats.BytesShipped += int64(len(extent.Data))
 		} else {

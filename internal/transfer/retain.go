@@ -151,3 +151,13 @@ func (m *Manager) HasFiles(partition proto.PartitionID, manifest *proto.Manifest
 func (m *Manager) getPresence(partition proto.PartitionID, file *proto.TableFile) proto.Presence {
 	return m.store.GetPresence(table.GetKey(partition, file))
 }
+
+// CountMissingBytes returns the size of manifest's files that are not complete on this node.
+func (m *Manager) CountMissingBytes(partition proto.PartitionID, manifest *proto.Manifest) (size int64) {
+	for index := range manifest.Files {
+		if file := &manifest.Files[index]; m.getPresence(partition, file) != proto.FileComplete {
+			size += file.Size
+		}
+	}
+	return size
+}

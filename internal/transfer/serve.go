@@ -7,14 +7,25 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/table"
 )
 
-// handleRequest serves blocks to another node. It does not answer a request that is invalid, that exceeds
-// the queue's bound or that meets a disk failure, because no answer would be evidence about the blocks.
 func (m *Manager) handleRequest(from proto.NodeID, request *proto.BlockRequest) {
-	partition, file := request.Partition, &request.File
-	reply := &proto.BlockReply{
-		ID: request.ID, Digest: file.Digest, First: request.First, Count: request.Count,
-		Presence: m.getPresence(partition, file),
+	if request.Priority > 0 {
+		m.queueRequest(from, request)
+	} else {
+		m.serveRequest(from, request)
 	}
+}
+
+func (m *Manager) newReply(request *proto.BlockRequest) *proto.BlockReply {
+	return &proto.BlockReply{
+		ID: request.ID, Digest: request.File.Digest, First: request.First, Count: request.Count,
+		Presence: m.getPresence(request.Partition, &request.File),
+	}
+}
+
+// serveRequest serves blocks to another node. It does not answer a request that is invalid, that exceeds
+// the queue's bound or that meets a disk failure, because no answer would be evidence about the blocks.
+func (m *Manager) serveRequest(from proto.NodeID, request *proto.BlockRequest) {
+	partition, file, reply := request.Partition, &request.File, m.newReply(request)
 	if request.Count == 0 || reply.Presence == proto.FileAbsent {
 		m.host.SendBulk(from, reply)
 		return
@@ -24,6 +35,9 @@ func (m *Manager) handleRequest(from proto.NodeID, request *proto.BlockRequest) 
 	pool := m.getTransferPool(request.Urgent)
 	if err != nil || !layout.ContainsSpan(span) || span.Count > maxRequestSize/file.BlockSize || pool.isFull() {
 		return
+	}
+	if m.chargeBytes(&m.budget.outbound, span.Count*file.BlockSize, request.Priority > 0); request.Priority > 0 {
+		m.stats.RebuildBytesSent += span.Count * file.BlockSize
 	}
 	var bad []int64
 	pool.submit(func() (err error) {

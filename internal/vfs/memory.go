@@ -201,3 +201,6 @@ func (m *Memory) SyncDirectory(directory string) error {
 	_, err := m.findDirectory("sync", directory)
 	return err
 }
+
+// GetFreeBytes implements FS. Memory has no limit.
+func (m *Memory) GetFreeBytes() (int64, error) { return 1 << 60, nil }

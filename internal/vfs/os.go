@@ -91,6 +91,12 @@ func (o *osFS) List(directory string) ([]string, error) {
 
 func (o *osFS) SyncDirectory(directory string) error { return syncOSDirectory(o.getPath(directory)) }
 
+func (o *osFS) GetFreeBytes() (int64, error) {
+	var status unix.Statfs_t
+	err := unix.Statfs(o.root, &status)
+	return int64(status.Bavail) * int64(status.Bsize), err //nolint:unconvert // Bsize is narrower on other systems.
+}
+
 // makeOSDirectory creates path and its missing parents, and syncs the parent of each.
 func makeOSDirectory(path string) error {
 	if _, err := os.Stat(path + "/."); !errors.Is(err, fs.ErrNotExist) {

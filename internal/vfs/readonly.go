@@ -30,6 +30,8 @@ func (readOnlyFS) Rename(oldName, _ string) error   { return newReadOnlyError("r
 func (readOnlyFS) MakeDirectory(name string) error  { return newReadOnlyError("mkdir", name) }
 func (readOnlyFS) SyncDirectory(name string) error  { return newReadOnlyError("sync", name) }
 
+func (readOnlyFS) GetFreeBytes() (int64, error) { return 0, nil }
+
 type readOnlyFile struct {
 	File
 	name string

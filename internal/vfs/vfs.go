@@ -33,6 +33,8 @@ type FS interface {
 	List(directory string) ([]string, error)
 	// SyncDirectory makes the directory's earlier creates, renames and removes durable.
 	SyncDirectory(directory string) error
+	// GetFreeBytes returns the space that files can still use.
+	GetFreeBytes() (int64, error)
 }
 
 // File is an open file.
