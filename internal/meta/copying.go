@@ -77,8 +77,15 @@ func (l *Leader) handleRebuildReport(session *session, report *proto.RebuildRepo
 	session.report, session.reportedAt = report, l.now
 }
 
-// stampCopying starts next's rebuild deadline with its first learner or assembler, and ends it with the last.
+// stampCopying starts next's rebuild deadline with its first learner or assembler, and ends it with the last. It
+// marks the first live assembler that was no member as the second copy.
 func (l *Leader) stampCopying(next *proto.Record) {
+	hasSecond := false
+	for index := range next.Copies {
+		holder := &next.Copies[index]
+		holder.Second = !hasSecond && holder.Role == proto.RoleAssembler && l.holdsRole(holder) && !slices.Contains(next.WriteSet, holder.GetMember())
+		hasSecond = hasSecond || holder.Second
+	}
 	if !slices.ContainsFunc(next.Copies, func(holder proto.Copy) bool {
 		return (holder.Role == proto.RoleLearner || holder.Role == proto.RoleAssembler) && l.holdsRole(&holder)
 	}) {

@@ -934,14 +934,15 @@ func (z *ChangeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendUint8(o, uint8(z.Role))
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendUint64(o, uint64(z.Since))
 	o = msgp.AppendBool(o, z.Leaving)
+	o = msgp.AppendBool(o, z.Second)
 	return
 }
 
@@ -1022,6 +1023,14 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Second, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Second")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1036,7 +1045,7 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Copy) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

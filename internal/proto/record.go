@@ -31,6 +31,8 @@ type Copy struct {
 	Since Epoch
 	// Leaving is set for a backup that gives way to a new copy on a less loaded node.
 	Leaving bool
+	// Second is set for the one assembler that is to become the partition's second copy, ahead of other new ones.
+	Second bool
 }
 
 // GetMember returns the disk that was granted the role.

@@ -57,13 +57,16 @@ func newTally(nodes []Node, partitions []Partition, holderCount int) tally {
 // planMoves makes at most one move in each partition, from a node above the mean to a deficient node below it.
 func (t tally) planMoves(partitions []Partition, listSources func(Partition) []proto.NodeID, tryMove func(Partition, Move) bool) (moves []Move) {
 	for index, partition := range partitions {
-		from := slices.MaxFunc(listSources(partition), func(a, b proto.NodeID) int { return t.counts[a] - t.counts[b] })
-		for _, to := range t.deficient {
-			if move := (Move{index, from, to}); t.counts[from] > t.mean && t.counts[to] < t.mean && tryMove(partition, move) {
-				t.counts[from]--
-				t.counts[to]++
-				moves = append(moves, move)
-				break
+		sources := slices.SortedStableFunc(slices.Values(listSources(partition)), func(a, b proto.NodeID) int { return t.counts[b] - t.counts[a] })
+	search:
+		for _, from := range sources {
+			for _, to := range t.deficient {
+				if move := (Move{index, from, to}); t.counts[from] > t.mean && t.counts[to] < t.mean && tryMove(partition, move) {
+					t.counts[from]--
+					t.counts[to]++
+					moves = append(moves, move)
+					break search
+				}
 			}
 		}
 	}

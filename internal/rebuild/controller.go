@@ -26,7 +26,9 @@ const (
 	// while the p99 exceeds the budget.
 	queueBackoff, tailBackoff = 0.85, 0.99
 	drainTime                 = 300 * time.Millisecond
-	// minQueueDelay is the least rise of the median that counts as a queue.
+	// ceilingDecay bounds the fall of the ceiling for one queue, which may have another cause.
+	ceilingDecay = 0.9
+	// minQueueDelay is the least rise of the lower quartile that counts as a queue.
 	minQueueDelay = 200 * time.Microsecond
 )
 
@@ -45,7 +47,7 @@ type Controller struct {
 func (c *Controller) AddSample(latency time.Duration) { c.latency.addSample(latency) }
 
 // GetP99 returns the recent write p99, or 0 without writes.
-func (c *Controller) GetP99() time.Duration { return getMedian(c.latency.recentP99s) }
+func (c *Controller) GetP99() time.Duration { return getQuantile(c.latency.recentP99s, 0.5) }
 
 // IsInConflict reports whether the floor holds the rate up while the p99 exceeds the latency budget.
 func (c *Controller) IsInConflict(budget proto.Budget) bool {
@@ -59,7 +61,7 @@ func (c *Controller) exceedsBudget(budget proto.Budget) bool {
 // UpdateRate ends an interval of about 100 ms, and returns the rate for the next. wasLimited tells whether the
 // node used most of its rate in that interval.
 func (c *Controller) UpdateRate(now time.Duration, budget proto.Budget, wasLimited bool) int64 {
-	median := c.latency.endInterval(now, !budget.Active || budget.Paused)
+	quartile := c.latency.endInterval(now, !budget.Active || budget.Paused)
 	switch {
 	case budget.Paused:
 		return 0
@@ -73,10 +75,10 @@ func (c *Controller) UpdateRate(now time.Duration, budget proto.Budget, wasLimit
 		}
 	case !c.latency.hasBaseline():
 		c.rate = minRate // The baseline is measured at the floor.
-	case median == 0:
-	case c.hasQueue(median, budget):
+	case quartile == 0:
+	case c.hasQueue(quartile, budget):
 		if now-c.backedOffAt >= drainTime {
-			c.rate, c.ceiling, c.backedOffAt = c.rate*queueBackoff, c.rate, now
+			c.rate, c.ceiling, c.backedOffAt = c.rate*queueBackoff, max(c.rate, c.ceiling*ceilingDecay), now
 		}
 	case c.exceedsBudget(budget):
 		c.rate *= tailBackoff
@@ -89,9 +91,9 @@ func (c *Controller) UpdateRate(now time.Duration, budget proto.Budget, wasLimit
 	return int64(c.rate)
 }
 
-// hasQueue reports whether the median has risen by more than the p99 may. A standing queue delays every write,
+// hasQueue reports whether the lower quartile has risen by more than the p99 may. A standing queue delays every write,
 // so a few samples reveal it long before the p99 does.
-func (c *Controller) hasQueue(median time.Duration, budget proto.Budget) bool {
+func (c *Controller) hasQueue(quartile time.Duration, budget proto.Budget) bool {
 	allowed := time.Duration((budget.LatencyFactor - 1) * float64(c.latency.getBaselineP99()))
-	return median-getMedian(c.latency.baselineMedians) > max(allowed, minQueueDelay)
+	return quartile-getQuantile(c.latency.baselineQuartiles, 0.5) > max(allowed, minQueueDelay)
 }

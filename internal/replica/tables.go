@@ -104,18 +104,13 @@ func (r *Replica) getUrgency(manifest *proto.Manifest) transfer.Urgency {
 	switch {
 	case r.assembly != nil && !isNew:
 		return transfer.Recovery
-	case r.assembly != nil && r.isFirstAssembler():
+	case r.assembly != nil && r.grant.Second:
 		return transfer.SecondCopy
 	case isNew || r.grant.Role == proto.RoleLearner && r.env.Tables.CountMissingBytes(r.partition, manifest) > maxCatchUpSize:
 		return transfer.Rebuild
 	default:
 		return transfer.CatchUp
 	}
-}
-
-func (r *Replica) isFirstAssembler() bool {
-	index := slices.IndexFunc(r.record.Copies, func(holder proto.Copy) bool { return holder.Role == proto.RoleAssembler })
-	return index >= 0 && r.record.Copies[index].Node == r.env.Node
 }
 
 // fetchCheckpoint adopts another copy's committed checkpoint, and then calls resume.

@@ -37,6 +37,8 @@ type peer struct {
 	window        int64
 	timeout       time.Duration
 	lastReplyTime time.Duration
+	// lastRebuildTime is when it was last sent a rebuild request.
+	lastRebuildTime time.Duration
 	// suspected is set from a timeout until the next reply.
 	suspected bool
 }

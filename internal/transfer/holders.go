@@ -90,7 +90,7 @@ func (m *Manager) probeHolders(p *pull, now time.Duration, includeAbsent bool) {
 }
 
 // selectHolder returns the best holder that may have span: one with the complete file, and then the one
-// with the most window space. It returns nil if there is none.
+// with the most window space. Equal holders take turns in a rebuild. It returns nil if there is none.
 func (m *Manager) selectHolder(p *pull, span *pendingSpan) *holder {
 	class := p.urgency.getClass()
 	var best *holder
@@ -101,6 +101,7 @@ func (m *Manager) selectHolder(p *pull, span *pendingSpan) *holder {
 		if best == nil || cmp.Or(
 			cmp.Compare(h.presence, best.presence),
 			cmp.Compare(m.getFreeWindow(h.peer, class), m.getFreeWindow(best.peer, class)),
+			cmp.Compare(best.peer.lastRebuildTime, h.peer.lastRebuildTime),
 		) > 0 {
 			best = h
 		}

@@ -173,6 +173,9 @@ func (m *Manager) sendRequest(p *pull, span *pendingSpan, h *holder, now time.Du
 	if !admitted {
 		return false
 	}
+	if p.urgency.isRebuild() {
+		h.peer.lastRebuildTime = now
+	}
 	m.chargeBytes(&m.budget.inbound, part.Count*p.layout.BlockSize, p.urgency.isRebuild())
 	// Pages are taken from the end, root first. The payload is taken from the start, for sequential I/O.
 	if p.pageInFlight = p.includesPage(span.Span); p.pageInFlight {
