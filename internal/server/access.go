@@ -38,6 +38,8 @@ var requiredRoles = map[string]credentials.Role{
 	admin.PathEvents:           credentials.RoleReader,
 	admin.PathTimings:          credentials.RoleReader,
 	admin.PathCheckStop:        credentials.RoleReader,
+	admin.PathEstimateRebuild:  credentials.RoleReader,
+	admin.PathSetRebuild:       credentials.RoleOperator,
 	admin.PathRecover:          credentials.RoleOperator,
 	admin.PathApprove:          credentials.RoleOperator,
 	admin.PathCheckpoint:       credentials.RoleOperator,

@@ -49,7 +49,7 @@ func TestAdminEndpointsRequireTheirRoles(t *testing.T) {
 	const passed, forbidden = http.StatusBadRequest, http.StatusForbidden
 	for path, readerStatus := range map[string]int{
 		admin.PathStatus: passed, admin.PathPartitions: passed, admin.PathDiagnose: passed, admin.PathHistory: passed,
-		admin.PathTimings: passed, admin.PathCheckStop: passed,
+		admin.PathTimings: passed, admin.PathCheckStop: passed, admin.PathEstimateRebuild: passed, admin.PathSetRebuild: forbidden,
 		admin.PathRecover: forbidden, admin.PathApprove: forbidden, admin.PathCheckpoint: forbidden, admin.PathScrub: forbidden,
 		admin.PathQuarantineExport: forbidden, admin.PathRebuildMeta: forbidden, admin.PathDrain: forbidden, admin.PathDecommission: forbidden,
 	} {
