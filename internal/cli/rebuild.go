@@ -13,8 +13,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/admin"
 )
 
-const progressBarWidth = 30
-
 func newRebuildCommand() *cobra.Command {
 	command := &cobra.Command{Use: "rebuild", Short: "Show and control the copying of new replicas"}
 	command.AddCommand(
@@ -60,7 +58,7 @@ func newRebuildStatusCommand() *cobra.Command {
 			printProgress, totalBytes := newProgressPrinter(o.ErrOrStderr()), int64(0)
 			err = o.client.WaitForStatus(o.Context(), func(status *admin.Status) bool {
 				last, totalBytes = status, max(totalBytes, status.Rebuild.BytesRemaining)
-				printProgress("%s %s", formatProgressBar(totalBytes-status.Rebuild.BytesRemaining, totalBytes), describeRebuildProgress(&status.Rebuild))
+				printProgress("%s %s", formatProgressBar(int(totalBytes-status.Rebuild.BytesRemaining), int(max(totalBytes, 1))), describeRebuildProgress(&status.Rebuild))
 				return status.Partitions.Healthy == o.cluster.Partitions && status.Rebuild.BytesRemaining == 0
 			})
 		}
@@ -69,12 +67,6 @@ func newRebuildStatusCommand() *cobra.Command {
 		}
 		return printResult(o.Command, last.Rebuild, func(output io.Writer) { printRebuildStatus(output, &last.Rebuild) })
 	})
-}
-
-func formatProgressBar(done, total int64) string {
-	share := float64(done) / float64(max(total, 1))
-	filled := int(share * progressBarWidth)
-	return fmt.Sprintf("[%s%s] %3.0f%%", strings.Repeat("#", filled), strings.Repeat(".", progressBarWidth-filled), 100*share)
 }
 
 func describeRebuildProgress(status *admin.RebuildStatus) string {
