@@ -45,8 +45,10 @@ func (l *Leader) describeRebuild(status *admin.Status) {
 	result, policy := &status.Rebuild, &l.state.Policy
 	result.Paused, result.FixedRate, result.ConflictNodes = policy.Paused, policy.FixedRate, []string{}
 	result.DeadlineSeconds, result.LatencyFactor = policy.getDeadline().Seconds(), policy.getLatencyFactor()
-	for index := range l.partitions {
-		result.BytesRemaining += int64(l.partitions[index].heldCount) * l.partitions[index].size
+	if policy.Paused {
+		for index := range l.partitions {
+			result.BytesRemaining += int64(l.partitions[index].heldCount) * l.partitions[index].size
+		}
 	}
 	isCopying := l.copying.demand != nil && !policy.Paused
 	for _, session := range l.sessions {

@@ -51,7 +51,7 @@ func (n *Node) newRebuildReport(now time.Duration) *proto.RebuildReport {
 	state, tables := &n.budget, n.env.Tables.GetStats()
 	report := &proto.RebuildReport{
 		Copies: n.env.Tables.ListCopies(), BytesReceived: tables.RebuildBytesReceived, BytesSent: tables.RebuildBytesSent,
-		Rate: state.rate, LiveP99: int64(state.controller.GetP99()), InConflict: state.controller.IsInConflict(state.assigned),
+		Rate: state.rate, LiveP99: int64(state.controller.GetP99()), InConflict: state.controller.IsInConflict(),
 	}
 	if now >= state.measureAt {
 		state.measureAt, report.Sizes = now+measureInterval, n.collectSizes()

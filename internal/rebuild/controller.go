@@ -30,6 +30,12 @@ const (
 	ceilingDecay = 0.9
 	// minQueueDelay is the least rise of the lower quartile that counts as a queue.
 	minQueueDelay = 200 * time.Microsecond
+
+	// When probeDelay of backing off has not helped, the node stops copying for one window, at most once in each
+	// probeInterval. That shows the latency without its rebuild under the present load, for probeLifetime.
+	probeDelay, probeInterval, probeLifetime = time.Second, 10 * time.Second, time.Minute
+	// maxProbeDuration ends a probe whose window lacks samples.
+	maxProbeDuration = 3 * time.Second
 )
 
 // Controller finds one node's rate: the bytes per second that background work may use in each direction.
@@ -40,7 +46,17 @@ type Controller struct {
 	// ceiling is the rate at which a queue last formed, or 0.
 	ceiling     float64
 	backedOffAt time.Duration
-	isAtFloor   bool
+	// excessTime grows while the latency exceeds the budget, and shrinks otherwise. rateBeforeExcess is the rate
+	// at which it was last 0.
+	excessTime       time.Duration
+	rateBeforeExcess float64
+	updatedAt        time.Duration
+	isInConflict     bool
+
+	// probed is the result of the probe that started at probedAt.
+	probed    latencySummary
+	probedAt  time.Duration
+	isProbing bool
 }
 
 // AddSample records the latency of one live write.
@@ -49,51 +65,69 @@ func (c *Controller) AddSample(latency time.Duration) { c.latency.addSample(late
 // GetP99 returns the recent write p99, or 0 without writes.
 func (c *Controller) GetP99() time.Duration { return getQuantile(c.latency.recentP99s, 0.5) }
 
-// IsInConflict reports whether the floor holds the rate up while the p99 exceeds the latency budget.
-func (c *Controller) IsInConflict(budget proto.Budget) bool {
-	return budget.Active && budget.FixedRate == 0 && c.isAtFloor && c.exceedsBudget(budget)
-}
-
-func (c *Controller) exceedsBudget(budget proto.Budget) bool {
-	return c.latency.hasBaseline() && float64(c.GetP99()) > budget.LatencyFactor*float64(c.latency.getBaselineP99())
-}
+// IsInConflict reports whether the floor holds the rate up while the latency exceeds its budget.
+func (c *Controller) IsInConflict() bool { return c.isInConflict }
 
 // UpdateRate ends an interval of about 100 ms, and returns the rate for the next. wasLimited tells whether the
 // node used most of its rate in that interval.
 func (c *Controller) UpdateRate(now time.Duration, budget proto.Budget, wasLimited bool) int64 {
-	quartile := c.latency.endInterval(now, !budget.Active || budget.Paused)
+	quartile, window := c.latency.endInterval(now, !budget.Active || budget.Paused)
+	if !budget.Active || budget.Paused || budget.FixedRate > 0 || c.rate == 0 {
+		*c = Controller{latency: c.latency, rate: initialRate, probedAt: now - probeInterval, updatedAt: now}
+	}
 	switch {
 	case budget.Paused:
 		return 0
 	case budget.FixedRate > 0:
 		return budget.FixedRate
-	case !budget.Active || c.rate == 0:
-		c.rate, c.ceiling = initialRate, 0
+	case !budget.Active:
+	case c.isProbing && (window.p99 != 0 || now-c.probedAt >= maxProbeDuration):
+		c.probed, c.isProbing, c.excessTime, c.updatedAt = window, false, 0, now
+		c.rate, c.latency.recentP99s = c.rateBeforeExcess*queueBackoff, c.latency.recentP99s[:0]
+	case c.isProbing:
 	case c.latency.isIdle(now):
-		if wasLimited {
+		if c.excessTime = 0; wasLimited {
 			c.rate *= 2
 		}
-	case !c.latency.hasBaseline():
-		c.rate = minRate // The baseline is measured at the floor.
-	case quartile == 0:
-	case c.hasQueue(quartile, budget):
-		if now-c.backedOffAt >= drainTime {
-			c.rate, c.ceiling, c.backedOffAt = c.rate*queueBackoff, max(c.rate, c.ceiling*ceilingDecay), now
-		}
-	case c.exceedsBudget(budget):
-		c.rate *= tailBackoff
-	case wasLimited:
-		c.rate *= 1 + min(max(growthGain*math.Abs(c.rate/c.ceiling-1), minGrowth), maxGrowth)
+	case quartile != 0:
+		c.followLatency(now, quartile, budget, wasLimited)
 	}
 	floor := float64(max(budget.Floor, minRate))
-	c.isAtFloor = c.rate <= floor*(1+maxGrowth) && budget.Floor > minRate
-	c.rate = min(max(c.rate, floor), maxRate)
+	c.isInConflict = c.excessTime >= probeDelay && c.rate <= floor*(1+maxGrowth) && budget.Floor > minRate
+	if c.rate = min(max(c.rate, floor), maxRate); c.isProbing {
+		return minRate
+	}
 	return int64(c.rate)
 }
 
-// hasQueue reports whether the lower quartile has risen by more than the p99 may. A standing queue delays every write,
-// so a few samples reveal it long before the p99 does.
-func (c *Controller) hasQueue(quartile time.Duration, budget proto.Budget) bool {
-	allowed := time.Duration((budget.LatencyFactor - 1) * float64(c.latency.getBaselineP99()))
-	return quartile-getQuantile(c.latency.baselineQuartiles, 0.5) > max(allowed, minQueueDelay)
+func (c *Controller) followLatency(now, quartile time.Duration, budget proto.Budget, wasLimited bool) {
+	baseline, elapsed := c.latency.getBaseline(), min(now-c.updatedAt, drainTime)
+	if c.updatedAt = now; now-c.probedAt < probeLifetime {
+		baseline = latencySummary{max(baseline.quartile, c.probed.quartile), max(baseline.p99, c.probed.p99)}
+	}
+	if c.excessTime == 0 {
+		c.rateBeforeExcess = c.rate
+	}
+	// A standing queue delays every write, so a few samples reveal it long before the p99 does.
+	allowedRise := time.Duration((budget.LatencyFactor - 1) * float64(baseline.p99))
+	switch {
+	case baseline.p99 == 0:
+		c.excessTime = probeDelay
+	case quartile-baseline.quartile > max(allowedRise, minQueueDelay):
+		if c.excessTime += elapsed; now-c.backedOffAt >= drainTime {
+			c.rate, c.ceiling, c.backedOffAt = c.rate*queueBackoff, max(c.rate, c.ceiling*ceilingDecay), now
+		}
+	case c.GetP99()-baseline.p99 > allowedRise:
+		c.excessTime += elapsed / recentWindowCount
+		c.rate *= tailBackoff
+	default:
+		if c.excessTime = max(0, c.excessTime-elapsed); wasLimited {
+			c.rate *= 1 + min(max(growthGain*math.Abs(c.rate/c.ceiling-1), minGrowth), maxGrowth)
+		}
+	}
+	c.excessTime = min(c.excessTime, 2*probeDelay)
+	if c.excessTime >= probeDelay && now-c.probedAt >= probeInterval {
+		c.isProbing, c.probedAt = true, now
+		c.latency.restartWindow(now + drainTime/2)
+	}
 }

@@ -6,18 +6,22 @@ import (
 )
 
 const (
-	// An interval yields a lower quartile once it has minIntervalSampleCount samples. It ignores those beyond the maximum.
-	minIntervalSampleCount, maxIntervalSampleCount = 5, 128
-	// A window yields a p99 once it has lasted windowDuration and has minWindowSampleCount samples.
+	// An interval yields a lower quartile once it has minIntervalSampleCount samples. It ignores those beyond
+	// the maximum.
+	minIntervalSampleCount, maxIntervalSampleCount = 8, 256
+	// A window ends once it has lasted windowDuration and has minWindowSampleCount samples.
 	windowDuration       = time.Second
 	minWindowSampleCount = 20
 	// The baseline and the recent p99 are quantiles over this many windows, so one outage moves neither.
-	baselineWindowCount, minBaselineWindowCount, recentWindowCount = 15, 2, 3
+	baselineWindowCount, recentWindowCount = 10, 3
 	// idleTimeout is how long after the last interval the node counts as having no live writes.
 	idleTimeout = time.Second
 )
 
-// latencyMonitor summarizes a node's live write latency.
+// latencySummary is the lower quartile and the p99 of some writes.
+type latencySummary struct{ quartile, p99 time.Duration }
+
+// latencyMonitor summarizes the latency of the live writes in which a node takes part.
 type latencyMonitor struct {
 	interval, window                []time.Duration
 	windowStart, idleAt             time.Duration
@@ -33,33 +37,41 @@ func (m *latencyMonitor) addSample(latency time.Duration) {
 
 func (m *latencyMonitor) isIdle(now time.Duration) bool { return now >= m.idleAt }
 
-func (m *latencyMonitor) hasBaseline() bool { return len(m.baselineP99s) >= minBaselineWindowCount }
+// getBaseline takes the upper quartile of the p99s, because most of a tail's samples lie in its worse windows.
+func (m *latencyMonitor) getBaseline() latencySummary {
+	return latencySummary{getQuantile(m.baselineQuartiles, 0.5), getQuantile(m.baselineP99s, 0.75)}
+}
 
-// getBaselineP99 takes the upper quartile, because most of a tail's samples lie in its worse windows.
-func (m *latencyMonitor) getBaselineP99() time.Duration { return getQuantile(m.baselineP99s, 0.75) }
+// restartWindow begins a window that excludes the intervals that end by start.
+func (m *latencyMonitor) restartWindow(start time.Duration) {
+	m.window, m.windowStart = m.window[:0], start
+}
 
-// endInterval returns the lower quartile since the last result, or 0 for too few samples. isBaseline tells that no
-// rebuild is copying.
-func (m *latencyMonitor) endInterval(now time.Duration, isBaseline bool) time.Duration {
+// endInterval returns the lower quartile since the last result, and the summary of the window if that ends too.
+// Each is zero for too few samples. isBaseline tells that no rebuild is copying.
+func (m *latencyMonitor) endInterval(now time.Duration, isBaseline bool) (quartile time.Duration, window latencySummary) {
 	if len(m.interval) < minIntervalSampleCount {
 		if m.isIdle(now) {
 			m.recentP99s = m.recentP99s[:0]
 		}
-		return 0
+		return 0, window
 	}
-	quartile := getQuantile(m.interval, 0.25)
-	m.window, m.interval, m.idleAt = append(m.window, m.interval...), m.interval[:0], now+idleTimeout
+	quartile = getQuantile(m.interval, 0.25)
+	if now > m.windowStart {
+		m.window = append(m.window, m.interval...)
+	}
+	m.interval, m.idleAt = m.interval[:0], now+idleTimeout
 	if now-m.windowStart >= windowDuration && len(m.window) >= minWindowSampleCount {
 		slices.Sort(m.window)
-		p99 := m.window[len(m.window)*99/100]
-		m.recentP99s = appendBounded(m.recentP99s, p99, recentWindowCount)
-		if isBaseline || !m.hasBaseline() {
-			m.baselineP99s = appendBounded(m.baselineP99s, p99, baselineWindowCount)
-			m.baselineQuartiles = appendBounded(m.baselineQuartiles, m.window[len(m.window)/4], baselineWindowCount)
+		window = latencySummary{m.window[len(m.window)/4], m.window[len(m.window)*99/100]}
+		m.recentP99s = appendBounded(m.recentP99s, window.p99, recentWindowCount)
+		if isBaseline {
+			m.baselineP99s = appendBounded(m.baselineP99s, window.p99, baselineWindowCount)
+			m.baselineQuartiles = appendBounded(m.baselineQuartiles, window.quartile, baselineWindowCount)
 		}
-		m.window, m.windowStart = m.window[:0], now
+		m.restartWindow(now)
 	}
-	return quartile
+	return quartile, window
 }
 
 func appendBounded(values []time.Duration, value time.Duration, maxCount int) []time.Duration {

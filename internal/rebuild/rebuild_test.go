@@ -80,13 +80,20 @@ func TestControllerStaysNearTheCapacity(t *testing.T) {
 	rates := runController(controller, budget, 100e6)
 	require.Greater(t, slices.Min(rates), int64(70e6))
 	require.Less(t, slices.Max(rates), int64(105e6))
-	require.False(t, controller.IsInConflict(budget))
+	require.False(t, controller.IsInConflict())
 }
 
 func TestControllerKeepsTheDeadlineAndReportsTheConflict(t *testing.T) {
 	budget, controller := proto.Budget{Active: true, Floor: 200e6, LatencyFactor: DefaultLatencyFactor}, &Controller{}
-	require.Equal(t, []int64{budget.Floor}, slices.Compact(runController(controller, budget, 100e6)))
-	require.True(t, controller.IsInConflict(budget))
+	rates := runController(controller, budget, 100e6)
+	atFloor := slices.DeleteFunc(slices.Clone(rates), func(rate int64) bool { return rate != budget.Floor })
+	require.Greater(t, len(atFloor), len(rates)*85/100, "only the probes run below the floor")
+	require.True(t, controller.IsInConflict())
+}
+
+func TestControllerIgnoresLatencyThatItDoesNotCause(t *testing.T) {
+	budget := proto.Budget{Active: true, Floor: 1e6, LatencyFactor: DefaultLatencyFactor}
+	require.Greater(t, slices.Min(runController(&Controller{}, budget, 0)), int64(100e6))
 }
 
 func TestModelledControllerBeatsTheFixedRateAndTheDeadline(t *testing.T) {

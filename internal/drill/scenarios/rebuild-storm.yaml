@@ -2,7 +2,7 @@
 # is scaled by 1/100, the partition size by 1/6000 and the deadline by 1/60.
 version: 1
 cluster: {nodes: 15, racks: 5, partitions: 480, settings: {log_size: 32MiB}}
-load: {rate: 4000, keys: 50000}
+load: {rate: 8000, keys: 50000}
 timeout: 10m
 steps:
   - preload: {partition_size: 1667KB}
@@ -14,6 +14,6 @@ steps:
   - start: {targets: [r2]}
   - decommission: [r0, r1]
   - sleep: 3s
-  - rebuild: {bandwidth: 12.5MB, deadline: 1m, baseline: 15s}
+  - rebuild: {bandwidth: 12.5MB, deadline: 1m, baseline: 10s}
   - wait: healthy
   - scrub: {}
