@@ -14,11 +14,15 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pinecrest-freight/salvor/internal/config"
 )
 
 // DefaultValidity is the lifetime of the authority, and of a certificate unless Issue is given another.
 const DefaultValidity = 10 * 365 * 24 * time.Hour
+
+const maxConcurrentWrites = 128
 
 // Create fills the cluster's credentials directory, which must not exist: the authority, the RESP password, a
 // credential for each process, and one named after each of the roles client, reader and operator.
@@ -65,18 +69,26 @@ func Issue(cluster *config.Cluster, validity time.Duration, identities ...Identi
 	if err != nil {
 		return fmt.Errorf("load the certificate authority: %w", err)
 	}
+	// A directory of hundreds of files would otherwise wait for as many syncs in turn.
+	var writes errgroup.Group
+	writes.SetLimit(maxConcurrentWrites)
 	for _, identity := range identities {
-		template, err := newLeafTemplate(cluster, identity, validity)
-		if err != nil {
-			return err
-		}
-		certificate, key, err := signCertificate(template, &authority)
-		if err == nil {
-			err = writeNewFile(GetFile(cluster, identity.Name), append(certificate, key...), 0o600)
-		}
-		if err != nil {
-			return fmt.Errorf("issue the credential of %s: %w", identity, err)
-		}
+		writes.Go(func() error { return issueCredential(cluster, identity, validity, &authority) })
+	}
+	return writes.Wait()
+}
+
+func issueCredential(cluster *config.Cluster, identity Identity, validity time.Duration, authority *tls.Certificate) error {
+	template, err := newLeafTemplate(cluster, identity, validity)
+	if err != nil {
+		return err
+	}
+	certificate, key, err := signCertificate(template, authority)
+	if err == nil {
+		err = writeNewFile(GetFile(cluster, identity.Name), append(certificate, key...), 0o600)
+	}
+	if err != nil {
+		return fmt.Errorf("issue the credential of %s: %w", identity, err)
 	}
 	return nil
 }
