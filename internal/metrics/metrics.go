@@ -51,5 +51,6 @@ var (
 	Nodes                = define("nodes", "Storage nodes, by state.", "state")
 	BytesRemaining       = define("rebuild_remaining_bytes", "Table bytes that running transfers have yet to fetch.")
 	BytesCopied          = define("rebuild_copied_bytes_total", "Bytes copied by all runs that this leader has heard from.")
+	WriteLatency         = define("write_latency_p99_seconds", "Highest recent write p99 that a primary has measured.")
 	Alarms               = define("alarms", "Alarms that 'salvor status' lists.")
 )

@@ -45,5 +45,6 @@ func (s *metaServer) collectMetrics(snapshot *metrics.Snapshot) {
 	snapshot.Add(metrics.RecoveredPartitions, float64(counts.Recovered))
 	snapshot.Add(metrics.BytesRemaining, float64(status.Rebuild.BytesRemaining))
 	snapshot.Add(metrics.BytesCopied, float64(status.Rebuild.BytesCopied))
+	snapshot.Add(metrics.WriteLatency, status.Rebuild.LiveP99Milliseconds/1000)
 	snapshot.Add(metrics.Alarms, float64(len(status.Alarms)))
 }
