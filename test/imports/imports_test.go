@@ -4,6 +4,7 @@ package imports
 import (
 	"go/build"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,7 +23,7 @@ const (
 var layers = [][]string{
 	{"proto", "vfs"},
 	{"config", "recovery", "placement", "wal", "table", "quarantine", "consensus"},
-	{"transfer", "credentials"},
+	{"transfer", "credentials", "rebuild"},
 	{"replica", "transport", "admin"},
 	{"node", "meta", "router", "metrics", "triage"},
 	{"client", "resp", "inspect", "web"},
@@ -36,7 +37,7 @@ var layers = [][]string{
 }
 
 // protocolPackages run under the simulator, so they open no socket and no file of the operating system.
-var protocolPackages = []string{"proto", "recovery", "placement", "replica", "node", "meta"}
+var protocolPackages = []string{"proto", "recovery", "placement", "rebuild", "replica", "node", "meta"}
 
 var ioPackages = []string{"net", "net/http", "os", "transport", "consensus", "router"}
 
@@ -74,9 +75,8 @@ func listImports(t *testing.T) map[string][]string {
 
 func TestImportsPointDownward(t *testing.T) {
 	imports := listImports(t)
-	require.Len(t, imports, len(slices.Concat(layers...)), "layers must list each package once")
+	require.ElementsMatch(t, slices.Concat(layers...), slices.Collect(maps.Keys(imports)), "layers must list each package once")
 	for name, paths := range imports {
-		require.GreaterOrEqual(t, findLayer(name), 0, "package %s is in no layer", name)
 		for _, path := range paths {
 			if layer := findLayer(shortenPath(path)); strings.HasPrefix(path, modulePrefix) {
 				require.True(t, 0 <= layer && layer < findLayer(name), "package %s imports %s, which is in no earlier layer", name, path)
