@@ -152,7 +152,7 @@ func (c *Client) postWithRetries(ctx context.Context, member config.Meta, path s
 	}
 }
 
-func (c *Client) postRequest(ctx context.Context, member config.Meta, path string, body []byte) ([]byte, error) {
+func (c *Client) newRequest(ctx context.Context, member config.Meta, path string, body []byte) (*http.Request, error) {
 	scheme := "http://"
 	if c.CredentialName != "" {
 		scheme = "https://"
@@ -163,6 +163,14 @@ func (c *Client) postRequest(ctx context.Context, member config.Meta, path strin
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(ClusterHeader, c.cluster.ID)
+	return request, nil
+}
+
+func (c *Client) postRequest(ctx context.Context, member config.Meta, path string, body []byte) ([]byte, error) {
+	request, err := c.newRequest(ctx, member, path, body)
+	if err != nil {
+		return nil, err
+	}
 	response, err := c.transport.RoundTrip(request)
 	if errors.As(err, new(*tls.CertificateVerificationError)) {
 		return nil, fmt.Errorf("%w: %w", errWrongPeer, err)

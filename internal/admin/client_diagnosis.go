@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
@@ -73,14 +72,9 @@ func (c *Client) streamDiagnosis(ctx context.Context, leader string, read func(d
 
 func (c *Client) requestDiagnosis(ctx context.Context, member string) (*http.Response, error) {
 	index, _ := c.cluster.FindMeta(member) // An unknown name selects the first member, which declines unless it leads.
-	scheme := "http://"
-	if c.CredentialName != "" {
-		scheme = "https://"
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+c.cluster.Metas[index].AdminAddress+PathDiagnose, strings.NewReader("{}"))
+	request, err := c.newRequest(ctx, c.cluster.Metas[index], PathDiagnose, []byte("{}"))
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set(ClusterHeader, c.cluster.ID)
 	return c.transport.RoundTrip(request)
 }
