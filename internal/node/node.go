@@ -251,10 +251,14 @@ func (n *Node) fail(err error) {
 // replicaHost implements replica.Host and transfer.Host.
 type replicaHost struct{ *Node }
 
-func (h replicaHost) Now() time.Duration      { return h.driver.Now() }
-func (h replicaHost) GetWallTime() int64      { return h.driver.GetWallTime() }
-func (h replicaHost) Go(work, done func())    { h.driver.Go(work, done) }
-func (h replicaHost) CountCopied(bytes int64) { h.entryBytesCopied += bytes }
+func (h replicaHost) Now() time.Duration   { return h.driver.Now() }
+func (h replicaHost) GetWallTime() int64   { return h.driver.GetWallTime() }
+func (h replicaHost) Go(work, done func()) { h.driver.Go(work, done) }
+
+func (h replicaHost) CountCopied(bytes int64) {
+	h.entryBytesCopied += bytes
+	h.env.Tables.ChargeInbound(bytes)
+}
 
 func (h replicaHost) SendBulk(to proto.NodeID, message proto.Message) { h.driver.SendBulk(to, message) }
 

@@ -5,6 +5,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -20,11 +21,12 @@ const (
 	minRate     = 128 << 10
 	maxRate     = 1 << 40
 	// The rate grows in each interval by growthGain times its relative distance from the rate at which a
-	// queue last formed, so it passes that rate slowly.
-	growthGain, minGrowth, maxGrowth = 0.3, 0.005, 0.15
+	// queue last formed. It grows by minGrowth within slowZone of that rate, so it seldom passes it.
+	slowZone                         = 0.1
+	growthGain, minGrowth, maxGrowth = 0.2, 0.002, 0.07
 	// queueBackoff follows a standing queue, once in each drainTime. tailBackoff applies in each interval
 	// while the p99 exceeds the budget.
-	queueBackoff, tailBackoff = 0.85, 0.99
+	queueBackoff, tailBackoff = 0.8, 0.99
 	drainTime                 = 300 * time.Millisecond
 	// ceilingDecay bounds the fall of the ceiling for one queue, which may have another cause.
 	ceilingDecay = 0.9
@@ -83,7 +85,7 @@ func (c *Controller) UpdateRate(now time.Duration, budget proto.Budget, wasLimit
 	case !budget.Active:
 	case c.isProbing && (window.p99 != 0 || now-c.probedAt >= maxProbeDuration):
 		c.probed, c.isProbing, c.excessTime, c.updatedAt = window, false, 0, now
-		c.rate, c.latency.recentP99s = c.rateBeforeExcess*queueBackoff, c.latency.recentP99s[:0]
+		c.rate, c.latency.recentP99s = max(c.rate, min(c.rateBeforeExcess, c.ceiling)*queueBackoff), c.latency.recentP99s[:0]
 	case c.isProbing:
 	case c.latency.isIdle(now):
 		if c.excessTime = 0; wasLimited {
@@ -102,6 +104,8 @@ func (c *Controller) UpdateRate(now time.Duration, budget proto.Budget, wasLimit
 
 func (c *Controller) followLatency(now, quartile time.Duration, budget proto.Budget, wasLimited bool) {
 	baseline, elapsed := c.latency.getBaseline(), min(now-c.updatedAt, drainTime)
+	// Other nodes copy during a probe, so its p99 must not widen the allowed queue.
+	allowedRise := time.Duration((budget.LatencyFactor - 1) * float64(cmp.Or(baseline.p99, c.probed.p99)))
 	if c.updatedAt = now; now-c.probedAt < probeLifetime {
 		baseline = latencySummary{max(baseline.quartile, c.probed.quartile), max(baseline.p99, c.probed.p99)}
 	}
@@ -109,7 +113,6 @@ func (c *Controller) followLatency(now, quartile time.Duration, budget proto.Bud
 		c.rateBeforeExcess = c.rate
 	}
 	// A standing queue delays every write, so a few samples reveal it long before the p99 does.
-	allowedRise := time.Duration((budget.LatencyFactor - 1) * float64(baseline.p99))
 	switch {
 	case baseline.p99 == 0:
 		c.excessTime = probeDelay
@@ -117,12 +120,12 @@ func (c *Controller) followLatency(now, quartile time.Duration, budget proto.Bud
 		if c.excessTime += elapsed; now-c.backedOffAt >= drainTime {
 			c.rate, c.ceiling, c.backedOffAt = c.rate*queueBackoff, max(c.rate, c.ceiling*ceilingDecay), now
 		}
-	case c.GetP99()-baseline.p99 > allowedRise:
+	case float64(c.GetP99()) > budget.LatencyFactor*float64(baseline.p99):
 		c.excessTime += elapsed / recentWindowCount
 		c.rate *= tailBackoff
 	default:
 		if c.excessTime = max(0, c.excessTime-elapsed); wasLimited {
-			c.rate *= 1 + min(max(growthGain*math.Abs(c.rate/c.ceiling-1), minGrowth), maxGrowth)
+			c.rate *= 1 + min(max(growthGain*(math.Abs(c.rate/c.ceiling-1)-slowZone), minGrowth), maxGrowth)
 		}
 	}
 	c.excessTime = min(c.excessTime, 2*probeDelay)

@@ -62,6 +62,9 @@ type Environment struct {
 	StallTimeout     time.Duration
 	IsolationTimeout time.Duration
 
+	// CatchUpWindow, if positive, lowers the entry bytes in flight to a learner, to leave the link to live writes.
+	CatchUpWindow int64
+
 	// scratch spares an allocation for each stored entry.
 	scratch struct {
 		header proto.LogHeader

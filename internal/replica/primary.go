@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -116,16 +117,21 @@ func (r *Replica) sendEntries(follower *progress, through proto.Decree, maxSize 
 	if entries := r.log.getIntactSlice(follower.sent, through, maxSize); len(entries) > 0 {
 		after := follower.sent
 		follower.sent = entries[len(entries)-1].Decree
-		r.sendPrepare(follower, proto.Prepare{Entries: entries}, r.log.getSize(after, follower.sent))
+		size := r.log.getSize(after, follower.sent)
+		if r.sendPrepare(follower, proto.Prepare{Entries: entries}, size); !follower.awaited {
+			r.env.Tables.ChargeOutbound(size)
+		}
 	}
 }
+
+func (r *Replica) limitWindow(size int64) int64 { return min(size, cmp.Or(r.env.CatchUpWindow, size)) }
 
 func (r *Replica) sendPrepares() {
 	r.primary.reads.startCheck()
 	last := r.log.getLast().Decree
 	for _, follower := range r.primary.followers {
 		if follower.streaming && follower.sent < last {
-			window := int64(learnerWindow)
+			window := r.limitWindow(learnerWindow)
 			if follower.awaited {
 				window = backupWindow
 			}
@@ -169,7 +175,7 @@ func (r *Replica) HandleAck(from proto.NodeID, run proto.RunID, ack *proto.Ack) 
 			r.sendEntries(follower, ack.DamagedThrough, learnerWindow)
 		}
 	}
-	if !follower.awaited && follower.streaming && follower.prepared >= r.log.getBase() && r.log.getSize(follower.prepared, r.committed) < nearlyCurrentSize {
+	if !follower.awaited && follower.streaming && follower.prepared >= r.log.getBase() && r.log.getSize(follower.prepared, r.committed) < r.limitWindow(nearlyCurrentSize) {
 		follower.awaited, follower.offersChanged = true, true
 		follower.advancedAt, follower.awaitedAt = r.env.Now(), r.env.Now()
 	}

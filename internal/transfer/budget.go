@@ -74,6 +74,15 @@ func (m *Manager) TakeLimited() bool {
 	return wasLimited
 }
 
+// GetRequestSize returns the size of a rebuild request at the present rate.
+func (m *Manager) GetRequestSize() int64 { return m.budget.getRequestSize() }
+
+// ChargeInbound counts background bytes that the node received by another path.
+func (m *Manager) ChargeInbound(size int64) { m.chargeBytes(&m.budget.inbound, size, false) }
+
+// ChargeOutbound counts background bytes that the node sent by another path, or read for a scrub.
+func (m *Manager) ChargeOutbound(size int64) { m.chargeBytes(&m.budget.outbound, size, false) }
+
 // ListCopies returns the rebuild bytes that each partition has yet to receive, by partition.
 func (m *Manager) ListCopies() (copies []proto.PartitionBytes) {
 	remaining := map[proto.PartitionID]int64{}

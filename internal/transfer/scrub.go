@@ -207,6 +207,6 @@ func (m *Manager) admitScrubBytes(size int64) bool {
 		return false
 	}
 	m.scrubTime = max(m.scrubTime, now) + time.Duration(size)*time.Second/throttledScrubRate
-	m.chargeBytes(&m.budget.outbound, size, false)
+	m.ChargeOutbound(size)
 	return true
 }
