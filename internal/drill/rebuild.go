@@ -126,7 +126,7 @@ func (d *drill) measureRebuild(ctx context.Context, s *rebuildStep) error {
 	}
 	err = d.runWithTimeout(ctx, func(ctx context.Context) error {
 		return d.admin.WaitForStatus(ctx, func(status *admin.Status) bool {
-			if result.Seconds = time.Since(start).Seconds(); status.Partitions.ReadOnly > 0 {
+			if result.Seconds = time.Since(start).Seconds(); result.WritableSeconds == 0 && status.Partitions.ReadOnly == 0 {
 				result.WritableSeconds = result.Seconds
 			}
 			if result.Seconds >= float64(len(result.Rates))*seriesInterval.Seconds() {
