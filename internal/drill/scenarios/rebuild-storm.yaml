@@ -5,6 +5,7 @@ cluster: {nodes: 15, racks: 5, partitions: 480, settings: {log_size: 32MiB}}
 load: {rate: 8000, keys: 50000}
 timeout: 10m
 steps:
+  - fill: {}
   - preload: {partition_size: 1667KB}
   - checkpoint: {}
   - pause_rebuild: {}
