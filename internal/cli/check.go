@@ -27,6 +27,8 @@ func newCheckCommand() *cobra.Command {
 		Long: `Check the histories of 'salvor load' for lost acknowledged writes, values that nobody wrote, duplicate
 receipts and per-key linearizability. The exit code is 1 if the check fails or is inconclusive.
 
+Only --cluster, and not $SALVOR_CLUSTER, makes new final reads. They need client.pem in the credentials directory.
+
 With --loss-report, losses inside the report are tolerated, and the writes to send again are listed.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error { return runCheck(command, paths, flags) },
@@ -62,6 +64,8 @@ func runCheck(command *cobra.Command, paths []string, flags checkFlags) error {
 			return err
 		}
 		files = append(files, file)
+	} else {
+		command.PrintErrln("Checking the recorded reads only. To detect a later loss, pass --cluster FILE for new final reads.")
 	}
 	operations, err := history.MergeFiles(files, flags.clockSkew)
 	if err != nil {
@@ -114,6 +118,9 @@ func printCheckResult(output io.Writer, result *history.Result) {
 		formatCount(result.KeyCount, "key"), formatCount(result.AcknowledgedWriteCount, "acknowledged write"), result.UnknownWriteCount)
 	fmt.Fprintf(output, "%s, %s, %s without a final read.\n", formatCount(result.LostWriteCount, "lost write"),
 		formatCount(result.ViolationCount, "violation"), formatCount(result.UnverifiedKeyCount, "unverified key"))
+	if result.UnverifiedKeyCount > 0 {
+		fmt.Fprintln(output, "An unverified key may have lost a write. Repeat with --cluster FILE once every partition is readable.")
+	}
 	if result.ToleratedLossCount > 0 {
 		fmt.Fprintf(output, "Lost inside the loss report, and tolerated: %s.\n", formatCount(result.ToleratedLossCount, "write"))
 	}

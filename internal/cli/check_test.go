@@ -30,7 +30,8 @@ func writeHistoryWithRead(t *testing.T, isFinal, value string) string {
 
 func TestCheckExitCodeFollowsTheVerdict(t *testing.T) {
 	requireOutput(t, runCommandLine(t, "check", writeHistoryWithRead(t, "true", "a1.2")), exitDone, "Check passed", "0 unverified keys")
-	requireOutput(t, runCommandLine(t, "check", writeInputFile(t, twoPutsHistory)), exitDone, "1 unverified key")
+	requireOutput(t, runCommandLine(t, "check", writeInputFile(t, twoPutsHistory)), exitDone, "1 unverified key", "Repeat with --cluster")
+	require.Contains(t, runCommandLine(t, "check", writeInputFile(t, twoPutsHistory)).stderr, "recorded reads only")
 	requireOutput(t, runCommandLine(t, "check", writeHistoryWithRead(t, "true", "a1.1")), exitFailed, "lost_write on key parcel:1")
 	requireOutput(t, runCommandLine(t, "check", writeHistoryWithRead(t, "false", "a1.1")), exitFailed, "not_linearizable on key parcel:1")
 	result := runCommandLine(t, "check", "--json", "--timeout=1ns", writeHistoryWithRead(t, "true", "a1.2"))

@@ -27,6 +27,7 @@ func TestInitCreatesCredentialsAndIssueAddsToThem(t *testing.T) {
 	require.Equal(t, exitUsage, runCommandLine(t, "issue", "root", "bob").exitCode)
 	require.Contains(t, runCommandLine(t, "issue", "node", "n3").stderr, "add it first")
 	require.Contains(t, runCommandLine(t, "status", "--credential", credentials.GetFile(cluster, "n0")).stderr, `identifies node "n0"`)
+	require.Contains(t, runCommandLine(t, "status", "--credential", "missing.pem").stderr, credentialVariable)
 
 	require.Contains(t, runCommandLine(t, "issue", "authority").stderr, "file exists")
 	oldDirectory := filepath.Join(t.TempDir(), "old")

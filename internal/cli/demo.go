@@ -21,7 +21,7 @@ func newDemoCommand() *cobra.Command {
 refused, recover, and verify every acknowledged write. No process or file remains afterwards.`,
 		Args: cobra.NoArgs,
 	}
-	pause := addParsedFlag(command, "pause", "reading time before each stage (default 5s)", parseDuration)
+	pause := addParsedFlag(command, "pause", "`DURATION` of the reading time before each stage (default 5s)", parseDuration)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		output := command.OutOrStdout()
 		if isJSON(command) {

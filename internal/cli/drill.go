@@ -27,10 +27,10 @@ The exit code is 1 after any violation, failed step or unmet expectation.
 SCENARIO is a YAML file, or one of: ` + strings.Join(drill.ListBuiltIns(), ", ") + ".",
 		Args: cobra.ExactArgs(1),
 	}
-	nodes := addParsedFlag(command, "nodes", "number of storage nodes (default from the scenario)", parseCount)
-	racks := addParsedFlag(command, "racks", "number of racks (default from the scenario)", parseCount)
-	partitions := addParsedFlag(command, "partitions", "number of partitions (default from the scenario)", parseCount)
-	rate := addParsedFlag(command, "rate", "operations per second (default from the scenario)", parseCount)
+	nodes := addParsedFlag(command, "nodes", "`N` storage nodes (default from the scenario)", parseCount)
+	racks := addParsedFlag(command, "racks", "`R` racks (default from the scenario)", parseCount)
+	partitions := addParsedFlag(command, "partitions", "`P` partitions (default from the scenario)", parseCount)
+	rate := addParsedFlag(command, "rate", "`N` operations per second (default from the scenario)", parseCount)
 	getSeed, getProtocol := addFaultSeedFlag(command), addProtocolFlag(command)
 	throttle := addParsedFlag(command, "throttle", "of a rebuild step: controller, fixed (40 MB/s, scaled) or none (default controller)",
 		newChoiceParser(drill.ThrottleController, drill.ThrottleFixed, drill.ThrottleNone))

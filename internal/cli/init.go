@@ -104,9 +104,11 @@ With --nodes, the file lists that many nodes on consecutive loopback ports, as a
 			fmt.Fprintf(output, "Wrote %s. Keep its ca.key off the servers: it issues every credential.\n", directory)
 			fmt.Fprintf(output, "Copy the cluster file to each machine, with %s, %s and the machine's own NAME.pem in %s beside it.\n",
 				credentials.AuthorityFile, credentials.PasswordDigestsFile, cluster.Credentials)
+			fmt.Fprintln(output, "Operator commands need operator.pem, the Go client needs client.pem, and RESP clients need client.password.")
 			fmt.Fprintln(output, "Then start each process:")
 			fmt.Fprintf(output, "  %s\n", formatCommandLine("meta --name "+cluster.Metas[0].Name+" --data-dir DIR", *path))
 			fmt.Fprintf(output, "  %s\n", formatCommandLine("node --name "+cluster.Nodes[0].Name+" --data-dir DIR", *path))
+			fmt.Fprintf(output, "When all are running:\n  %s\n", formatCommandLine("status", *path))
 		})
 	}
 	return command

@@ -80,7 +80,7 @@ run. Pass the history to 'salvor check'.`,
 }
 
 func addProtocolFlag(command *cobra.Command) (getProtocol func() string) {
-	flag := addParsedFlag(command, "protocol", "client of the load: go or resp (default go)", newChoiceParser(load.ProtocolGo, load.ProtocolRESP))
+	flag := addParsedFlag(command, "protocol", "`PROTOCOL` of the load: go or resp (default go)", newChoiceParser(load.ProtocolGo, load.ProtocolRESP))
 	return func() string { return flag.getOrDefault(load.ProtocolGo) }
 }
 

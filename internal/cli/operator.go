@@ -2,6 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"strings"
 
@@ -33,7 +36,10 @@ func newOperatorCommand(command *cobra.Command, run func(operation) error) *cobr
 			return err
 		}
 		client, err := admin.OpenClient(cluster, cmp.Or(*credentialFile, os.Getenv(credentialVariable)))
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w\nCopy that file to this machine. --%s FILE or %s selects another operator or reader credential",
+				err, credentialFlag, credentialVariable)
+		} else if err != nil {
 			return err
 		}
 		return run(operation{command, arguments, cluster, client})

@@ -28,7 +28,7 @@ var ruleDescriptions = map[string]string{
 var boundDescriptions = map[string]string{
 	"seal":         "the sealed position",
 	"witness":      "the witnesses' recovery point",
-	"decree_limit": "the decree limit; not all of these decrees need have been used",
+	"decree_limit": "the decree limit; the primary may have used few or none of these decrees",
 }
 
 // PrintPartitionDiagnosis prints one partition's drop history, evidence and loss report. The commands that it

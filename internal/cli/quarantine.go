@@ -17,7 +17,7 @@ func newQuarantineCommand() *cobra.Command {
 	command := &cobra.Command{Use: "quarantine", Short: "List or export what recoveries discarded"}
 	command.AddCommand(
 		newQuarantineSubcommand("list", "Print one JSON line for each set of discarded writes", printQuarantineList),
-		newQuarantineSubcommand("export", "Print one JSON line for each discarded write", exportQuarantine),
+		newQuarantineSubcommand("export", "Print one JSON line for each discarded write, once for each node that holds it", exportQuarantine),
 	)
 	return command
 }

@@ -75,6 +75,10 @@ func printNextCommands(output io.Writer, summary *triage.Summary, clusterFile st
 		printCommand(fmt.Sprintf("%d may need an approval; read a loss report", summary.UnprovableCount),
 			fmt.Sprintf("diagnose --partition %d", *summary.UnprovableExample))
 	} else if summary.BlockedCount > 0 {
-		printCommand("Look at one partition", fmt.Sprintf("diagnose --partition %d", summary.Causes[0].Example))
+		purpose := "Look at one partition"
+		if len(summary.Nodes) > 0 {
+			purpose = "If they cannot return, read a loss report"
+		}
+		printCommand(purpose, fmt.Sprintf("diagnose --partition %d", summary.Causes[0].Example))
 	}
 }
