@@ -22,7 +22,8 @@ func (c *Client) CopyDiagnosis(ctx context.Context, leader string, output io.Wri
 	const emptyPrefix = `{"partitions":[]`
 	err = c.streamDiagnosis(ctx, leader, func(document *bufio.Reader) error {
 		prefix, err := document.Peek(len(emptyPrefix))
-		if isEmpty = string(prefix) == emptyPrefix; err == nil {
+		isEmpty = string(prefix) == emptyPrefix
+		if err == nil {
 			_, err = document.WriteTo(output)
 		}
 		return err

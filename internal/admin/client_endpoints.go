@@ -57,7 +57,7 @@ func (c *Client) GetQuarantinePage(ctx context.Context, node, name string, curso
 	return callLeader[QuarantinePage](ctx, c, PathQuarantineExport, Request{Node: node, Name: name, Cursor: cursor})
 }
 
-// Decommission declares nodes gone for good, and returns once that is recorded.
+// Decommission declares nodes permanently lost, and returns once that is recorded.
 func (c *Client) Decommission(ctx context.Context, nodes []string) error {
 	_, err := callLeader[struct{}](ctx, c, PathDecommission, Request{Nodes: nodes})
 	return err

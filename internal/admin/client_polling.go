@@ -54,7 +54,9 @@ func (c *Client) Scrub(ctx context.Context, progress func(*TaskState)) (*TaskSta
 	return runTask(ctx, c.PollScrub, progress)
 }
 
-func runTask(ctx context.Context, pollTask func(context.Context, uint64) (*TaskState, error), progress func(*TaskState)) (*TaskState, error) {
+func runTask(
+	ctx context.Context, pollTask func(context.Context, uint64) (*TaskState, error), progress func(*TaskState),
+) (*TaskState, error) {
 	taskID, lastState := rand.Uint64()|1, &TaskState{}
 	// Each poll reaches every node, so the interval grows.
 	for interval := pollInterval; ; interval = min(interval*3/2, time.Second) {

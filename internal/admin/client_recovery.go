@@ -23,16 +23,22 @@ func (c *Client) RecoverAll(ctx context.Context, wait time.Duration, progress fu
 }
 
 // RecoverPartition is RecoverAll for one partition.
-func (c *Client) RecoverPartition(ctx context.Context, partition proto.PartitionID, wait time.Duration, progress func(*Recovery)) (*Recovery, error) {
+func (c *Client) RecoverPartition(
+	ctx context.Context, partition proto.PartitionID, wait time.Duration, progress func(*Recovery),
+) (*Recovery, error) {
 	return c.followRecovery(ctx, &partition, &Recovery{}, wait, progress)
 }
 
 // FollowApproval continues from the answer of Approve as RecoverPartition does.
-func (c *Client) FollowApproval(ctx context.Context, partition proto.PartitionID, answer *Recovery, wait time.Duration, progress func(*Recovery)) (*Recovery, error) {
+func (c *Client) FollowApproval(
+	ctx context.Context, partition proto.PartitionID, answer *Recovery, wait time.Duration, progress func(*Recovery),
+) (*Recovery, error) {
 	return c.followRecovery(ctx, &partition, answer, wait, progress)
 }
 
-func (c *Client) followRecovery(ctx context.Context, partition *proto.PartitionID, total *Recovery, wait time.Duration, progress func(*Recovery)) (*Recovery, error) {
+func (c *Client) followRecovery(
+	ctx context.Context, partition *proto.PartitionID, total *Recovery, wait time.Duration, progress func(*Recovery),
+) (*Recovery, error) {
 	waitDeadline := time.Now().Add(wait)
 	lastAdvance := waitDeadline
 	// Only a new extreme counts as an advance, so partitions that alternate between states cannot extend the loop.

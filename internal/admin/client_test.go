@@ -22,7 +22,9 @@ func newTestClient(t *testing.T, handlers ...http.HandlerFunc) *Client {
 	for index, handler := range handlers {
 		server := httptest.NewServer(handler)
 		t.Cleanup(server.Close)
-		cluster.Metas = append(cluster.Metas, config.Meta{Name: "m" + string(rune('0'+index)), AdminAddress: server.Listener.Addr().String()})
+		cluster.Metas = append(cluster.Metas, config.Meta{
+			Name: "m" + string(rune('0'+index)), AdminAddress: server.Listener.Addr().String(),
+		})
 	}
 	return NewClient(cluster)
 }
@@ -61,7 +63,9 @@ func TestNoLeaderErrorDescribesEachMember(t *testing.T) {
 	client.ElectionTimeout, client.RequestTimeout = 0, time.Second
 	_, err := client.GetPartitions(t.Context())
 	require.ErrorIs(t, err, ErrNoLeader)
-	require.Regexp(t, `(?s)2 of the 3 members.*m0 at .*: no answer within 1s.*m1 at .*: not the leader \(it follows m0\).*m2 at .*HTTP status 404`, err.Error())
+	require.Regexp(t,
+		`(?s)2 of the 3 members.*m0 at .*: no answer within 1s.*m1 at .*: not the leader \(it follows m0\).*m2 at .*HTTP status 404`,
+		err.Error())
 }
 
 func TestRefusalIsFinal(t *testing.T) {
@@ -89,7 +93,9 @@ func TestRecoverAllMergesAnswersAcrossALeaderOutage(t *testing.T) {
 	))
 	client.ElectionTimeout = 0
 	var recoveredCounts []int
-	recovery, err := client.RecoverAll(t.Context(), time.Hour, func(r *Recovery) { recoveredCounts = append(recoveredCounts, len(r.Recovered)) })
+	recovery, err := client.RecoverAll(t.Context(), time.Hour, func(r *Recovery) {
+		recoveredCounts = append(recoveredCounts, len(r.Recovered))
+	})
 	require.NoError(t, err)
 	require.Equal(t, []int{2, 1, 2, 3}, recoveredCounts)
 	require.Equal(t, &Recovery{Recovered: []Recovered{{ID: 1, RecoveryPoint: Point{Decree: 9}}, {ID: 2}, {ID: 3}}}, recovery)

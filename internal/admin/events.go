@@ -74,7 +74,9 @@ func (c *Client) ListEvents(ctx context.Context, since time.Time) (*EventPage, e
 		if err != nil {
 			return nil, err
 		}
-		all.Groups, all.Approvals, all.NextPartition = append(all.Groups, page.Groups...), append(all.Approvals, page.Approvals...), page.NextPartition
+		all.Groups = append(all.Groups, page.Groups...)
+		all.Approvals = append(all.Approvals, page.Approvals...)
+		all.NextPartition = page.NextPartition
 	}
 	return all, nil
 }

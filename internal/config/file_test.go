@@ -114,7 +114,8 @@ func TestSaveThenLoadIsIdentity(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "cluster.yaml")
 	rapid.Check(t, func(t *rapid.T) {
 		cluster := newLoopbackCluster(rapid.IntRange(3, 20).Draw(t, "nodeCount"))
-		names := rapid.OneOf(rapid.StringMatching(`[A-Za-z0-9][A-Za-z0-9._-]{0,8}`), rapid.SampledFrom([]string{"null", "no", "1e3", "010"}))
+		names := rapid.OneOf(rapid.StringMatching(`[A-Za-z0-9][A-Za-z0-9._-]{0,8}`),
+			rapid.SampledFrom([]string{"null", "no", "1e3", "010"}))
 		cluster.ID, cluster.Nodes[0].Rack = names.Draw(t, "id"), names.Draw(t, "rack")
 		cluster.Settings = cluster.Settings.ApplyOverrides(Settings{
 			ReplaceAfter: time.Duration(rapid.Int64Min(0).Draw(t, "replaceAfter")),

@@ -53,7 +53,8 @@ func newNodeError(node *yaml.Node, format string, arguments ...any) *fieldError 
 }
 
 func (d *decoder) decodeValue(node *yaml.Node, value reflect.Value, depth int) *fieldError {
-	if d.valueCount++; d.valueCount > maxValueCount || depth > maxDepth {
+	d.valueCount++
+	if d.valueCount > maxValueCount || depth > maxDepth {
 		return newNodeError(node, "the document exceeds %d values or %d levels", maxValueCount, maxDepth)
 	}
 	if node.Kind == yaml.AliasNode {

@@ -63,7 +63,9 @@ func (i *instance) admitPreVote(request *raft.RequestPreVoteRequest) bool {
 
 // RequestPreVote retries until the peer grants the pre-vote or the campaign ends. The peer may be
 // starting, or may notice the loss of the leader slightly later.
-func (t transport) RequestPreVote(id raft.ServerID, peer raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
+func (t transport) RequestPreVote(
+	id raft.ServerID, peer raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse,
+) error {
 	i := t.instance
 	<-i.started
 	ctx, cancel := context.WithTimeout(i.ctx, 2*electionTimeout)
@@ -92,7 +94,9 @@ func (m *Member) handOver() {
 	if current.count(hasJoined) < m.quorumSize {
 		return
 	}
-	successor := slices.MaxFunc(m.peers, func(a, b string) int { return comparePositions(current.answers[a].Last, current.answers[b].Last) })
+	successor := slices.MaxFunc(m.peers, func(a, b string) int {
+		return comparePositions(current.answers[a].Last, current.answers[b].Last)
+	})
 	request := &raft.TimeoutNowRequest{RPCHeader: newHeader(m.config.Name)}
 	if err := m.newNetwork(ctx, nil).TimeoutNow("", raft.ServerAddress(successor), request, &raft.TimeoutNowResponse{}); err != nil {
 		m.config.Logger.Debug("leadership handover failed", "successor", successor, "error", err)

@@ -61,7 +61,9 @@ func (r scanResult) isDamaged() bool { return uint64(len(r.payloads)) < r.header
 
 // writeFrameFile atomically replaces a file with one frame for each payload.
 func writeFrameFile(fileSystem vfs.FS, name string, base, last position, payloads [][]byte) (frameFile, error) {
-	f := frameFile{name: name, header: fileHeader{Version: formatVersion, Salt: rand.Uint64(), Base: base, Last: last}, size: firstFrameOffset}
+	f := frameFile{
+		name: name, header: fileHeader{Version: formatVersion, Salt: rand.Uint64(), Base: base, Last: last}, size: firstFrameOffset,
+	}
 	capacity := f.size
 	for _, payload := range payloads {
 		capacity += copyCount * getFrameSize(uint64(len(payload)))

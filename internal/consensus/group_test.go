@@ -246,7 +246,9 @@ func (g *testGroup) commit(command string) string {
 		if !isApplied() { // the proposal of an ended term may have been committed
 			leader.Propose(term, []byte(command))
 		}
-		waitUntil(g.t, "the proposal is applied or its term ends", func() bool { return isApplied() || leader.machine.getLeaderTerm() != term })
+		waitUntil(g.t, "the proposal is applied or its term ends", func() bool {
+			return isApplied() || leader.machine.getLeaderTerm() != term
+		})
 		if isApplied() {
 			return leader.config.Name
 		}

@@ -25,7 +25,8 @@ func TestGrownGroupKeepsAnEntryThatOnlyTheOldQuorumHeld(t *testing.T) {
 	g.kill("m0", "m1")
 	g.commit("without the old quorum")
 	g.waitForConvergence()
-	require.Equal(t, []string{"first", onlyOnTwoMembers, "with five members", "without the old quorum"}, g.getProcess("m4").machine.getCommands())
+	require.Equal(t, []string{"first", onlyOnTwoMembers, "with five members", "without the old quorum"},
+		g.getProcess("m4").machine.getCommands())
 }
 
 func TestOldQuorumServesAloneUntilItsMembersRestart(t *testing.T) {

@@ -87,7 +87,8 @@ func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
 
 func (m *Member) createGreeting(peer string) greeting {
 	return greeting{
-		Version: protocolVersion, ClusterID: m.config.ClusterID, Name: m.config.Name, Members: m.config.Members, RecordedRun: m.state.get().PeerRuns[peer],
+		Version: protocolVersion, ClusterID: m.config.ClusterID, Name: m.config.Name,
+		Members: m.config.Members, RecordedRun: m.state.get().PeerRuns[peer],
 	}
 }
 
@@ -95,11 +96,13 @@ func (m *Member) createGreeting(peer string) greeting {
 // member's resulting status.
 func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 	if received.Version != protocolVersion || received.ClusterID != m.config.ClusterID || !slices.Contains(m.peers, received.Name) {
-		return peerStatus{}, fmt.Errorf("member %q of cluster %q with protocol version %d is not a peer in cluster %q with protocol version %d",
+		return peerStatus{}, fmt.Errorf(
+			"member %q of cluster %q with protocol version %d is not a peer in cluster %q with protocol version %d",
 			received.Name, received.ClusterID, received.Version, m.config.ClusterID, protocolVersion)
 	}
 	if !slices.Equal(received.Members, m.config.Members) {
-		return peerStatus{}, fmt.Errorf("member %q was started with members %q, and member %q with %q", received.Name, received.Members, m.config.Name, m.config.Members)
+		return peerStatus{}, fmt.Errorf("member %q was started with members %q, and member %q with %q",
+			received.Name, received.Members, m.config.Name, m.config.Members)
 	}
 	recorded := received.RecordedRun
 	var isContradicted bool
@@ -116,13 +119,14 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 		return peerStatus{}, err
 	}
 	if isContradicted {
-		m.config.Logger.Warn("the data directory was wiped or restored: a peer knows a run that it lacks", "peer", received.Name, "run", recorded.Sequence)
+		m.config.Logger.Warn("the data directory was wiped or restored: a peer knows a run that it lacks",
+			"peer", received.Name, "run", recorded.Sequence)
 	}
 	hasJoined := m.hasJoined.Load()
 	state := m.state.get()
 	if hasJoined && state.Disk != diskValid {
-		err := fmt.Errorf("member %q took part with an old data directory: member %q knows its run %d, which the directory lacks; restart the member to catch up",
-			m.config.Name, received.Name, recorded.Sequence)
+		err := fmt.Errorf("member %q took part with an old data directory: member %q knows its run %d, which the directory lacks; "+
+			"restart the member to catch up", m.config.Name, received.Name, recorded.Sequence)
 		m.cancel(err)
 		return peerStatus{}, err
 	}

@@ -105,7 +105,8 @@ func (i *instance) checkFloor() {
 		})
 	case i.GetLeader() == "":
 		i.warnings.Do(func() {
-			i.config.Logger.Warn("no metadata leader: this member has lost entries that may be committed, and waits for a member that holds them",
+			i.config.Logger.Warn(
+				"no metadata leader: this member has lost entries that may be committed, and waits for a member that holds them",
 				"last_index", i.log.getLast().Index, "required_term", floor.Term, "required_index", floor.Index)
 		})
 	}

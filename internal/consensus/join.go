@@ -95,7 +95,8 @@ func (m *Member) join() bool {
 		}
 		if time.Since(start) > pollTimeout/2 && m.ctx.Err() == nil {
 			m.warnings.Do(func() {
-				m.config.Logger.Warn("cannot join the metadata group: "+reason, "disk", m.state.get().Disk, "peers", m.describePoll(current))
+				m.config.Logger.Warn("cannot join the metadata group: "+reason,
+					"disk", m.state.get().Disk, "peers", m.describePoll(current))
 			})
 		}
 		return false

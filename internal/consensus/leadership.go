@@ -48,7 +48,9 @@ func (i *instance) watchLeadership(notifications <-chan bool) {
 // startLeadership reads the term after the election. If another member already leads that term, the
 // result never becomes active, because no marker of that term names this member.
 func (i *instance) startLeadership() {
-	l := &leadership{term: i.raft.CurrentTerm(), proposals: make(chan []byte, maxQueuedProposals), acknowledged: make([]uint64, len(i.peers))}
+	l := &leadership{
+		term: i.raft.CurrentTerm(), proposals: make(chan []byte, maxQueuedProposals), acknowledged: make([]uint64, len(i.peers)),
+	}
 	l.ctx, l.cancel = context.WithCancelCause(i.ctx)
 	l.changed = sync.NewCond(&l.mutex)
 	context.AfterFunc(l.ctx, func() {

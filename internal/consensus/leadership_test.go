@@ -64,7 +64,9 @@ func TestResponsesInFlightDoNotConfirmLeadership(t *testing.T) {
 
 	links.responseGate.Lock()
 	go leader.ConfirmLeadership(term)
-	waitUntil(t, "responses to both kinds of heartbeat are held", func() bool { return links.heldCount.Load() >= 4 || active.ctx.Err() != nil })
+	waitUntil(t, "responses to both kinds of heartbeat are held", func() bool {
+		return links.heldCount.Load() >= 4 || active.ctx.Err() != nil
+	})
 	links.dropsRequests.Store(true)
 	requestCount, results := getRequestCount(), make(chan bool, 1)
 	go func() { results <- leader.ConfirmLeadership(term) }()

@@ -76,7 +76,9 @@ func (s *logStore) reset(base position) {
 	s.base = base
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.entries = []*raft.Log{{Term: base.Term, Index: base.Index, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(s.state.configuration)}}
+	s.entries = []*raft.Log{
+		{Term: base.Term, Index: base.Index, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(s.state.configuration)},
+	}
 }
 
 func (s *logStore) closeFile() {

@@ -124,7 +124,9 @@ func (g *testGroup) compactPast(name string) {
 	g.commit("in the snapshot")
 	for _, other := range g.getOthers(name) {
 		process := g.getProcess(other)
-		waitUntil(g.t, other+" has applied the command", func() bool { return slices.Contains(process.machine.getCommands(), "in the snapshot") })
+		waitUntil(g.t, other+" has applied the command", func() bool {
+			return slices.Contains(process.machine.getCommands(), "in the snapshot")
+		})
 		g.takeSnapshot(other)
 	}
 	g.kill(g.getOthers(name)...) // a restart drops the trailing entries

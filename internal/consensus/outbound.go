@@ -58,7 +58,9 @@ func (t transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raf
 }
 
 // AppendEntries may shorten request, from which the library reads the follower's progress afterwards.
-func (t transport) AppendEntries(id raft.ServerID, peer raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+func (t transport) AppendEntries(
+	id raft.ServerID, peer raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
+) error {
 	if request.PrevLogEntry == 0 && len(request.Entries) == 0 {
 		select {
 		case <-time.After(heartbeatInterval - time.Since(t.instance.startTime)%heartbeatInterval):
@@ -68,7 +70,8 @@ func (t transport) AppendEntries(id raft.ServerID, peer raft.ServerAddress, requ
 	}
 	size := 0
 	for index, entry := range request.Entries {
-		if size += len(entry.Data); size > maxAppendBytes && index > 0 {
+		size += len(entry.Data)
+		if size > maxAppendBytes && index > 0 {
 			request.Entries = request.Entries[:index]
 			break
 		}
@@ -77,15 +80,23 @@ func (t transport) AppendEntries(id raft.ServerID, peer raft.ServerAddress, requ
 	request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
 	fragmented := *request
 	fragmented.Entries = splitEntries(request.Entries)
-	return t.instance.retryInRole(raft.Leader, request.Term, func() error { return t.Transport.AppendEntries(id, peer, &fragmented, response) })
+	return t.instance.retryInRole(raft.Leader, request.Term, func() error {
+		return t.Transport.AppendEntries(id, peer, &fragmented, response)
+	})
 }
 
-func (t transport) RequestVote(id raft.ServerID, peer raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) error {
-	return t.instance.retryInRole(raft.Candidate, request.Term, func() error { return t.Transport.RequestVote(id, peer, request, response) })
+func (t transport) RequestVote(
+	id raft.ServerID, peer raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse,
+) error {
+	return t.instance.retryInRole(raft.Candidate, request.Term, func() error {
+		return t.Transport.RequestVote(id, peer, request, response)
+	})
 }
 
 // InstallSnapshot can read data only once, so it first waits until the peer is reachable.
-func (t transport) InstallSnapshot(id raft.ServerID, peer raft.ServerAddress, request *raft.InstallSnapshotRequest, response *raft.InstallSnapshotResponse, data io.Reader) error {
+func (t transport) InstallSnapshot(
+	id raft.ServerID, peer raft.ServerAddress, request *raft.InstallSnapshotRequest, response *raft.InstallSnapshotResponse, data io.Reader,
+) error {
 	err := t.instance.retryInRole(raft.Leader, request.Term, func() error {
 		_, err := t.instance.sendHeartbeat(string(peer), request.Term)
 		return err

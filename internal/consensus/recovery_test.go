@@ -210,10 +210,13 @@ func TestWipedMemberVotesNeitherAgainNorBeforeItHasCaughtUp(t *testing.T) {
 	g.start(wiped)
 	g.waitForConvergence()
 	process := g.getProcess(wiped)
-	request := &raft.RequestVoteRequest{RPCHeader: newHeader(candidate), Term: term, LastLogTerm: term, LastLogIndex: 100, LeadershipTransfer: true}
+	request := &raft.RequestVoteRequest{
+		RPCHeader: newHeader(candidate), Term: term, LastLogTerm: term, LastLogIndex: 100, LeadershipTransfer: true,
+	}
 	requestVote := func() bool {
 		var response raft.RequestVoteResponse
-		require.NoError(t, g.getProcess(candidate).newNetwork(t.Context(), nil).RequestVote("", raft.ServerAddress(wiped), request, &response))
+		require.NoError(t, g.getProcess(candidate).newNetwork(t.Context(), nil).RequestVote("",
+			raft.ServerAddress(wiped), request, &response))
 		return response.Granted
 	}
 	require.False(t, requestVote())
@@ -321,7 +324,9 @@ func (g *testGroup) injectFault(random *rand.Rand) {
 	case 1:
 		g.cutPower(random.Uint64(), g.names...)
 		for _, name := range g.names {
-			_, err := g.disks[name].Corrupt(fault.Corruption{Sectors: 1, Mode: fault.Modes[random.IntN(len(fault.Modes))], Seed: random.Uint64()})
+			_, err := g.disks[name].Corrupt(fault.Corruption{
+				Sectors: 1, Mode: fault.Modes[random.IntN(len(fault.Modes))], Seed: random.Uint64(),
+			})
 			require.NoError(g.t, err)
 		}
 		g.start(g.getOthers(target)...)

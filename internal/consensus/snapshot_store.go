@@ -94,7 +94,9 @@ func (s *snapshotStore) Open(string) (*raft.SnapshotMeta, io.ReadCloser, error) 
 	return s.describe(value), io.NopCloser(bytes.NewReader(value.data)), nil
 }
 
-func (s *snapshotStore) Create(_ raft.SnapshotVersion, index, term uint64, _ raft.Configuration, _ uint64, _ raft.Transport) (raft.SnapshotSink, error) {
+func (s *snapshotStore) Create(
+	_ raft.SnapshotVersion, index, term uint64, _ raft.Configuration, _ uint64, _ raft.Transport,
+) (raft.SnapshotSink, error) {
 	return &snapshotSink{store: s, position: position{Term: term, Index: index}}, nil
 }
 

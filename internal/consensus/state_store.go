@@ -114,11 +114,14 @@ func openStateStore(config Config, fail func(error)) (*stateStore, error) {
 		return nil, fmt.Errorf("the data directory belongs to member %q of cluster %q, not to member %q of cluster %q",
 			state.Name, state.ClusterID, config.Name, config.ClusterID)
 	case !canAdoptMembers(state.Members, config.Members):
-		return nil, fmt.Errorf("the data directory belongs to members %q, not %q; the only permitted change adds two members to three", state.Members, config.Members)
+		return nil, fmt.Errorf("the data directory belongs to members %q, not %q; the only permitted change adds two members to three",
+			state.Members, config.Members)
 	}
 	store := &stateStore{fileSystem: config.FS, fail: fail}
 	for _, name := range config.Members {
-		store.configuration.Servers = append(store.configuration.Servers, raft.Server{ID: raft.ServerID(name), Address: raft.ServerAddress(name)})
+		store.configuration.Servers = append(store.configuration.Servers, raft.Server{
+			ID: raft.ServerID(name), Address: raft.ServerAddress(name),
+		})
 	}
 	store.term.Store(state.Term)
 	store.saved.Store(&state)

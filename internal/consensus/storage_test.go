@@ -72,7 +72,9 @@ func (m *storageModel) mutate(t *rapid.T) ([]*raft.Log, error) {
 	first := last + 1 - rapid.Uint64Range(0, last-base).Draw(t, "overwriteCount")
 	expected := slices.Clone(m.entries[:first-2])
 	for offset, size := range rapid.SliceOfN(rapid.IntRange(0, 9000), 1, 3).Draw(t, "sizes") {
-		expected = append(expected, &raft.Log{Term: m.term, Index: first + uint64(offset), Data: bytes.Repeat([]byte{byte(m.term)}, size), Extensions: []byte{1}})
+		expected = append(expected, &raft.Log{
+			Term: m.term, Index: first + uint64(offset), Data: bytes.Repeat([]byte{byte(m.term)}, size), Extensions: []byte{1},
+		})
 	}
 	if first <= last {
 		require.NoError(t, m.log.DeleteRange(first, last))
@@ -104,7 +106,9 @@ func (m *storageModel) cutPower(t *rapid.T) {
 }
 
 func (m *storageModel) corrupt(t *rapid.T, sectorCount int) {
-	_, err := m.disk.Corrupt(fault.Corruption{Sectors: sectorCount, Mode: rapid.SampledFrom(fault.Modes).Draw(t, "mode"), Seed: rapid.Uint64().Draw(t, "seed")})
+	_, err := m.disk.Corrupt(fault.Corruption{
+		Sectors: sectorCount, Mode: rapid.SampledFrom(fault.Modes).Draw(t, "mode"), Seed: rapid.Uint64().Draw(t, "seed"),
+	})
 	require.NoError(t, err)
 }
 

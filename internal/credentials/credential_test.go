@@ -79,7 +79,8 @@ func FuzzPasswordDigests(f *testing.F) {
 	f.Add("abc")
 	f.Add("")
 	f.Fuzz(func(t *testing.T, text string) {
-		require.NoError(t, os.WriteFile(filepath.Join(cluster.GetCredentialsDirectory(), credentials.PasswordDigestsFile), []byte(text), 0o644))
+		require.NoError(t, os.WriteFile(filepath.Join(cluster.GetCredentialsDirectory(), credentials.PasswordDigestsFile),
+			[]byte(text), 0o644))
 		if node, err := credentials.LoadProcess(cluster, "n0", credentials.RoleNode); err == nil {
 			require.False(t, node.AcceptsPassword([]byte(text)))
 		} else {

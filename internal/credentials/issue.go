@@ -145,7 +145,8 @@ func signCertificate(template *x509.Certificate, authority *tls.Certificate) (ce
 		return nil, nil, err
 	}
 	key, err = x509.MarshalPKCS8PrivateKey(privateKey)
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), err
+	certificateBlock, keyBlock := &pem.Block{Type: "CERTIFICATE", Bytes: certificate}, &pem.Block{Type: "PRIVATE KEY", Bytes: key}
+	return pem.EncodeToMemory(certificateBlock), pem.EncodeToMemory(keyBlock), err
 }
 
 func writeNewFile(path string, data []byte, mode os.FileMode) error {

@@ -177,7 +177,9 @@ func TestTableBlockAssignments(t *testing.T) {
 			blockKeys[item] = c.listBlockKeys(file, int64(block), valueSize)
 			require.NotEmpty(t, blockKeys[item])
 		}
-		lostItems := c.applyAssignment(assignment, func(_ *sim.Node, item int) []fault.Sector { return c.listBlockSectors(file, int64(blocks[item])) })
+		lostItems := c.applyAssignment(assignment, func(_ *sim.Node, item int) []fault.Sector {
+			return c.listBlockSectors(file, int64(blocks[item]))
+		})
 		if len(lostItems) == 0 {
 			c.requireRecovery()
 			return outcomeRecovered

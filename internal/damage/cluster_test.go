@@ -42,7 +42,9 @@ func startCluster(t *testing.T, options sim.Options) *testCluster {
 	if *printsTrace {
 		options.Trace = func(line string) { t.Log(line) }
 	}
-	c := &testCluster{Cluster: sim.NewCluster(options), t: t, random: rand.New(rand.NewPCG(options.Seed, 1)), latest: make(map[string]*sim.Call)}
+	c := &testCluster{
+		Cluster: sim.NewCluster(options), t: t, random: rand.New(rand.NewPCG(options.Seed, 1)), latest: make(map[string]*sim.Call),
+	}
 	t.Cleanup(c.Close)
 	c.SetValueSize(valueSize)
 	c.waitUntilHealthy()

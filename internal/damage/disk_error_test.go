@@ -108,7 +108,8 @@ func TestFullDiskLeavesTheWriteSetAndRejoins(t *testing.T) {
 		} else {
 			r.waitUntilExcluded(victim)
 		}
-		if r.Run(time.Second); writeSetSize == proto.ReplicaCount {
+		r.Run(time.Second)
+		if writeSetSize == proto.ReplicaCount {
 			r.runWrites(1100 * time.Millisecond)
 		}
 		require.NoError(t, victim.ExitErr)

@@ -50,7 +50,8 @@ func (c *testCluster) findLogSectors(target *sim.Node, write *sim.Call, size int
 		content, err := vfs.ReadFile(fileSystem, "log/"+name)
 		require.NoError(c.t, err)
 		// A sector boundary can split only one of the two words.
-		if offset := max(bytes.Index(content, value[wordSize:2*wordSize]), bytes.Index(content, value[2*wordSize:3*wordSize])); offset >= 0 {
+		offset := max(bytes.Index(content, value[wordSize:2*wordSize]), bytes.Index(content, value[2*wordSize:3*wordSize]))
+		if offset >= 0 {
 			found = append(found, fault.Sector{File: "log/" + name, Offset: int64(offset - offset%vfs.SectorSize)})
 		}
 	}

@@ -43,7 +43,9 @@ func TestInspectionMatchesTheStartedNodes(t *testing.T) {
 		var inputs []inspect.Input
 		for _, target := range c.Nodes {
 			c.stopNode(target, restartKinds[1+c.random.IntN(3)])
-			_, err := target.Disk.Corrupt(fault.Corruption{Sectors: 1 << c.random.IntN(5), Mode: fault.Modes[c.random.IntN(3)], Files: "log", Seed: c.random.Uint64()})
+			_, err := target.Disk.Corrupt(fault.Corruption{
+				Sectors: 1 << c.random.IntN(5), Mode: fault.Modes[c.random.IntN(3)], Files: "log", Seed: c.random.Uint64(),
+			})
 			require.NoError(t, err)
 			inputs = append(inputs, inspect.Input{Path: fmt.Sprint(target.ID), Inspection: c.inspectNode(target)})
 		}
@@ -62,7 +64,8 @@ func TestInspectionMatchesTheStartedNodes(t *testing.T) {
 				for _, replica := range input.Replicas {
 					if answer := answers[[2]int{nodeIndex, int(provisional.ID)}]; replica.Evidence.Partition == provisional.ID {
 						answer.Epoch, answer.Member.Node = 0, 0
-						require.Equal(t, proto.Append(nil, &replica.Evidence), proto.Append(nil, &answer), "n%d: %+v, %+v", nodeIndex, replica.Evidence, answer)
+						require.Equal(t, proto.Append(nil, &replica.Evidence),
+							proto.Append(nil, &answer), "n%d: %+v, %+v", nodeIndex, replica.Evidence, answer)
 					}
 				}
 			}
@@ -72,7 +75,9 @@ func TestInspectionMatchesTheStartedNodes(t *testing.T) {
 				continue
 			}
 			require.Equal(t, diagnosis.Survivors, provisional.Survivors)
-			require.Equal(t, []any{diagnosis.Verdict, diagnosis.Rule, diagnosis.RecoveryPoint}, []any{provisional.Verdict, provisional.Rule, provisional.RecoveryPoint})
+			require.Equal(t, []any{diagnosis.Verdict, diagnosis.Rule, diagnosis.RecoveryPoint}, []any{
+				provisional.Verdict, provisional.Rule, provisional.RecoveryPoint,
+			})
 			if diagnosis.Loss != nil {
 				require.Equal(t, diagnosis.Loss.Token, provisional.Loss.Token)
 				outcome = diagnosis.Verdict

@@ -152,7 +152,8 @@ func (r *lossRun) compareWithReceipts(loss *admin.Loss) (measured lossMeasuremen
 		require.Zero(r.t, value)
 		require.True(r.t, isReported, "%s at decree %d is lost outside %+v", write.Key, decree, loss)
 		if sentAt, answeredAt := write.GetWallTimes(); !isBlockLoss {
-			require.False(r.t, answeredAt.Before(loss.FromTime) || sentAt.After(loss.ToTime), "the write at %v is outside the time window of %+v", sentAt, loss)
+			require.False(r.t, answeredAt.Before(loss.FromTime) || sentAt.After(loss.ToTime),
+				"the write at %v is outside the time window of %+v", sentAt, loss)
 		}
 	}
 	return measured
@@ -163,11 +164,12 @@ func TestLossReportsCoverEveryLostWrite(t *testing.T) {
 	measurements := make(map[string][]lossMeasurement)
 	runSweep(t, 1000, 12, func(t *testing.T, index int) string {
 		scenario := lossScenarios[index%len(lossScenarios)]
-		r := &lossRun{writeRate: meanWriteRate, testCluster: startCluster(t, sim.Options{Seed: uint64(index), Configure: func(settings *config.Settings) {
-			// The product's timeouts set the lead of the decree limit.
-			settings.IsolationTimeout, settings.MemoryTableSize = config.DefaultSettings().IsolationTimeout, 16<<20
-			settings.LogSize = 2 << 20
-		}})}
+		r := &lossRun{writeRate: meanWriteRate,
+			testCluster: startCluster(t, sim.Options{Seed: uint64(index), Configure: func(settings *config.Settings) {
+				// The product's timeouts set the lead of the decree limit.
+				settings.IsolationTimeout, settings.MemoryTableSize = config.DefaultSettings().IsolationTimeout, 16<<20
+				settings.LogSize = 2 << 20
+			}})}
 		if r.random.IntN(10) == 0 {
 			r.writeRate *= hotRateFactor
 		}
@@ -179,7 +181,8 @@ func TestLossReportsCoverEveryLostWrite(t *testing.T) {
 		scenario.inject(r)
 		r.isStopped = true
 		r.startAll()
-		if r.Run(2 * time.Second); scenario.source == "block" {
+		r.Run(2 * time.Second)
+		if scenario.source == "block" {
 			r.runTask(proto.TaskScrub)
 		}
 		loss := r.diagnose(0).Loss
@@ -197,9 +200,11 @@ func TestLossReportsCoverEveryLostWrite(t *testing.T) {
 	for _, source := range slices.Sorted(maps.Keys(measurements)) {
 		var lostCounts, excessCounts []int
 		for _, measured := range measurements[source] {
-			lostCounts, excessCounts = append(lostCounts, measured.lostCount), append(excessCounts, measured.reportedCount-measured.lostCount)
+			lostCounts = append(lostCounts, measured.lostCount)
+			excessCounts = append(excessCounts, measured.reportedCount-measured.lostCount)
 		}
-		t.Logf("%s, as min/median/p99/max: lost %v, reported and not lost %v", source, computeQuantiles(lostCounts), computeQuantiles(excessCounts))
+		t.Logf("%s, as min/median/p99/max: lost %v, reported and not lost %v",
+			source, computeQuantiles(lostCounts), computeQuantiles(excessCounts))
 	}
 }
 

@@ -99,7 +99,8 @@ func TestEverySectorIsRepaired(t *testing.T) {
 				}
 			}
 		}
-		t.Logf("n%d has the roles %d and %d, and the sectors %v", target.ID, target.GetReplica(0).GetRole(), target.GetReplica(1).GetRole(), sectorCounts)
+		t.Logf("n%d has the roles %d and %d, and the sectors %v",
+			target.ID, target.GetReplica(0).GetRole(), target.GetReplica(1).GetRole(), sectorCounts)
 		for _, kind := range []string{"identity", "segment", "side with values", "table", "quarantine"} {
 			require.Positive(t, sectorCounts[kind], "%s of n%d", kind, target.ID)
 		}
@@ -125,8 +126,10 @@ func (c *testCluster) runSectorCase(test sectorCase) (outcome string) {
 		require.False(t, inspection.Log.UnidentifiedLoss)
 		require.Len(t, inspection.Replicas, c.Config.Partitions)
 		for partition, replica := range inspection.Replicas {
-			require.True(t, owners[partition] || !hasDamagedEntries(replica) && len(replica.BadTables) == 0, "partition %d is affected", partition)
-			require.Equal(t, c.Nodes[(target.ID+1)%3].GetReplica(proto.PartitionID(partition)).GetCommitted(), replica.Evidence.GetPrepared())
+			require.True(t, owners[partition] || !hasDamagedEntries(replica) && len(replica.BadTables) == 0,
+				"partition %d is affected", partition)
+			require.Equal(t, c.Nodes[(target.ID+1)%3].GetReplica(proto.PartitionID(partition)).GetCommitted(),
+				replica.Evidence.GetPrepared())
 			require.Equal(t, test.restart != "power cut", replica.Evidence.Tail == proto.TailVerified)
 		}
 		c.startAll()
@@ -164,9 +167,10 @@ func (c *testCluster) listOwners(target *sim.Node, sector fault.Sector) []bool {
 	const margin = 128 // A value that ends in the sector has a whole word within this distance.
 	content, owners := c.readSector(target, sector, margin), make([]bool, c.Config.Partitions)
 	for partition := range owners {
-		owners[partition] = strings.HasPrefix(sector.File, fmt.Sprintf("tables/%d-", partition)) || slices.ContainsFunc(c.listKeys(), func(key string) bool {
-			return int(c.latest[key].Partition) == partition && containsValue(content, c.latest[key], valueSize)
-		})
+		owners[partition] = strings.HasPrefix(sector.File, fmt.Sprintf("tables/%d-", partition)) ||
+			slices.ContainsFunc(c.listKeys(), func(key string) bool {
+				return int(c.latest[key].Partition) == partition && containsValue(content, c.latest[key], valueSize)
+			})
 	}
 	return owners
 }

@@ -153,7 +153,8 @@ func (c *faultConn) Write(data []byte) (int, error) {
 			return written, &net.OpError{Op: "write", Net: c.LocalAddr().Network(), Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
 		}
 		byteCount, err = c.Conn.Write(data[written:][:byteCount])
-		if written += byteCount; err != nil || written == len(data) {
+		written += byteCount
+		if err != nil || written == len(data) {
 			return written, err
 		}
 	}

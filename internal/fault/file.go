@@ -153,7 +153,8 @@ func (f *faultFile) Close() error {
 // releaseHandle requires nameMutex.
 func (f *faultFile) releaseHandle() error {
 	if !f.isClosed.Swap(true) {
-		if f.inode.handleCount--; f.inode.handleCount == 0 {
+		f.inode.handleCount--
+		if f.inode.handleCount == 0 {
 			delete(f.owner.openInodes, f.inode.number)
 		}
 	}

@@ -91,7 +91,8 @@ func newNameRecord(kind recordKind, name string, oldInode uint64) record {
 func (f *faultFS) Create(name string) (vfs.File, error) {
 	var file *faultFile
 	err := f.runNameOperation(operationUpdate, name, func() (err error) {
-		if file, err = f.openFile(name); errors.Is(err, fs.ErrNotExist) {
+		file, err = f.openFile(name)
+		if errors.Is(err, fs.ErrNotExist) {
 			file, err = f.createFile(name)
 		} else if err == nil {
 			if err = file.resize(0); err != nil {

@@ -24,7 +24,9 @@ type modelState struct {
 }
 
 func (s modelState) clone() modelState {
-	return modelState{s.time, maps.Clone(s.volatileNames), maps.Clone(s.durableNames), maps.Clone(s.volatileFiles), maps.Clone(s.durableContent)}
+	return modelState{
+		s.time, maps.Clone(s.volatileNames), maps.Clone(s.durableNames), maps.Clone(s.volatileFiles), maps.Clone(s.durableContent),
+	}
 }
 
 // diskUnderTest is the part of Disk that the model drives.

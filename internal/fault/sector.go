@@ -76,7 +76,8 @@ func (r rawFiles) readSector(sector Sector) (content []byte, err error) {
 	err = r.useFile(sector.File, func(file vfs.File) error {
 		content = make([]byte, vfs.SectorSize)
 		count, err := file.ReadAt(content, sector.Offset)
-		if content = content[:count]; errors.Is(err, io.EOF) {
+		content = content[:count]
+		if errors.Is(err, io.EOF) {
 			return nil
 		}
 		return err

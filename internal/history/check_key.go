@@ -20,7 +20,9 @@ type keyResult struct {
 
 func (c *keyCheck) checkKey() keyResult {
 	lastAttempt := c.findLastFinalRead()
-	c.operations = slices.DeleteFunc(c.operations, func(operation *Operation) bool { return operation.Kind == Get && operation.Outcome != OK })
+	c.operations = slices.DeleteFunc(c.operations, func(operation *Operation) bool {
+		return operation.Kind == Get && operation.Outcome != OK
+	})
 	if finding := c.findUnexplainedValue(); finding != nil {
 		return keyResult{finding: finding}
 	}
@@ -95,7 +97,8 @@ func (c *keyCheck) checkFinalRead() keyResult {
 		case c.losses.covers(write):
 			result.toleratedLossCount++
 		default:
-			if result.lostWriteCount++; result.finding == nil {
+			result.lostWriteCount++
+			if result.finding == nil {
 				result.finding = newFinding(LostWrite, write, finalRead)
 			}
 		}

@@ -20,16 +20,22 @@ func TestLossReportToleratesExactlyItsLosses(t *testing.T) {
 		expectedKind   string
 		expectedResend []string
 	}{
-		"lost inside":             {decrees, []Operation{before, inside, newGet(2, 22, 23), newFinalGet(1, 50)}, "", []string{"put 1.2"}},
-		"before any final read":   {decrees, []Operation{before, inside}, "", []string{"put 1.2"}},
-		"read before the loss":    {decrees, []Operation{before, inside, newFinalGet(2, 50)}, "", []string{"put 1.2"}},
-		"superseded":              {decrees, []Operation{before, inside, newGet(1, 30, 31), after}, "", nil},
-		"lost before the range":   {decrees, []Operation{before, inside, newFinalGet(0, 50)}, LostWrite, []string{"put 1.2"}},
-		"lost after the range":    {decrees, []Operation{before, inside, after, newFinalGet(2, 50)}, LostWrite, nil},
-		"stale after the range":   {decrees, []Operation{before, inside, after, newGet(1, 42, 43)}, NotLinearizable, nil},
-		"lost delete":             {decrees, []Operation{before, setDecree(newDelete(20, 21), 20), newGet(0, 22, 23), newFinalGet(1, 50)}, "", []string{"delete "}},
-		"absent after the range":  {decrees, []Operation{before, setDecree(newDelete(20, 21), 20), after, newGet(0, 42, 43)}, NotLinearizable, nil},
-		"observed unknown put":    {decrees, []Operation{before, setOutcome(newPut(2, 20, 21), Unknown), newGet(2, 22, 23), newFinalGet(1, 50)}, "", nil},
+		"lost inside":           {decrees, []Operation{before, inside, newGet(2, 22, 23), newFinalGet(1, 50)}, "", []string{"put 1.2"}},
+		"before any final read": {decrees, []Operation{before, inside}, "", []string{"put 1.2"}},
+		"read before the loss":  {decrees, []Operation{before, inside, newFinalGet(2, 50)}, "", []string{"put 1.2"}},
+		"superseded":            {decrees, []Operation{before, inside, newGet(1, 30, 31), after}, "", nil},
+		"lost before the range": {decrees, []Operation{before, inside, newFinalGet(0, 50)}, LostWrite, []string{"put 1.2"}},
+		"lost after the range":  {decrees, []Operation{before, inside, after, newFinalGet(2, 50)}, LostWrite, nil},
+		"stale after the range": {decrees, []Operation{before, inside, after, newGet(1, 42, 43)}, NotLinearizable, nil},
+		"lost delete": {
+			decrees, []Operation{before, setDecree(newDelete(20, 21), 20), newGet(0, 22, 23), newFinalGet(1, 50)}, "", []string{"delete "},
+		},
+		"absent after the range": {
+			decrees, []Operation{before, setDecree(newDelete(20, 21), 20), after, newGet(0, 42, 43)}, NotLinearizable, nil,
+		},
+		"observed unknown put": {
+			decrees, []Operation{before, setOutcome(newPut(2, 20, 21), Unknown), newGet(2, 22, 23), newFinalGet(1, 50)}, "", nil,
+		},
 		"no receipt, inside":      {decrees, []Operation{before, newDelete(20, 21), newFinalGet(1, 50)}, "", []string{"delete "}},
 		"no receipt, after":       {decrees, []Operation{before, after, newDelete(42, 43), newFinalGet(3, 50)}, LostWrite, nil},
 		"lost block":              {block, []Operation{before, inside, newFinalGet(0, 50)}, "", []string{"put 1.2"}},

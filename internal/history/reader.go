@@ -92,7 +92,8 @@ func ReadFile(input io.Reader) (*File, error) {
 		if errors.Is(err, bufio.ErrBufferFull) {
 			return nil, fmt.Errorf("line %d is longer than %d bytes", number, maxLineSize)
 		}
-		if atEnd = errors.Is(err, io.EOF); err != nil && !atEnd {
+		atEnd = errors.Is(err, io.EOF)
+		if err != nil && !atEnd {
 			return nil, fmt.Errorf("line %d: %w", number, err)
 		}
 		text = bytes.TrimSpace(bytes.TrimPrefix(text, byteOrderMark))

@@ -122,7 +122,8 @@ func (r *Result) addFinding(finding *Finding) {
 	if finding.Kind == CheckTimeout || finding.Kind == MissingHistory {
 		findings, count = &r.Inconclusive, &r.InconclusiveKeyCount
 	}
-	if *count++; len(*findings) < maxFindingCount {
+	*count++
+	if len(*findings) < maxFindingCount {
 		*findings = append(*findings, *finding)
 	}
 }

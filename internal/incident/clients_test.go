@@ -74,7 +74,8 @@ func (s *scenario) requireRefusal(node *sim.Node, key string) {
 	for _, operation := range []proto.Operation{proto.OperationGet, proto.OperationSet} {
 		call := s.Request(node.ID, operation, key)
 		require.True(s.t, call.Answered, "%s did not answer operation %d", getName(node), operation)
-		require.NotContains(s.t, []proto.Status{proto.StatusOK, proto.StatusUnknown}, call.Response.Status, "operation %d on %s", operation, getName(node))
+		require.NotContains(s.t, []proto.Status{proto.StatusOK, proto.StatusUnknown},
+			call.Response.Status, "operation %d on %s", operation, getName(node))
 	}
 }
 

@@ -21,7 +21,9 @@ func (s *scenario) checkStop(nodes ...*sim.Node) admin.StopCheck {
 }
 
 func (s *scenario) pollDrain(node *sim.Node) admin.DrainState {
-	state, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.DrainState, error)) { leader.Drain(getName(node), done) })
+	state, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.DrainState, error)) {
+		leader.Drain(getName(node), done)
+	})
 	require.NoError(s.t, err)
 	return state
 }

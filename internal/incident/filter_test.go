@@ -22,7 +22,9 @@ func (i *interceptor[Message]) hasMatched() bool { return len(i.matches) > 0 }
 
 // interceptMessages adds a filter that applies fate to the messages between from and to that selects accepts.
 // A nil selects accepts all. With sim.Deliver the filter only observes.
-func interceptMessages[Message proto.Message](s *scenario, from, to sim.Address, fate sim.Fate, selects func(Message) bool) *interceptor[Message] {
+func interceptMessages[Message proto.Message](
+	s *scenario, from, to sim.Address, fate sim.Fate, selects func(Message) bool,
+) *interceptor[Message] {
 	added, earlier := &interceptor[Message]{fate: fate}, s.Filter
 	s.Filter = func(sender, receiver sim.Address, message proto.Message) (result sim.Fate) {
 		if earlier != nil {
@@ -30,7 +32,8 @@ func interceptMessages[Message proto.Message](s *scenario, from, to sim.Address,
 		}
 		typed, hasType := message.(Message)
 		if hasType && (from == anyAddress || from == sender) && (to == anyAddress || to == receiver) && (selects == nil || selects(typed)) {
-			if added.matches = append(added.matches, typed); result == sim.Deliver {
+			added.matches = append(added.matches, typed)
+			if result == sim.Deliver {
 				result = added.fate
 			}
 		}
@@ -59,7 +62,8 @@ func hasPreparedEntries(batch *proto.Replication) bool {
 
 // hasEntries selects the entries of replication, catch-up and assembly.
 func hasEntries(batch *proto.Replication) bool {
-	return hasPreparedEntries(batch) || slices.ContainsFunc(batch.EntryReplies, func(reply proto.EntryReply) bool { return len(reply.Entries) > 0 })
+	return hasPreparedEntries(batch) ||
+		slices.ContainsFunc(batch.EntryReplies, func(reply proto.EntryReply) bool { return len(reply.Entries) > 0 })
 }
 
 // isRecoveryEvidence selects the answers to a recovery, and not those to a diagnosis.

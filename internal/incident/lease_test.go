@@ -19,7 +19,9 @@ func TestIncident17RenewalCountsOnlyWithItsRevision(t *testing.T) {
 
 		// The leader replaces the reader while it misses its heartbeats. No later record reaches the reader.
 		heartbeats := interceptMessages[*proto.Heartbeat](s, s.c.Address(), sim.Meta, sim.Drop, nil)
-		records := interceptMessages(s, sim.Meta, s.c.Address(), sim.Drop, func(assignment *proto.Assignment) bool { return len(assignment.Records) > 0 })
+		records := interceptMessages(s, sim.Meta, s.c.Address(), sim.Drop, func(assignment *proto.Assignment) bool {
+			return len(assignment.Records) > 0
+		})
 		s.waitUntil("the reader counts as down", func() bool { return s.GetPartitionState(0) == proto.StateDead })
 		s.startNodes(s.a, s.b)
 		s.waitForWriteSet(s.a, s.b)

@@ -29,7 +29,8 @@ func (s *scenario) getBytesCopied() int64 {
 
 func TestIncident10FlippedBitInSharedLogCostsOneEntry(t *testing.T) {
 	const partitionCount, roundCount, valueSize = 3, 5, 1000
-	runVariants(t, sim.Options{Partitions: partitionCount, Configure: keepEntriesInLog}, replicaSelectors, func(s *scenario, selectNode func(*scenario) *sim.Node) {
+	options := sim.Options{Partitions: partitionCount, Configure: keepEntriesInLog}
+	runVariants(t, options, replicaSelectors, func(s *scenario, selectNode func(*scenario) *sim.Node) {
 		s.SetValueSize(valueSize)
 		var writes []*sim.Call
 		for index := range proto.PartitionID(partitionCount * roundCount) {
@@ -152,7 +153,9 @@ func TestIncident28DeadPartitionDoesNotPinSharedLog(t *testing.T) {
 		require.Less(s.t, s.measureLogSize(s.a), 2*logSize)
 		sectors := s.findLogSectors(s.a, write.Key)
 		require.NotEmpty(s.t, sectors)
-		require.True(s.t, slices.ContainsFunc(sectors, func(sector fault.Sector) bool { return path.Ext(sector.File) == ".side" }), "%v", sectors)
+		require.True(s.t, slices.ContainsFunc(sectors, func(sector fault.Sector) bool {
+			return path.Ext(sector.File) == ".side"
+		}), "%v", sectors)
 
 		s.cutPower(s.a)
 		s.startNodes(s.a)

@@ -27,7 +27,8 @@ func TestIncident02LastReplicaWithLostTailTruncatesNobody(t *testing.T) {
 		s.dropReplica(s.c)
 		beforeWrites := s.waitForIdleDisks()
 		writes := s.writeKeys(2)
-		if s.cutPower(s.b); isSealed {
+		s.cutPower(s.b)
+		if isSealed {
 			s.waitForReader(s.a)
 		} else {
 			s.Run(quietPeriod)
@@ -146,7 +147,8 @@ func TestIncident25SealVoidsEntriesOfLostTruncation(t *testing.T) {
 
 func TestIncident32LongestWitnessWins(t *testing.T) {
 	// Manual mode delays the recovery until all three have registered.
-	runVariants(t, sim.Options{Manual: true}, map[string]bool{"answering first": false, "answering last": true}, func(s *scenario, answersLast bool) {
+	variants := map[string]bool{"answering first": false, "answering last": true}
+	runVariants(t, sim.Options{Manual: true}, variants, func(s *scenario, answersLast bool) {
 		write := s.cutPowerWithLostWrite(s.a, s.b)
 		s.requireStaysDead()
 		s.startNodes(s.a, s.b, s.c)

@@ -15,7 +15,8 @@ import (
 )
 
 func TestManualModeLeavesDeadPartitionToTool(t *testing.T) {
-	runVariants(t, sim.Options{Manual: true}, map[string]bool{"open record": false, "sealed record": true}, func(s *scenario, isSealed bool) {
+	variants := map[string]bool{"open record": false, "sealed record": true}
+	runVariants(t, sim.Options{Manual: true}, variants, func(s *scenario, isSealed bool) {
 		write := s.writeKey()
 		if isSealed {
 			s.killNodes(s.b, s.c)
@@ -27,7 +28,9 @@ func TestManualModeLeavesDeadPartitionToTool(t *testing.T) {
 
 		s.requireStaysDead()
 		diagnosis := s.diagnosePartition(0)
-		require.Equal(s.t, []any{recovery.VerdictProven, isSealed, getReceipt(write)}, []any{diagnosis.Verdict, diagnosis.Sealed, *diagnosis.RecoveryPoint})
+		require.Equal(s.t, []any{recovery.VerdictProven, isSealed, getReceipt(write)}, []any{
+			diagnosis.Verdict, diagnosis.Sealed, *diagnosis.RecoveryPoint,
+		})
 		require.Nil(s.t, diagnosis.Loss)
 		s.requireStaysDead()
 
@@ -70,7 +73,9 @@ func TestDiagnoseChangesNothing(t *testing.T) {
 		startedCount int
 		verdict      string
 	}
-	variants := map[string]variant{"healthy": {0, recovery.VerdictProven}, "unproven": {1, recovery.VerdictUnproven}, "proven": {3, recovery.VerdictProven}}
+	variants := map[string]variant{
+		"healthy": {0, recovery.VerdictProven}, "unproven": {1, recovery.VerdictUnproven}, "proven": {3, recovery.VerdictProven},
+	}
 	runVariants(t, sim.Options{Manual: true}, variants, func(s *scenario, v variant) {
 		if v.startedCount > 0 {
 			s.cutPower(s.Nodes...)

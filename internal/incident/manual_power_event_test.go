@@ -8,7 +8,8 @@ import (
 
 func TestManualModeWaitsForToolAfterPowerCutOfWholeCluster(t *testing.T) {
 	// A variant is the number of nodes that start together with the metadata service.
-	runVariants(t, sim.Options{Manual: true}, map[string]int{"two nodes return": 2, "all nodes return": 3}, func(s *scenario, startedCount int) {
+	variants := map[string]int{"two nodes return": 2, "all nodes return": 3}
+	runVariants(t, sim.Options{Manual: true}, variants, func(s *scenario, startedCount int) {
 		s.DeposeLeader(0)
 		s.cutPower(s.Nodes...)
 		s.Run(s.Config.Settings.IsolationTimeout)

@@ -36,7 +36,9 @@ func TestIncident27RolledBackMetadataDecidesNothing(t *testing.T) {
 		s.c.Start()
 		disturb(s, observer)
 		s.ElectLeader()
-		s.requireNever(2*s.Config.Settings.IsolationTimeout, "the rolled-back service changed the record", func() bool { return s.GetRecord(0).Epoch != epoch })
+		s.requireNever(2*s.Config.Settings.IsolationTimeout, "the rolled-back service changed the record", func() bool {
+			return s.GetRecord(0).Epoch != epoch
+		})
 
 		alarms := s.listAlarms()
 		require.Len(s.t, alarms, 1)
@@ -50,7 +52,9 @@ func TestIncident27RolledBackMetadataDecidesNothing(t *testing.T) {
 		require.ErrorContains(s.t, err, "rolled back")
 		_, err = s.Diagnose(0)
 		require.ErrorContains(s.t, err, "rolled back")
-		s.requireNever(2*s.Config.Settings.Lease, "the next leader changed the record", func() bool { return s.GetRecord(0).Epoch != epoch })
+		s.requireNever(2*s.Config.Settings.Lease, "the next leader changed the record", func() bool {
+			return s.GetRecord(0).Epoch != epoch
+		})
 		s.requireRefusal(s.c, write.Key)
 	})
 }

@@ -35,7 +35,9 @@ func (s *scenario) requireUnproven(waitingFor ...*sim.Node) admin.PartitionDiagn
 func (s *scenario) requireLossRange(loss *admin.Loss, first, last proto.Decree, source string) {
 	s.t.Helper()
 	require.NotNil(s.t, loss)
-	require.Equal(s.t, []any{first - 1, first, last, source}, []any{loss.BestCopy.Decree, loss.FirstDecree, loss.LastDecree, loss.LastDecreeSource})
+	require.Equal(s.t, []any{first - 1, first, last, source}, []any{
+		loss.BestCopy.Decree, loss.FirstDecree, loss.LastDecree, loss.LastDecreeSource,
+	})
 }
 
 // requireUnboundedLoss requires a loss from the decree first to the decree limit.

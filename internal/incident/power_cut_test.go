@@ -45,7 +45,8 @@ func TestIncident09PowerCutDuringWritesNeedsNoApproval(t *testing.T) {
 	}
 	variants := make(map[string]variant)
 	for index := 1; index <= 8; index++ {
-		variants[fmt.Sprint("zeroed at mutation ", index)], variants[fmt.Sprint("torn at mutation ", index)] = variant{index, false}, variant{index, true}
+		variants[fmt.Sprint("zeroed at mutation ", index)] = variant{index, false}
+		variants[fmt.Sprint("torn at mutation ", index)] = variant{index, true}
 	}
 	runVariants(t, sim.Options{Partitions: 2, Configure: keepEntriesInLog}, variants, func(s *scenario, v variant) {
 		s.SetValueSize(2 * vfs.SectorSize)
@@ -57,7 +58,8 @@ func TestIncident09PowerCutDuringWritesNeedsNoApproval(t *testing.T) {
 				s.RunUntil(quietPeriod/100, calls[len(calls)-1].IsOK)
 			}
 		})
-		require.True(s.t, slices.ContainsFunc(s.Nodes, func(node *sim.Node) bool { return node.ExitErr != nil }), "no disk reached the mutation")
+		require.True(s.t, slices.ContainsFunc(s.Nodes, func(node *sim.Node) bool { return node.ExitErr != nil }),
+			"no disk reached the mutation")
 		for _, node := range s.Nodes {
 			node.CutPower(fault.PowerCut{Torn: v.isTorn, Seed: s.seed<<8 | uint64(node.ID)})
 		}

@@ -158,7 +158,9 @@ func TestPauseOutlivesTheLeaderAndSparesAReturningCopy(t *testing.T) {
 }
 
 func TestReturningCopyCancelsItsReplacement(t *testing.T) {
-	options := sim.Options{Nodes: 4, Configure: func(settings *config.Settings) { keepEntriesInLog(settings); settings.ReplaceAfter = time.Second }}
+	options := sim.Options{
+		Nodes: 4, Configure: func(settings *config.Settings) { keepEntriesInLog(settings); settings.ReplaceAfter = time.Second },
+	}
 	runScript(t, options, func(s *scenario) {
 		s.fillTables(8 * rebuildKeyCount)
 		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate))})

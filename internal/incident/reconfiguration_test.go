@@ -32,7 +32,9 @@ func TestIncident18FencedPrimaryIgnoresLateAcks(t *testing.T) {
 		pending := s.sendWrite(s.a)
 		s.waitUntil("both backups have prepared the write", func() bool { return len(acks.matches) == 2 })
 		// The primary asks to drop both backups, so the leader fences it. It does not learn the seal yet.
-		interceptMessages(s, sim.Meta, s.a.Address(), sim.Drop, func(*proto.Assignment) bool { return s.GetRecord(0).Ballot > lastWrite.Response.Ballot })
+		interceptMessages(s, sim.Meta, s.a.Address(), sim.Drop, func(*proto.Assignment) bool {
+			return s.GetRecord(0).Ballot > lastWrite.Response.Ballot
+		})
 		s.waitForSeal()
 		require.Equal(s.t, proto.RoleNone, getRole(s.a))
 

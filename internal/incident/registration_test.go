@@ -33,7 +33,9 @@ func (s *scenario) startUntilMessageLoss(node *sim.Node, step registrationStep) 
 		requestFate = sim.Deliver
 	}
 	requests := interceptMessages[*proto.Register](s, node.Address(), sim.Meta, sim.Deliver, nil)
-	selected := interceptMessages(s, node.Address(), sim.Meta, requestFate, func(request *proto.Register) bool { return request.Stored == step.isStored })
+	selected := interceptMessages(s, node.Address(), sim.Meta, requestFate, func(request *proto.Register) bool {
+		return request.Stored == step.isStored
+	})
 	replies := interceptMessages(s, sim.Meta, node.Address(), sim.Drop, func(reply *proto.Registered) bool {
 		return selected.hasMatched() && reply.Run == selected.matches[0].Address.Run
 	})

@@ -23,6 +23,8 @@ func TestIncident27NodeWithoutChangedRecordRemembersRevision(t *testing.T) {
 		s.c.Start()
 		observer.Start()
 		s.ElectLeader()
-		s.requireNever(2*s.Config.Settings.IsolationTimeout, "the rolled-back service changed the record", func() bool { return s.GetRecord(0).Epoch != epoch })
+		s.requireNever(2*s.Config.Settings.IsolationTimeout, "the rolled-back service changed the record", func() bool {
+			return s.GetRecord(0).Epoch != epoch
+		})
 	})
 }

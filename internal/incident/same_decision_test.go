@@ -166,7 +166,8 @@ func TestSameDecisionAfterCrashOfAllMembersAndTool(t *testing.T) {
 func TestSameDecisionAfterLeaderCrashInAutomaticMode(t *testing.T) {
 	sweepSteps(t, false, func(o *outage) {
 		o.tool.hasEnded = true
-		if o.ElectLeader(); len(o.listDecisions()) == 0 && o.token != "" {
+		o.ElectLeader()
+		if len(o.listDecisions()) == 0 && o.token != "" {
 			o.rerunTool(0)
 		}
 		o.waitUntil("the partition serves", func() bool { return o.GetPartitionState(0) != proto.StateDead })

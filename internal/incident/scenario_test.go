@@ -73,7 +73,8 @@ func runScenario(t *testing.T, options sim.Options, script func(*scenario)) {
 	options.Trace = func(line string) { trace = append(trace, line) }
 	configure := options.Configure
 	options.Configure = func(settings *config.Settings) {
-		if settings.ProgressInterval = time.Hour; configure != nil {
+		settings.ProgressInterval = time.Hour
+		if configure != nil {
 			configure(settings)
 		}
 	}
@@ -82,7 +83,8 @@ func runScenario(t *testing.T, options sim.Options, script func(*scenario)) {
 		if cause := recover(); cause != nil {
 			defer t.Fatalf("panic: %v\n%s", cause, debug.Stack())
 		}
-		if s.Close(); t.Failed() {
+		s.Close()
+		if t.Failed() {
 			t.Logf("seed %d %s, safety violation: %v\n%s", s.seed, s.description, s.Err(), strings.Join(trace, "\n"))
 		}
 	}()

@@ -12,7 +12,9 @@ import (
 )
 
 func TestIncident01OnlyStaleCopyStaysDead(t *testing.T) {
-	shutdowns := map[string]shutdown{"clean stop": (*scenario).stopNodes, "process crash": (*scenario).killNodes, "power cut": (*scenario).cutPower}
+	shutdowns := map[string]shutdown{
+		"clean stop": (*scenario).stopNodes, "process crash": (*scenario).killNodes, "power cut": (*scenario).cutPower,
+	}
 	runVariants(t, sim.Options{}, shutdowns, func(s *scenario, shutDown shutdown) {
 		s.dropReplica(s.a)
 		writes := s.writeKeys(2)
@@ -166,7 +168,8 @@ func (s *scenario) restartWithTwoWiped(plan restartPlan) {
 		node.Wipe()
 	}
 	for _, index := range plan.order {
-		if s.startNodes(s.Nodes[index]); survivor.IsRunning() {
+		s.startNodes(s.Nodes[index])
+		if survivor.IsRunning() {
 			s.Run(quietPeriod)
 		} else {
 			require.Contains(s.t, s.requireUnproven(s.listUnwipedOrStopped(survivor)...).Reason, "EMPTY")

@@ -38,7 +38,8 @@ func TestIncident13RestartCopiesOnlyMissedWrites(t *testing.T) {
 			limit += 16 << 10 // A table's index, digests and their mirror.
 		}
 		s.dropReplica(s.b)
-		if s.writeKeys(missedCount); missesCheckpoint {
+		s.writeKeys(missedCount)
+		if missesCheckpoint {
 			s.runTask(proto.TaskCheckpoint)
 		}
 		copiedBefore := s.getBytesCopied()

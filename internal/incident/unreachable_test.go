@@ -12,7 +12,8 @@ import (
 )
 
 func TestDecommissionedServerServesNoStaleRead(t *testing.T) {
-	runVariants(t, sim.Options{Nodes: 4}, map[string]bool{"leader change": true, "lost assignment": false}, func(s *scenario, changesLeader bool) {
+	variants := map[string]bool{"leader change": true, "lost assignment": false}
+	runVariants(t, sim.Options{Nodes: 4}, variants, func(s *scenario, changesLeader bool) {
 		old := s.writeKey()
 		s.Run(time.Second)
 		s.Isolate(s.a.Address())
@@ -28,7 +29,8 @@ func TestDecommissionedServerServesNoStaleRead(t *testing.T) {
 		} else {
 			dropped := false
 			s.Filter = func(_, to sim.Address, message proto.Message) sim.Fate {
-				if assignment, ok := message.(*proto.Assignment); ok && !dropped && to == s.a.Address() && len(assignment.Records) > 0 && assignment.Records[0].FindCopy(s.a.ID) == nil {
+				if assignment, ok := message.(*proto.Assignment); ok && !dropped && to == s.a.Address() &&
+					len(assignment.Records) > 0 && assignment.Records[0].FindCopy(s.a.ID) == nil {
 					dropped = true
 					return sim.Drop
 				}

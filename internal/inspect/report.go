@@ -140,7 +140,8 @@ func decidePartition(record *proto.Record, evidence []proto.Evidence, names map[
 	decision := recovery.Decide(record, 0, evidence)
 	diagnosis := meta.DescribeDecision(record, &decision, getNodeName)
 	partition := Partition{
-		ID: record.Partition, Provisional: true, Epoch: record.Epoch, Verdict: diagnosis.Verdict, Rule: diagnosis.Rule, Sealed: diagnosis.Sealed,
+		ID: record.Partition, Provisional: true, Epoch: record.Epoch,
+		Verdict: diagnosis.Verdict, Rule: diagnosis.Rule, Sealed: diagnosis.Sealed,
 		RecoveryPoint: diagnosis.RecoveryPoint, Survivors: diagnosis.Survivors, Loss: diagnosis.Loss,
 	}
 	for _, member := range record.WriteSet {

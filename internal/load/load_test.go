@@ -105,7 +105,8 @@ func countOperations(summary Summary) int {
 func injectErrors() func(client.Request, func() client.Result) client.Result {
 	count := 0
 	return func(_ client.Request, execute func() client.Result) client.Result {
-		if count++; count%7 == 0 {
+		count++
+		if count%7 == 0 {
 			return client.Result{Err: client.ErrReadOnly}
 		}
 		if result := execute(); count%11 != 0 {
@@ -297,7 +298,9 @@ func BenchmarkGenerator(b *testing.B) {
 			options.Workload = Workload{Rate: maxRate, KeyCount: 10_000_000, Skew: 1.1, ValueSize: 256, Timeout: time.Hour}
 			session, err := newSession([]store{discardStore{}}, &config.Cluster{Partitions: 1}, options)
 			require.NoError(b, err)
-			_, err = session.Run(context.Background(), RunOptions{Duration: time.Duration(b.N) * time.Second / maxRate, Interval: time.Second})
+			_, err = session.Run(context.Background(), RunOptions{
+				Duration: time.Duration(b.N) * time.Second / maxRate, Interval: time.Second,
+			})
 			require.NoError(b, err)
 		})
 	}

@@ -91,7 +91,8 @@ func (s *respStore) runWorker() {
 		calls := s.fillPipeline(first)
 		for range s.nodes {
 			var isConnected bool
-			if calls, isConnected = sendPipeline(s.nodes[nodeIndex], calls); isConnected {
+			calls, isConnected = sendPipeline(s.nodes[nodeIndex], calls)
+			if isConnected {
 				break
 			}
 			nodeIndex = (nodeIndex + 1) % len(s.nodes)

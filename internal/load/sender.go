@@ -39,7 +39,9 @@ func (s *Session) newSender(storeIndex int, handleResult func(*call)) *sender {
 	return created
 }
 
-var operations = [...]client.Operation{history.Get: client.OperationGet, history.Put: client.OperationSet, history.Delete: client.OperationDelete}
+var operations = [...]client.Operation{
+	history.Get: client.OperationGet, history.Put: client.OperationSet, history.Delete: client.OperationDelete,
+}
 
 // sendBatch submits calls once the history holds them. The caller has set each Key and Kind.
 func (s *sender) sendBatch(calls []call) error {
@@ -60,7 +62,8 @@ func (s *sender) sendBatch(calls []call) error {
 		s.key = append(s.key[:0], current.Key...)
 		request := client.Request{Operation: operations[current.Kind], Key: s.key, Timeout: s.session.workload.Timeout}
 		if current.Kind == history.Put {
-			s.value = encodeValue(s.value, history.ValueID{Writer: s.session.writerID, Sequence: current.number}, s.session.workload.ValueSize)
+			valueID := history.ValueID{Writer: s.session.writerID, Sequence: current.number}
+			s.value = encodeValue(s.value, valueID, s.session.workload.ValueSize)
 			request.Value = s.value
 		}
 		s.store.Submit(request, func(result client.Result) { s.completeCall(current, result) })

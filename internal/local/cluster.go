@@ -78,7 +78,8 @@ func Create(directory string, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	defer registry.Close()
-	if cluster.Config, err = config.Load(cluster.ClusterFile()); errors.Is(err, fs.ErrNotExist) {
+	cluster.Config, err = config.Load(cluster.ClusterFile())
+	if errors.Is(err, fs.ErrNotExist) {
 		err = cluster.createFiles(options, registry)
 	} else if err == nil {
 		err = cluster.checkAgreement(options)
@@ -98,7 +99,8 @@ func Open(directory string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cluster.Config, err = config.Load(cluster.ClusterFile()); errors.Is(err, fs.ErrNotExist) {
+	cluster.Config, err = config.Load(cluster.ClusterFile())
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no %s; create a cluster with 'salvor local up'", directory, clusterFileName)
 	} else if err != nil {
 		return nil, err

@@ -45,7 +45,8 @@ func TestCreateReopensOnlyAnAgreeingCluster(t *testing.T) {
 		require.Equal(t, cluster.Config, reopened.Config)
 	}
 	for _, different := range []Options{
-		{Nodes: 5}, {Racks: 3}, {Partitions: 9}, {Metas: 1}, {Recovery: config.RecoveryAuto}, {Settings: config.Settings{Lease: time.Minute}},
+		{Nodes: 5}, {Racks: 3}, {Partitions: 9}, {Metas: 1},
+		{Recovery: config.RecoveryAuto}, {Settings: config.Settings{Lease: time.Minute}},
 	} {
 		_, err := Create(cluster.directory, different)
 		require.ErrorContains(t, err, "holds a different cluster")
@@ -54,7 +55,9 @@ func TestCreateReopensOnlyAnAgreeingCluster(t *testing.T) {
 
 func TestCreateRefusesInvalidOptionsAndForeignData(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "cluster")
-	for _, options := range []Options{{Nodes: 2}, {Nodes: 1 << 40}, {Nodes: 3, Racks: 4}, {Metas: 2}, {Partitions: 1<<20 + 1}, {Recovery: "never"}} {
+	for _, options := range []Options{
+		{Nodes: 2}, {Nodes: 1 << 40}, {Nodes: 3, Racks: 4}, {Metas: 2}, {Partitions: 1<<20 + 1}, {Recovery: "never"},
+	} {
 		_, err := Create(directory, options)
 		require.ErrorIs(t, err, ErrInvalidOptions)
 	}

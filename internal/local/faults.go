@@ -30,7 +30,8 @@ func (c *Cluster) CutPower(cut fault.PowerCut, targets ...string) error {
 		return runInParallel(names, func(name string) error {
 			ownCut := cut
 			ownCut.Seed = deriveSeed(cut.Seed, name)
-			return errors.Join(os.RemoveAll(c.sharedMemoryDirectory(name)), fault.CutPower(c.DataDirectory(name), c.faultDirectory(name), ownCut))
+			return errors.Join(os.RemoveAll(c.sharedMemoryDirectory(name)),
+				fault.CutPower(c.DataDirectory(name), c.faultDirectory(name), ownCut))
 		})
 	})
 }

@@ -89,7 +89,8 @@ func (r *portRegistry) allocatePorts(count int) ([]int, error) {
 		}
 		if listener, err := net.Listen("tcp", address); err == nil {
 			listener.Close()
-			if ports = append(ports, port); len(ports) == count {
+			ports = append(ports, port)
+			if len(ports) == count {
 				return ports, nil
 			}
 		}

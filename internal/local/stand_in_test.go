@@ -102,7 +102,8 @@ func writeStandInFiles(dataDirectory, faultDirectory string) error {
 
 func serveStandInLeader(cluster *config.Cluster, index int, startsDead bool) {
 	var isRecovered atomic.Bool
-	fmt.Println(http.ListenAndServe(cluster.Metas[index].AdminAddress, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	address := cluster.Metas[index].AdminAddress
+	fmt.Println(http.ListenAndServe(address, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		status := admin.Status{Leader: cluster.Metas[index].Name, Partitions: admin.PartitionCounts{Healthy: cluster.Partitions}}
 		if request.URL.Path == admin.PathRecover {
 			isRecovered.Store(true)

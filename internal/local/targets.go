@@ -47,7 +47,8 @@ func (c *Cluster) ResolveTargets(targets ...string) ([]string, error) {
 	if index := slices.IndexFunc(targets, func(target string) bool { return !isMatched[target] }); index >= 0 {
 		nodes, metas := c.Config.Nodes, c.Config.Metas
 		return nil, fmt.Errorf("%w %q: expected a node (%s to %s), a metadata member (%s to %s), a rack such as %s, or nodes, metas or all",
-			ErrUnknownTarget, targets[index], nodes[0].Name, nodes[len(nodes)-1].Name, metas[0].Name, metas[len(metas)-1].Name, nodes[0].Rack)
+			ErrUnknownTarget, targets[index], nodes[0].Name, nodes[len(nodes)-1].Name,
+			metas[0].Name, metas[len(metas)-1].Name, nodes[0].Rack)
 	}
 	return names, nil
 }

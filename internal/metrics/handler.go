@@ -41,7 +41,8 @@ func (s *Snapshot) Add(metric *Metric, value float64, labelValues ...string) {
 	if strings.HasSuffix(metric.Name, "_total") {
 		valueType = prometheus.CounterValue
 	}
-	s.samples = append(s.samples, prometheus.MustNewConstMetric(prometheus.NewDesc(metric.Name, metric.Help, metric.Labels, nil), valueType, value, labelValues...))
+	description := prometheus.NewDesc(metric.Name, metric.Help, metric.Labels, nil)
+	s.samples = append(s.samples, prometheus.MustNewConstMetric(description, valueType, value, labelValues...))
 }
 
 // AddFlag adds a sample of 1 or 0.

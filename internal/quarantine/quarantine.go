@@ -84,9 +84,7 @@ func Summarize(name string, data *proto.Quarantined) proto.QuarantineItem {
 	}
 	if manifest := truncation.Manifest; manifest != nil {
 		item.FirstDecree, item.LastDecree = 1, max(item.LastDecree, manifest.Position.Decree)
-		for _, file := range manifest.Files {
-			item.TableBytes += file.Size
-		}
+		item.TableBytes = manifest.GetSize()
 	}
 	return item
 }

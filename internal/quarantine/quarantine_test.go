@@ -16,7 +16,9 @@ func newItem() *proto.Quarantined {
 	manifest := &proto.Manifest{Position: proto.Position{Decree: 7}, Files: []proto.TableFile{{Size: 4096}, {Size: 8192}}}
 	item := &proto.Quarantined{Truncation: proto.Truncation{Partition: 3, Committed: 8, Time: 100, Manifest: manifest}}
 	for decree := proto.Decree(8); decree <= 9; decree++ {
-		item.Entries = append(item.Entries, proto.Entry{Decree: decree, Kind: proto.EntrySet, Key: []byte("key"), Value: bytes.Repeat([]byte("v"), 3000)})
+		item.Entries = append(item.Entries, proto.Entry{
+			Decree: decree, Kind: proto.EntrySet, Key: []byte("key"), Value: bytes.Repeat([]byte("v"), 3000),
+		})
 	}
 	return item
 }
@@ -63,7 +65,9 @@ func TestSummaryOfADiscardedCheckpointStartsAtTheFirstDecree(t *testing.T) {
 	item := newItem()
 	name := GetName(5, &item.Truncation)
 	require.True(t, HasTables(name))
-	expected := proto.QuarantineItem{Name: name, Partition: 3, Time: 100, FirstDecree: 1, LastDecree: 9, Committed: 8, EntryCount: 2, TableBytes: 12288}
+	expected := proto.QuarantineItem{
+		Name: name, Partition: 3, Time: 100, FirstDecree: 1, LastDecree: 9, Committed: 8, EntryCount: 2, TableBytes: 12288,
+	}
 	require.Equal(t, expected, Summarize(name, item))
 
 	item.Truncation.Manifest, expected.FirstDecree, expected.TableBytes = nil, 8, 0

@@ -114,6 +114,7 @@ func Decide(record *proto.Record, savedCommitted proto.Decree, evidence []proto.
 			problem = ProblemBelowFloor
 		}
 	}
+	holdsRequired := func(survivor Survivor) bool { return survivor.GetPrepared().Decree >= end.required.Decree }
 	readable := findReadableHistory(decision.Survivors)
 	decision.Rule, decision.Point, decision.Source = end.rule, readable.end, readable.source
 	switch {
@@ -122,7 +123,7 @@ func Decide(record *proto.Record, savedCommitted proto.Decree, evidence []proto.
 	case readable.end.Decree >= end.longest.Decree:
 		decision.Point = end.longest
 	case readable.end.Decree >= end.required.Decree:
-	case slices.ContainsFunc(decision.Survivors, func(s Survivor) bool { return s.GetPrepared().Decree >= end.required.Decree }):
+	case slices.ContainsFunc(decision.Survivors, holdsRequired):
 		decision.Problem = ProblemDamagedEntry
 	default:
 		decision.Problem = ProblemSealNotReached

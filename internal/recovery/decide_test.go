@@ -53,27 +53,58 @@ func runDecisionCases(t *testing.T, verdict string, cases map[string]decisionCas
 func TestProvenDecisions(t *testing.T) {
 	expect := func(rule Rule, point proto.Decree) outcome { return outcome{rule: rule, point: point} }
 	runDecisionCases(t, VerdictProven, map[string]decisionCase{
-		"any copy that reaches the seal":      {newSealedRecord(10), 0, []testLog{newLog(3, 10)}, expect(RuleSeal, 10)},
-		"seal precedes a verified tail":       {newSealedRecord(10), 0, []testLog{newLog(0, 14).withTail(verified), newLog(1, 8).withTail(verified)}, expect(RuleSeal, 10)},
-		"empty seal needs no copy":            {newSealedRecord(0), 0, nil, expect(RuleSeal, 0)},
-		"one verified tail":                   {newRecord(), 0, []testLog{newLog(1, 10).withTail(verified)}, expect(RuleVerifiedTail, 10)},
-		"lowest verified tail":                {newRecord(), 0, []testLog{newLog(1, 12).withTail(verified), newLog(2, 10).withTail(verified)}, expect(RuleVerifiedTail, 10)},
-		"verified tail precedes witnesses":    {newRecord(), 0, []testLog{newLog(0, 14), newLog(1, 10).withTail(verified), newLog(2, 6)}, expect(RuleVerifiedTail, 10)},
-		"running primary's committed point":   {newRecord(), 0, []testLog{newLog(0, 12).withCommitted(9).withPrimaryRun(openBallot), newLog(1, 12).withTail(verified)}, expect(RuleVerifiedTail, 9)},
-		"earlier primary's prepared point":    {newRecord(), 0, []testLog{newLog(1, 12).withCommitted(9).withPrimaryRun(openBallot - 2)}, expect(RuleVerifiedTail, 12)},
-		"stale copy does not lower the point": {newRecord(), 0, []testLog{newLog(1, 10).withTail(verified), newLog(3, 4).withTail(verified)}, expect(RuleVerifiedTail, 10)},
-		"longer of two witnesses":             {newRecord(), 0, []testLog{newLog(0, 7), newLog(1, 10)}, expect(RuleTwoWitnesses, 10)},
-		"longest of three witnesses":          {newRecord(), 0, []testLog{newLog(0, 7), newLog(1, 8), newLog(2, 10)}, expect(RuleTwoWitnesses, 10)},
-		"only witnesses bound the history":    {newRecord(), 0, []testLog{newLog(0, 7), newLog(1, 10), newLog(3, 12)}, expect(RuleTwoWitnesses, 10)},
-		"point at the floor":                  {newRecord(), 10, []testLog{newLog(0, 7), newLog(1, 10)}, expect(RuleTwoWitnesses, 10)},
-		"damage beyond the second-lowest":     {newRecord(), 0, []testLog{newLog(0, 7), newLog(1, 8), newLog(2, 12).withDamage(10)}, expect(RuleTwoWitnesses, 9)},
-		"entries merge across witnesses":      {newRecord(), 0, []testLog{newLog(0, 10).withDamage(2, 6, 10), newLog(1, 10).withDamage(3, 7)}, expect(RuleTwoWitnesses, 10)},
-		"stale copy donates an entry":         {newRecord(), 0, []testLog{newLog(0, 10).withDamage(3).withTail(verified), newLog(3, 4)}, expect(RuleVerifiedTail, 10)},
-		"checkpoint covers a damaged entry":   {newRecord(), 0, []testLog{newLog(0, 10).withDamage(3), newLog(1, 6).withCheckpoint(5)}, expect(RuleTwoWitnesses, 10)},
-		"void entries do not count":           {newReopenedRecord(5), 0, []testLog{newLog(0, 12), newLog(1, 5).withEntries(laterBallot, 7)}, expect(RuleTwoWitnesses, 7)},
-		"void committed point is no floor":    {newReopenedRecord(5), 0, []testLog{newLog(1, 5).withTail(verified), newLog(3, 12).withCommitted(11)}, expect(RuleVerifiedTail, 5)},
+		"any copy that reaches the seal": {newSealedRecord(10), 0, []testLog{newLog(3, 10)}, expect(RuleSeal, 10)},
+		"seal precedes a verified tail": {
+			newSealedRecord(10), 0, []testLog{newLog(0, 14).withTail(verified), newLog(1, 8).withTail(verified)}, expect(RuleSeal, 10),
+		},
+		"empty seal needs no copy": {newSealedRecord(0), 0, nil, expect(RuleSeal, 0)},
+		"one verified tail":        {newRecord(), 0, []testLog{newLog(1, 10).withTail(verified)}, expect(RuleVerifiedTail, 10)},
+		"lowest verified tail": {
+			newRecord(), 0, []testLog{newLog(1, 12).withTail(verified), newLog(2, 10).withTail(verified)}, expect(RuleVerifiedTail, 10),
+		},
+		"verified tail precedes witnesses": {
+			newRecord(), 0, []testLog{newLog(0, 14), newLog(1, 10).withTail(verified), newLog(2, 6)}, expect(RuleVerifiedTail, 10),
+		},
+		"running primary's committed point": {
+			newRecord(), 0, []testLog{newLog(0, 12).withCommitted(9).withPrimaryRun(openBallot), newLog(1, 12).withTail(verified)},
+			expect(RuleVerifiedTail, 9),
+		},
+		"earlier primary's prepared point": {
+			newRecord(), 0, []testLog{newLog(1, 12).withCommitted(9).withPrimaryRun(openBallot - 2)}, expect(RuleVerifiedTail, 12),
+		},
+		"stale copy does not lower the point": {
+			newRecord(), 0, []testLog{newLog(1, 10).withTail(verified), newLog(3, 4).withTail(verified)}, expect(RuleVerifiedTail, 10),
+		},
+		"longer of two witnesses": {newRecord(), 0, []testLog{newLog(0, 7), newLog(1, 10)}, expect(RuleTwoWitnesses, 10)},
+		"longest of three witnesses": {
+			newRecord(), 0, []testLog{newLog(0, 7), newLog(1, 8), newLog(2, 10)}, expect(RuleTwoWitnesses, 10),
+		},
+		"only witnesses bound the history": {
+			newRecord(), 0, []testLog{newLog(0, 7), newLog(1, 10), newLog(3, 12)}, expect(RuleTwoWitnesses, 10),
+		},
+		"point at the floor": {newRecord(), 10, []testLog{newLog(0, 7), newLog(1, 10)}, expect(RuleTwoWitnesses, 10)},
+		"damage beyond the second-lowest": {
+			newRecord(), 0, []testLog{newLog(0, 7), newLog(1, 8), newLog(2, 12).withDamage(10)}, expect(RuleTwoWitnesses, 9),
+		},
+		"entries merge across witnesses": {
+			newRecord(), 0, []testLog{newLog(0, 10).withDamage(2, 6, 10), newLog(1, 10).withDamage(3, 7)}, expect(RuleTwoWitnesses, 10),
+		},
+		"stale copy donates an entry": {
+			newRecord(), 0, []testLog{newLog(0, 10).withDamage(3).withTail(verified), newLog(3, 4)}, expect(RuleVerifiedTail, 10),
+		},
+		"checkpoint covers a damaged entry": {
+			newRecord(), 0, []testLog{newLog(0, 10).withDamage(3), newLog(1, 6).withCheckpoint(5)}, expect(RuleTwoWitnesses, 10),
+		},
+		"void entries do not count": {
+			newReopenedRecord(5), 0, []testLog{newLog(0, 12), newLog(1, 5).withEntries(laterBallot, 7)}, expect(RuleTwoWitnesses, 7),
+		},
+		"void committed point is no floor": {
+			newReopenedRecord(5), 0, []testLog{newLog(1, 5).withTail(verified), newLog(3, 12).withCommitted(11)},
+			expect(RuleVerifiedTail, 5),
+		},
 		"longest of all copies after a rebuild": {
-			newRebuiltRecord(), 0, []testLog{newLog(0, 7).withTail(verified), newLog(1, 8), newLog(2, 8), newLog(3, 12)}, expect(RuleAllCopies, 12),
+			newRebuiltRecord(), 0, []testLog{newLog(0, 7).withTail(verified), newLog(1, 8), newLog(2, 8), newLog(3, 12)},
+			expect(RuleAllCopies, 12),
 		},
 	})
 }
@@ -85,34 +116,51 @@ func TestUnprovenDecisions(t *testing.T) {
 	sealedWithAssembler := newSealedRecord(10)
 	sealedWithAssembler.Copies[3].Role = proto.RoleAssembler
 	runDecisionCases(t, VerdictUnproven, map[string]decisionCase{
-		"no copy":                   {newRecord(), 0, nil, expectLimit(RuleNone, ProblemNoWitness, 0, 0, 1, 2)},
-		"only a stale copy":         {newRecord(), 0, []testLog{newLog(3, 4).withTail(verified)}, expectLimit(RuleNone, ProblemNoWitness, 4, 0, 1, 2)},
-		"new generation":            {newRecord(), 0, []testLog{newLog(1, 4).withTail(verified).withGeneration(2)}, expectLimit(RuleNone, ProblemNoWitness, 4, 0, 2)},
-		"lone witness":              {newRecord(), 0, []testLog{newLog(0, 10)}, expectLimit(RuleNone, ProblemLoneWitness, 10, 1, 2)},
-		"stale copy is no second":   {newRecord(), 0, []testLog{newLog(0, 10), newLog(3, 11)}, expectLimit(RuleNone, ProblemLoneWitness, 11, 1, 2)},
-		"wiped member is no second": {newRecord(), 0, []testLog{newLog(0, 10), newLog(1, 0).withGeneration(2)}, expectLimit(RuleNone, ProblemLoneWitness, 10, 2)},
+		"no copy": {newRecord(), 0, nil, expectLimit(RuleNone, ProblemNoWitness, 0, 0, 1, 2)},
+		"only a stale copy": {
+			newRecord(), 0, []testLog{newLog(3, 4).withTail(verified)}, expectLimit(RuleNone, ProblemNoWitness, 4, 0, 1, 2),
+		},
+		"new generation": {
+			newRecord(), 0, []testLog{newLog(1, 4).withTail(verified).withGeneration(2)}, expectLimit(RuleNone, ProblemNoWitness, 4, 0, 2),
+		},
+		"lone witness": {newRecord(), 0, []testLog{newLog(0, 10)}, expectLimit(RuleNone, ProblemLoneWitness, 10, 1, 2)},
+		"stale copy is no second": {
+			newRecord(), 0, []testLog{newLog(0, 10), newLog(3, 11)}, expectLimit(RuleNone, ProblemLoneWitness, 11, 1, 2),
+		},
+		"wiped member is no second": {
+			newRecord(), 0, []testLog{newLog(0, 10), newLog(1, 0).withGeneration(2)}, expectLimit(RuleNone, ProblemLoneWitness, 10, 2),
+		},
 		"unbounded tail only donates": {
 			newRecord(), 0, []testLog{newLog(0, 10), newLog(1, 12).withTail(unbounded)}, expectLimit(RuleNone, ProblemLoneWitness, 12, 2),
 		},
-		"lone witness with damage": {newRecord(), 0, []testLog{newLog(0, 10).withDamage(6)}, expectLimit(RuleNone, ProblemLoneWitness, 5, 1, 2)},
+		"lone witness with damage": {
+			newRecord(), 0, []testLog{newLog(0, 10).withDamage(6)}, expectLimit(RuleNone, ProblemLoneWitness, 5, 1, 2),
+		},
 		"below the saved committed point": {
 			newRecord(), 11, []testLog{newLog(0, 7), newLog(1, 10)}, expectLimit(RuleTwoWitnesses, ProblemBelowFloor, 10, 2),
 		},
 		"below a survivor's committed point": {
-			newRecord(), 0, []testLog{newLog(0, 7).withTail(verified), newLog(3, 9).withCommitted(8)}, expectLimit(RuleVerifiedTail, ProblemBelowFloor, 9, 1, 2),
+			newRecord(), 0, []testLog{newLog(0, 7).withTail(verified), newLog(3, 9).withCommitted(8)},
+			expectLimit(RuleVerifiedTail, ProblemBelowFloor, 9, 1, 2),
 		},
-		"below the last seal": {newReopenedRecord(9), 0, []testLog{newLog(0, 7), newLog(1, 8)}, expectLimit(RuleTwoWitnesses, ProblemBelowFloor, 8, 2)},
+		"below the last seal": {
+			newReopenedRecord(9), 0, []testLog{newLog(0, 7), newLog(1, 8)}, expectLimit(RuleTwoWitnesses, ProblemBelowFloor, 8, 2),
+		},
 		"copy absent after a rebuild": {
-			newRebuiltRecord(), 0, []testLog{newLog(0, 7).withTail(verified), newLog(1, 8), newLog(2, 8)}, expectLimit(RuleNone, ProblemMissingCopy, 8, 3),
+			newRebuiltRecord(), 0, []testLog{newLog(0, 7).withTail(verified), newLog(1, 8), newLog(2, 8)},
+			expectLimit(RuleNone, ProblemMissingCopy, 8, 3),
 		},
 		"seal not reached": {
-			newSealedRecord(10), 0, []testLog{newLog(0, 9).withTail(verified), newLog(1, 8)}, outcome{RuleSeal, ProblemSealNotReached, 9, 10, SourceSeal, []proto.NodeID{2}},
+			newSealedRecord(10), 0, []testLog{newLog(0, 9).withTail(verified), newLog(1, 8)},
+			outcome{RuleSeal, ProblemSealNotReached, 9, 10, SourceSeal, []proto.NodeID{2}},
 		},
 		"assembler may have reached the seal": {
-			sealedWithAssembler, 0, []testLog{newLog(0, 9)}, outcome{RuleSeal, ProblemSealNotReached, 9, 10, SourceSeal, []proto.NodeID{1, 2, 3}},
+			sealedWithAssembler, 0, []testLog{newLog(0, 9)},
+			outcome{RuleSeal, ProblemSealNotReached, 9, 10, SourceSeal, []proto.NodeID{1, 2, 3}},
 		},
 		"void checkpoint leaves nothing": {
-			newSealedRecord(10), 0, []testLog{newLog(0, 14).withCheckpoint(12)}, outcome{RuleSeal, ProblemSealNotReached, 0, 10, SourceSeal, []proto.NodeID{1, 2}},
+			newSealedRecord(10), 0, []testLog{newLog(0, 14).withCheckpoint(12)},
+			outcome{RuleSeal, ProblemSealNotReached, 0, 10, SourceSeal, []proto.NodeID{1, 2}},
 		},
 	})
 }
@@ -122,16 +170,23 @@ func TestDamagedDecisions(t *testing.T) {
 		return outcome{rule, ProblemDamagedEntry, point, last, source, waitingFor}
 	}
 	runDecisionCases(t, VerdictDamaged, map[string]decisionCase{
-		"before the seal":        {newSealedRecord(10), 0, []testLog{newLog(0, 12).withDamage(6)}, expect(RuleSeal, 5, 10, SourceSeal, 1, 2, 3)},
-		"before a verified tail": {newRecord(), 0, []testLog{newLog(0, 10).withDamage(6).withTail(verified)}, expect(RuleVerifiedTail, 5, 10, SourceWitness, 1, 2, 3)},
+		"before the seal": {
+			newSealedRecord(10), 0, []testLog{newLog(0, 12).withDamage(6)}, expect(RuleSeal, 5, 10, SourceSeal, 1, 2, 3),
+		},
+		"before a verified tail": {
+			newRecord(), 0, []testLog{newLog(0, 10).withDamage(6).withTail(verified)},
+			expect(RuleVerifiedTail, 5, 10, SourceWitness, 1, 2, 3),
+		},
 		"last entry of the longer witness": {
 			newRecord(), 0, []testLog{newLog(0, 9), newLog(1, 10).withDamage(10)}, expect(RuleTwoWitnesses, 9, 10, SourceWitness, 2, 3),
 		},
 		"range ends at the second-lowest witness": {
-			newRecord(), 0, []testLog{newLog(0, 4), newLog(1, 8).withDamage(6), newLog(2, 12).withDamage(6)}, expect(RuleTwoWitnesses, 5, 8, SourceWitness, 3),
+			newRecord(), 0, []testLog{newLog(0, 4), newLog(1, 8).withDamage(6), newLog(2, 12).withDamage(6)},
+			expect(RuleTwoWitnesses, 5, 8, SourceWitness, 3),
 		},
 		"range ends at the longest witness if two have lied": {
-			newRecord(), 9, []testLog{newLog(0, 4), newLog(1, 8), newLog(2, 12).withDamage(10)}, expect(RuleTwoWitnesses, 9, 12, SourceWitness, 3),
+			newRecord(), 9, []testLog{newLog(0, 4), newLog(1, 8), newLog(2, 12).withDamage(10)},
+			expect(RuleTwoWitnesses, 9, 12, SourceWitness, 3),
 		},
 		"void entry repairs nothing": {
 			newReopenedRecord(5), 0, []testLog{newLog(0, 5).withEntries(laterBallot, 7).withDamage(6).withTail(verified), newLog(3, 9)},

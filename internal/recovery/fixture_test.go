@@ -34,9 +34,12 @@ func getEntryKey(decree proto.Decree) []byte { return fmt.Appendf(nil, "key%03d"
 // newRecord returns an open record whose write set is the nodes 0 to 2. Node 3 has a former copy.
 func newRecord() *proto.Record {
 	return &proto.Record{
-		Partition: testPartition, Epoch: testEpoch, Ballot: openBallot, DecreeLimit: decreeLimit, Seals: []proto.Seal{{Fence: openBallot - 1}},
+		Partition: testPartition, Epoch: testEpoch, Ballot: openBallot,
+		DecreeLimit: decreeLimit, Seals: []proto.Seal{{Fence: openBallot - 1}},
 		WriteSet: []proto.Member{{Node: 0, Generation: 1}, {Node: 1, Generation: 1}, {Node: 2, Generation: 1}},
-		Copies:   []proto.Copy{{Node: 0, Role: proto.RolePrimary}, {Node: 1, Role: proto.RoleBackup}, {Node: 2, Role: proto.RoleBackup}, {Node: 3}},
+		Copies: []proto.Copy{
+			{Node: 0, Role: proto.RolePrimary}, {Node: 1, Role: proto.RoleBackup}, {Node: 2, Role: proto.RoleBackup}, {Node: 3},
+		},
 	}
 }
 
@@ -138,7 +141,8 @@ func (l testLog) getPosition(decree proto.Decree) proto.Position {
 
 func (l testLog) getEvidence() proto.Evidence {
 	evidence := proto.Evidence{
-		Partition: testPartition, Epoch: testEpoch, Member: l.member, Checkpoint: l.getPosition(l.checkpoint), CheckpointTime: getEntryTime(l.checkpoint),
+		Partition: testPartition, Epoch: testEpoch, Member: l.member,
+		Checkpoint: l.getPosition(l.checkpoint), CheckpointTime: getEntryTime(l.checkpoint),
 		Committed: l.getPosition(l.committed), Tail: l.tail, PrimaryBallot: l.primaryBallot, LostBlocks: l.lostBlocks,
 	}
 	for _, entry := range l.entries[l.checkpoint:] {
@@ -148,7 +152,9 @@ func (l testLog) getEvidence() proto.Evidence {
 		}
 		evidence.Spans[last].Last, evidence.Spans[last].Time = entry, getEntryTime(entry.Decree)
 		if damaged || len(evidence.Keys) > 0 {
-			evidence.Keys = append(evidence.Keys, proto.KnownKey{Ballot: entry.Ballot, Decree: entry.Decree, Key: getEntryKey(entry.Decree)})
+			evidence.Keys = append(evidence.Keys, proto.KnownKey{
+				Ballot: entry.Ballot, Decree: entry.Decree, Key: getEntryKey(entry.Decree),
+			})
 		}
 	}
 	return evidence

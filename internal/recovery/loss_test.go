@@ -25,15 +25,23 @@ func TestLossReportOfEachSource(t *testing.T) {
 		},
 		"decree limit after a checkpoint": {
 			newRecord(), 0, []testLog{newLog(0, 6).withCheckpoint(6).withLostBlocks(blocks[0])},
-			Loss{First: 7, Last: decreeLimit, Source: SourceDecreeLimit, CommittedThrough: 6, FromTime: getEntryTime(6), Blocks: blocks[:1]},
+			Loss{
+				First: 7, Last: decreeLimit, Source: SourceDecreeLimit, CommittedThrough: 6, FromTime: getEntryTime(6), Blocks: blocks[:1],
+			},
 		},
 		"seal": {
 			newSealedRecord(7), 0, []testLog{newLog(0, 9).withDamage(6)},
-			Loss{First: 6, Last: 7, Source: SourceSeal, CommittedThrough: 7, FromTime: getEntryTime(5), ToTime: sealTime, Keys: [][]byte{getEntryKey(6), getEntryKey(7)}},
+			Loss{
+				First: 6, Last: 7, Source: SourceSeal, CommittedThrough: 7, FromTime: getEntryTime(5),
+				ToTime: sealTime, Keys: [][]byte{getEntryKey(6), getEntryKey(7)},
+			},
 		},
 		"witness": {
 			newRecord(), 0, []testLog{newLog(0, 7).withCommitted(6).withDamage(2, 6).withTail(verified), newLog(1, 9).withDamage(6)},
-			Loss{First: 6, Last: 7, Source: SourceWitness, CommittedThrough: 6, FromTime: getEntryTime(5), ToTime: getEntryTime(7), Keys: [][]byte{getEntryKey(6), getEntryKey(7)}},
+			Loss{
+				First: 6, Last: 7, Source: SourceWitness, CommittedThrough: 6, FromTime: getEntryTime(5),
+				ToTime: getEntryTime(7), Keys: [][]byte{getEntryKey(6), getEntryKey(7)},
+			},
 		},
 		"decree limit without the keys of void entries": {
 			newReopenedRecord(5), 0, []testLog{newLog(0, 5).withTail(unbounded), newLog(1, 4), newLog(3, 9).withDamage(7)},
@@ -44,7 +52,8 @@ func TestLossReportOfEachSource(t *testing.T) {
 			Loss{Source: SourceBlock, Blocks: blocks},
 		},
 		"blocks without an approval": {
-			recordWithAcceptedBlock, 0, []testLog{newLog(0, 9).withTail(verified).withLostBlocks(blocks[:2]...)}, Loss{Source: SourceBlock, Blocks: blocks[:1]},
+			recordWithAcceptedBlock, 0, []testLog{newLog(0, 9).withTail(verified).withLostBlocks(blocks[:2]...)},
+			Loss{Source: SourceBlock, Blocks: blocks[:1]},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

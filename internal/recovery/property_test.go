@@ -65,7 +65,9 @@ func (m *model) sealHistory(t *rapid.T) {
 	m.history, m.saved = m.history[:m.committed], m.committed
 	m.record.Sealed = true
 	m.record.Ballot++
-	m.record.Seals = append(m.record.Seals, proto.Seal{Position: testLog{entries: m.history}.getPosition(m.committed), Fence: m.record.Ballot})
+	m.record.Seals = append(m.record.Seals, proto.Seal{
+		Position: testLog{entries: m.history}.getPosition(m.committed), Fence: m.record.Ballot,
+	})
 }
 
 // drawModel returns a history of several write sets that ends in an outage within the fault model.
@@ -113,7 +115,8 @@ func drawOutage(t *rapid.T, log, earlierLog testLog, mayLie bool) testLog {
 	case "unidentified loss":
 		log.tail = unbounded
 	}
-	damaged := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) proto.Decree { return drawDecree(t, 1, 20, "decree") }), 0, 2).Draw(t, "damaged")
+	damaged := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) proto.Decree { return drawDecree(t, 1, 20, "decree") }), 0, 2).Draw(t,
+		"damaged")
 	if rapid.IntRange(0, 7).Draw(t, "lost block") == 7 {
 		log = log.withLostBlocks(newLostBlock(1, rapid.Int64Range(0, 3).Draw(t, "block")))
 	}
@@ -129,7 +132,8 @@ func (m *model) drawSurvivors(t *rapid.T) []testLog {
 func (m *model) findReadableEnd(survivors []testLog) (end proto.Decree) {
 	for _, entry := range m.history {
 		if !slices.ContainsFunc(survivors, func(log testLog) bool {
-			return entry.Decree <= log.getLastDecree() && log.getPosition(entry.Decree) == entry && (entry.Decree <= log.checkpoint || !log.damaged[entry.Decree])
+			return entry.Decree <= log.getLastDecree() && log.getPosition(entry.Decree) == entry &&
+				(entry.Decree <= log.checkpoint || !log.damaged[entry.Decree])
 		}) {
 			break
 		}
@@ -174,7 +178,9 @@ func TestDecisionLosesNoCommittedDecreeUnreported(t *testing.T) {
 		})
 	}
 	require.Subset(t, rules, map[Rule]bool{RuleSeal: true, RuleVerifiedTail: true, RuleTwoWitnesses: true, RuleNone: true})
-	require.Subset(t, problems, map[Problem]bool{ProblemNoWitness: true, ProblemLoneWitness: true, ProblemSealNotReached: true, ProblemDamagedEntry: true})
+	require.Subset(t, problems, map[Problem]bool{
+		ProblemNoWitness: true, ProblemLoneWitness: true, ProblemSealNotReached: true, ProblemDamagedEntry: true,
+	})
 	require.NotContains(t, problems, ProblemBelowFloor, "only a fault outside the fault model puts the witnesses below the floor")
 }
 

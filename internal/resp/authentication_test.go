@@ -34,10 +34,13 @@ func startSecureServer(t *testing.T, limits limits) *secureFixture {
 	cluster := credentialstest.NewCluster(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := newServer(cluster, &transport.Endpoint{ClusterID: cluster.ID, Name: "n0", Credential: credentialstest.Load(t, cluster, "n0")}, "n0", limits)
+	server := newServer(cluster,
+		&transport.Endpoint{ClusterID: cluster.ID, Name: "n0", Credential: credentialstest.Load(t, cluster, "n0")}, "n0", limits)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Close)
-	f := &secureFixture{t: t, address: listener.Addr().String(), authorityFile: filepath.Join(cluster.GetCredentialsDirectory(), credentials.AuthorityFile)}
+	f := &secureFixture{
+		t: t, address: listener.Addr().String(), authorityFile: filepath.Join(cluster.GetCredentialsDirectory(), credentials.AuthorityFile),
+	}
 	f.tlsConfig, f.password, err = credentials.LoadRESPClient(cluster)
 	require.NoError(t, err)
 	return f
@@ -54,8 +57,10 @@ func (f *secureFixture) dialServer() *rawClient {
 func TestCommandsAreRefusedUntilAuthSucceeds(t *testing.T) {
 	f := startSecureServer(t, defaultLimits)
 	client := f.dialServer()
-	client.sendInput("SET key value\r\nPING\r\nINFO\r\nHELLO 3\r\nAUTH wrong\r\nAUTH ada %s\r\nHELLO 3 AUTH default wrong\r\nGET key\r\n", f.password)
-	client.requireLines("-NOAUTH .*", "-NOAUTH .*", "-NOAUTH .*", "-NOAUTH .*", "-WRONGPASS .*", "-WRONGPASS .*", "-WRONGPASS .*", "-NOAUTH .*")
+	client.sendInput("SET key value\r\nPING\r\nINFO\r\nHELLO 3\r\nAUTH wrong\r\nAUTH ada %s\r\nHELLO 3 AUTH default wrong\r\nGET key\r\n",
+		f.password)
+	client.requireLines("-NOAUTH .*", "-NOAUTH .*", "-NOAUTH .*", "-NOAUTH .*",
+		"-WRONGPASS .*", "-WRONGPASS .*", "-WRONGPASS .*", "-NOAUTH .*")
 	client.sendInput("AUTH %s\r\nPING\r\n", f.password)
 	client.requireLines(`\+OK`, `\+PONG`)
 }
@@ -88,7 +93,9 @@ func TestPlaintextAndSilentClientsAreDisconnected(t *testing.T) {
 func TestStockClientsAuthenticateOverTLS(t *testing.T) {
 	f := startSecureServer(t, defaultLimits)
 	for _, protocol := range []int{2, 3} {
-		client := redis.NewClient(&redis.Options{Addr: f.address, Protocol: protocol, Password: f.password, TLSConfig: &tls.Config{RootCAs: f.tlsConfig.RootCAs}})
+		client := redis.NewClient(&redis.Options{
+			Addr: f.address, Protocol: protocol, Password: f.password, TLSConfig: &tls.Config{RootCAs: f.tlsConfig.RootCAs},
+		})
 		require.Equal(t, "PONG", client.Ping(t.Context()).Val())
 		require.NoError(t, client.Close())
 	}

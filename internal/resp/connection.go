@@ -65,7 +65,8 @@ func (c *connection) serveCommands() {
 	var err error
 	for err == nil && !c.quitting && c.pipeline.waitForCapacity() {
 		err = c.serveCommand()
-		if c.commandCount++; !c.authenticated && c.commandCount >= maxUnauthenticatedCommands {
+		c.commandCount++
+		if !c.authenticated && c.commandCount >= maxUnauthenticatedCommands {
 			break
 		}
 	}

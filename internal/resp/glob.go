@@ -7,7 +7,8 @@ func matchGlob(pattern, key []byte) bool {
 	hasStar := false
 	for len(pattern) > 0 || len(key) > 0 {
 		if len(pattern) > 0 && pattern[0] == '*' {
-			if pattern = pattern[1:]; len(pattern) == 0 {
+			pattern = pattern[1:]
+			if len(pattern) == 0 {
 				return true
 			}
 			starPattern, starKey, hasStar = pattern, key, true

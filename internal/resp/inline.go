@@ -13,7 +13,8 @@ const inlineSeparators = " \t\r"
 func splitInline(line []byte) ([][]byte, error) {
 	var arguments [][]byte
 	for rest := string(line); ; {
-		if rest = strings.TrimLeft(rest, inlineSeparators); rest == "" {
+		rest = strings.TrimLeft(rest, inlineSeparators)
+		if rest == "" {
 			return arguments, nil
 		}
 		var argument []byte

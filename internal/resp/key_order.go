@@ -97,7 +97,8 @@ func (p *pipeline) submitRequest(first, last *operation, followsFailure bool) er
 		// The timeout counts from arrival, so that n commands on a failing key do not take n timeouts. A write
 		// with almost no time left would only end as UNKNOWN.
 		timeout := p.server.limits.requestTimeout
-		if request.Timeout = timeout - time.Since(last.command.arrivalTime); request.Timeout < timeout/8 {
+		request.Timeout = timeout - time.Since(last.command.arrivalTime)
+		if request.Timeout < timeout/8 {
 			return errPredecessorTimeout
 		}
 	}

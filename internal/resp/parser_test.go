@@ -66,7 +66,8 @@ func FuzzParser(f *testing.F) {
 
 // FuzzConnection requires that any input ends its connection, ends its last reply and leaks no memory.
 func FuzzConnection(f *testing.F) {
-	f.Add([]byte("SET k v\nPUT k v\nMGET k k\nDEL k\nSCAN 0 MATCH * COUNT 5\nHELLO 2 AUTH default x\nINFO all\n*2\r\n$4\r\nECHO\r\n$1\r\nx\r\n"))
+	f.Add([]byte(
+		"SET k v\nPUT k v\nMGET k k\nDEL k\nSCAN 0 MATCH * COUNT 5\nHELLO 2 AUTH default x\nINFO all\n*2\r\n$4\r\nECHO\r\n$1\r\nx\r\n"))
 	server := startServer(f, routertest.Start(f, 2), defaultLimits).server
 	f.Fuzz(func(t *testing.T, input []byte) {
 		socket := &memorySocket{input: bytes.NewReader(input)}

@@ -94,7 +94,8 @@ func parseScanOptions(options [][]byte) (pattern []byte, count int, err error) {
 	for option := range slices.Chunk(options, 2) {
 		switch {
 		case len(option) == 2 && isKeyword(option[0], "MATCH"):
-			if pattern = option[1]; len(pattern) > maxPatternSize {
+			pattern = option[1]
+			if len(pattern) > maxPatternSize {
 				return nil, 0, fmt.Errorf("ERR pattern has %d bytes, limit is %d", len(pattern), maxPatternSize)
 			}
 		case len(option) == 2 && isKeyword(option[0], "COUNT"):

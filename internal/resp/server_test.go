@@ -143,10 +143,16 @@ func TestPartlyAppliedDelIsUnknown(t *testing.T) {
 func TestOversizedInputIsRefusedBeforeItArrives(t *testing.T) {
 	client := startFixture(t).dialServer()
 	for _, test := range []struct{ start, expected, rest string }{
-		{"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1048577\r\n", "-ERR value has 1048577 bytes, limit is 1048576", strings.Repeat("v", 1048577) + "\r\n"},
+		{
+			"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1048577\r\n",
+			"-ERR value has 1048577 bytes, limit is 1048576", strings.Repeat("v", 1048577) + "\r\n",
+		},
 		{"*3\r\n$3\r\nSET\r\n$4097\r\n", "-ERR key has 4097 bytes, limit is 4096", strings.Repeat("k", 4097) + "\r\n$1\r\nv\r\n"},
 		{"*70001\r\n$3\r\nDEL\r\n", "-ERR command has 70000 arguments, limit is 65536", strings.Repeat("$1\r\nk\r\n", 70000)},
-		{string(encodeCommand(append([]string{"DEL"}, slices.Repeat([]string{strings.Repeat("k", 4096)}, 4096)...)...)), "-ERR command is larger .*", ""},
+		{
+			string(encodeCommand(append([]string{"DEL"}, slices.Repeat([]string{strings.Repeat("k", 4096)}, 4096)...)...)),
+			"-ERR command is larger .*", "",
+		},
 		{"GET " + strings.Repeat("k", 4097) + "\r\n", "-ERR key has 4097 bytes.*", ""},
 	} {
 		client.sendInput("%s", test.start)

@@ -27,7 +27,8 @@ func TestOutcomesMatchAppliedWritesUnderRandomFaults(t *testing.T) {
 			if draw < 30 {
 				return &proto.Response{Status: proto.StatusTryAgain}
 			}
-			if applyCounts[string(request.Key)]++; draw < 32 {
+			applyCounts[string(request.Key)]++
+			if draw < 32 {
 				return nil
 			}
 			return &proto.Response{}

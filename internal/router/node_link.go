@@ -71,7 +71,8 @@ func (l *nodeLink) interruptBackoff() {
 func (l *nodeLink) enqueueCall(call *Call, now time.Duration) {
 	call.link = l
 	l.queue.pushBack(&call.queueElement, call)
-	if l.callCount++; l.callCount == 1 {
+	l.callCount++
+	if l.callCount == 1 {
 		l.progressTime = now
 	}
 	if !l.flushing {
@@ -102,7 +103,8 @@ func (l *nodeLink) dialNode() {
 		router.unlockAndNotify()
 		socket, err := router.endpoint.Dial(router.ctx, name, address, transport.ChannelClient)
 		router.mutex.Lock()
-		if l.dialErr = err; err == nil {
+		l.dialErr = err
+		if err == nil {
 			l.connection = &connection{socket: socket, inFlight: make(map[uint64]*Call)}
 			go l.receiveResponses(l.connection)
 			return

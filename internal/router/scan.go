@@ -34,7 +34,8 @@ func (r *Router) Scan(ctx context.Context, cursor Cursor, count int) ([][]byte, 
 	var keys [][]byte
 	// The width doubles while partitions hold too few keys, and the limits of one round add up to count.
 	for width := 1; cursor.Partition-first < maxScanPartitions; width = min(2*width, maxScanWidth) {
-		if width = min(width, r.cluster.Partitions-int(cursor.Partition)); width <= 0 {
+		width = min(width, r.cluster.Partitions-int(cursor.Partition))
+		if width <= 0 {
 			break
 		}
 		for _, page := range r.readPages(ctx, cursor, width, max((count-len(keys))/width, 1)) {
@@ -49,7 +50,8 @@ func (r *Router) Scan(ctx context.Context, cursor Cursor, count int) ([][]byte, 
 				cursor.Key = append([]byte(nil), page.response.Value...)
 				return keys, cursor, nil
 			}
-			if cursor = (Cursor{Partition: cursor.Partition + 1}); len(keys) >= count {
+			cursor = Cursor{Partition: cursor.Partition + 1}
+			if len(keys) >= count {
 				return keys, cursor, nil
 			}
 		}

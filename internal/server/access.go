@@ -54,16 +54,19 @@ var requiredRoles = map[string]credentials.Role{
 // checkAccess returns the HTTP status and the reason with which to refuse request, or a nil error.
 func (p *Process) checkAccess(request *http.Request) (int, error) {
 	if id := request.Header.Get(admin.ClusterHeader); id != "" && id != p.Cluster.ID {
-		return http.StatusMisdirectedRequest, fmt.Errorf("the request is for cluster %s, and %s belongs to cluster %s", admin.Text(id), p.Name, p.Cluster.ID)
+		return http.StatusMisdirectedRequest, fmt.Errorf("the request is for cluster %s, and %s belongs to cluster %s",
+			admin.Text(id), p.Name, p.Cluster.ID)
 	}
 	required := cmp.Or(requiredRoles[request.URL.Path], credentials.RoleOperator)
 	switch identity := credentials.GetPeerIdentity(request.TLS); {
 	case p.Credential == nil || required == roleAnyone || identity.Role == required || identity.Role == credentials.RoleOperator:
 		return http.StatusOK, nil
 	case identity.Role == "":
-		return http.StatusUnauthorized, fmt.Errorf("%s requires the role %s, and the request has no certificate", request.URL.Path, required)
+		return http.StatusUnauthorized, fmt.Errorf("%s requires the role %s, and the request has no certificate",
+			request.URL.Path, required)
 	default:
-		return http.StatusForbidden, fmt.Errorf("%s requires the role %s, and the credential identifies %s", request.URL.Path, required, identity)
+		return http.StatusForbidden, fmt.Errorf("%s requires the role %s, and the credential identifies %s",
+			request.URL.Path, required, identity)
 	}
 }
 

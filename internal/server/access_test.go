@@ -31,7 +31,8 @@ func (c *testCluster) sendHTTP(credentialName, method, address, path, body strin
 		require.NoError(c.t, err)
 	}
 	if credentialName != "" {
-		roundTripper.TLSClientConfig.Certificates = credentialstest.Load(c.t, c.Cluster, credentialName).NewClientConfig(credentials.Identity{}).Certificates
+		roundTripper.TLSClientConfig.Certificates = credentialstest.Load(c.t, c.Cluster, credentialName).NewClientConfig(
+			credentials.Identity{}).Certificates
 	}
 	request, err := http.NewRequestWithContext(c.t.Context(), method, scheme+address+path, strings.NewReader(body))
 	require.NoError(c.t, err)
@@ -51,7 +52,8 @@ func TestAdminEndpointsRequireTheirRoles(t *testing.T) {
 		admin.PathStatus: passed, admin.PathPartitions: passed, admin.PathDiagnose: passed, admin.PathHistory: passed,
 		admin.PathTimings: passed, admin.PathCheckStop: passed, admin.PathEstimateRebuild: passed, admin.PathSetRebuild: forbidden,
 		admin.PathRecover: forbidden, admin.PathApprove: forbidden, admin.PathCheckpoint: forbidden, admin.PathScrub: forbidden,
-		admin.PathQuarantineExport: forbidden, admin.PathRebuildMeta: forbidden, admin.PathDrain: forbidden, admin.PathDecommission: forbidden,
+		admin.PathQuarantineExport: forbidden, admin.PathRebuildMeta: forbidden,
+		admin.PathDrain: forbidden, admin.PathDecommission: forbidden,
 	} {
 		for name, expected := range map[string]int{
 			"operator": passed, "reader": readerStatus, "client": forbidden, "n0": forbidden, "m0": forbidden, "": http.StatusUnauthorized,
@@ -62,7 +64,8 @@ func TestAdminEndpointsRequireTheirRoles(t *testing.T) {
 	}
 	status, _ := c.sendHTTP("reader", http.MethodPost, c.Metas[0].AdminAddress, "/v1/unlisted", "{}")
 	require.Equal(t, forbidden, status)
-	status, text := c.sendHTTP("operator", http.MethodPost, c.Metas[0].AdminAddress, admin.PathStatus, strings.Repeat(" ", maxAdminRequestSize)+"{}")
+	status, text := c.sendHTTP("operator", http.MethodPost, c.Metas[0].AdminAddress,
+		admin.PathStatus, strings.Repeat(" ", maxAdminRequestSize)+"{}")
 	require.Equal(t, http.StatusBadRequest, status)
 	require.Contains(t, text, "too large")
 
@@ -73,13 +76,16 @@ func TestAdminEndpointsRequireTheirRoles(t *testing.T) {
 func TestApprovalNamesTheCertificatesOperator(t *testing.T) {
 	c := newTestCluster(t, true)
 	require.NoError(t, credentials.Issue(c.Cluster, time.Hour, credentials.Identity{Role: credentials.RoleOperator, Name: "ada"}))
-	process := Process{Cluster: c.Cluster, Name: "m0", Credential: credentialstest.Load(t, c.Cluster, "m0"), Logger: slog.New(slog.DiscardHandler)}
+	process := Process{
+		Cluster: c.Cluster, Name: "m0", Credential: credentialstest.Load(t, c.Cluster, "m0"), Logger: slog.New(slog.DiscardHandler),
+	}
 	operators := make(chan string, 1)
-	stop := process.serveHTTP(c.listeners[c.Metas[0].AdminAddress], http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
-		request, _ := decodeAdminRequest(writer, httpRequest)
-		operators <- request.Operator
-		writeJSON(writer, http.StatusOK, admin.Recovery{})
-	}), func(error) {})
+	stop := process.serveHTTP(c.listeners[c.Metas[0].AdminAddress],
+		http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
+			request, _ := decodeAdminRequest(writer, httpRequest)
+			operators <- request.Operator
+			writeJSON(writer, http.StatusOK, admin.Recovery{})
+		}), func(error) {})
 	_, err := c.openAdminClient("ada").Approve(t.Context(), 0, "token", "bob")
 	require.NoError(t, errors.Join(err, stop()))
 	require.Equal(t, "ada", <-operators)
@@ -101,7 +107,8 @@ func TestAdminRequestOfAnotherClusterIsRefused(t *testing.T) {
 		t.Run(expected, func(t *testing.T) {
 			c := startTestCluster(t, usesTLS)
 			other := &testCluster{Cluster: config.NewCluster(c.Partitions), t: t}
-			if other.Metas = c.Metas; usesTLS {
+			other.Metas = c.Metas
+			if usesTLS {
 				credentialstest.Create(t, other.Cluster)
 			}
 			err := other.openAdminClient("operator").Decommission(t.Context(), []string{"n0"})
@@ -113,7 +120,9 @@ func TestAdminRequestOfAnotherClusterIsRefused(t *testing.T) {
 
 func TestNodeCannotClaimAnotherIdentity(t *testing.T) {
 	c := startTestCluster(t, true)
-	endpoint := &transport.Endpoint{ClusterID: c.ID, Name: "n1", Credential: credentialstest.Load(t, c.Cluster, "n1"), Logger: slog.New(slog.DiscardHandler)}
+	endpoint := &transport.Endpoint{
+		ClusterID: c.ID, Name: "n1", Credential: credentialstest.Load(t, c.Cluster, "n1"), Logger: slog.New(slog.DiscardHandler),
+	}
 	for _, test := range []struct {
 		claim    proto.Message
 		expected string

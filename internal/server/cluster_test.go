@@ -61,7 +61,9 @@ func (c *testCluster) startProcess(name string, wrapFS func(vfs.FS) vfs.FS) {
 	running.Go(func() {
 		if id, isNode := c.FindNode(name); isNode {
 			process.Listener = c.listeners[c.Nodes[id].Address]
-			_ = RunNode(c.t.Context(), NodeOptions{Process: process, ClientListener: c.listeners[c.Nodes[id].ClientAddress], SharedMemoryDirectory: sharedMemoryDirectory})
+			_ = RunNode(c.t.Context(), NodeOptions{
+				Process: process, ClientListener: c.listeners[c.Nodes[id].ClientAddress], SharedMemoryDirectory: sharedMemoryDirectory,
+			})
 		} else {
 			process.Listener = c.listeners[c.Metas[0].Address]
 			_ = RunMeta(c.t.Context(), MetaOptions{Process: process, AdminListener: c.listeners[c.Metas[0].AdminAddress]})
@@ -82,7 +84,7 @@ func startTestCluster(t *testing.T, usesTLS bool) *testCluster {
 func (c *testCluster) waitUntilHealthy() {
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	defer cancel()
-	require.NoError(c.t, c.openAdminClient("operator").WaitForStatus(ctx, func(status *admin.Status) bool { return status.Partitions.Healthy == c.Partitions }))
+	require.NoError(c.t, c.openAdminClient("operator").WaitUntilHealthy(ctx))
 }
 
 func (c *testCluster) openAdminClient(credentialName string) *admin.Client {

@@ -30,7 +30,8 @@ func (l *eventLoop) run(event func()) {
 		return
 	}
 	event()
-	if l.batchLength++; l.waitingCount.Add(-1) == 0 || l.batchLength >= maxBatchLength {
+	l.batchLength++
+	if l.waitingCount.Add(-1) == 0 || l.batchLength >= maxBatchLength {
 		l.batchLength = 0
 		l.flush()
 	}

@@ -46,7 +46,7 @@ type metaServer struct {
 	// nodeConns holds every node's connection, and nodes those that have identified their node.
 	nodeConns map[*transport.Conn]struct{}
 	nodes     map[proto.NodeID]*transport.Conn
-	// subscribers maps each routing connection to whether it wants the leader only.
+	// subscribers maps each routing connection to its RoutingRequest.LeaderOnly.
 	subscribers map[*transport.Conn]bool
 }
 
@@ -56,7 +56,8 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	debug.SetGCPercent(metaGCPercent)
 	s := &metaServer{
 		systemClock: systemClock{time.Now()}, cluster: cluster, name: options.Name, exit: make(chan error, 1),
-		nodeConns: make(map[*transport.Conn]struct{}), nodes: make(map[proto.NodeID]*transport.Conn), subscribers: make(map[*transport.Conn]bool),
+		nodeConns: make(map[*transport.Conn]struct{}), nodes: make(map[proto.NodeID]*transport.Conn),
+		subscribers: make(map[*transport.Conn]bool),
 	}
 	s.service = meta.NewService(s, cluster, options.Logger)
 	s.loop.flush = s.service.Flush
@@ -66,7 +67,8 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	raftListener := newConnListener(options.Listener.Addr())
 	addresses := make(map[string]string)
 	raftConfig := consensus.Config{
-		ClusterID: cluster.ID, Name: options.Name, FS: options.FS, Listener: raftListener, Restored: options.Restored, Logger: options.Logger,
+		ClusterID: cluster.ID, Name: options.Name, FS: options.FS,
+		Listener: raftListener, Restored: options.Restored, Logger: options.Logger,
 		Dial: func(ctx context.Context, name string) (net.Conn, error) {
 			return endpoint.Dial(ctx, name, addresses[name], transport.ChannelRaft)
 		},
@@ -84,7 +86,9 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	running, stopRunning := context.WithCancel(ctx)
 	defer stopRunning()
 	go s.loop.runTicks(running, meta.TickInterval, s.service.Tick)
-	go s.loop.runTicks(running, routingKeepaliveInterval, func() { s.PublishRoutes(&proto.RoutingReply{PartitionCount: cluster.Partitions}) })
+	go s.loop.runTicks(running, routingKeepaliveInterval, func() {
+		s.PublishRoutes(&proto.RoutingReply{PartitionCount: cluster.Partitions})
+	})
 	stopAdmin := options.serveHTTP(options.AdminListener, s.newAdminHandler(), s.exitOnError)
 	go func() {
 		s.exitOnError(endpoint.Serve(options.Listener, func(conn net.Conn, peerName string, channel transport.Channel) {

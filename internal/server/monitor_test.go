@@ -77,7 +77,10 @@ func TestMetricsNeedAReaderAndMatchTheAlertsAndTheDocumentation(t *testing.T) {
 		require.Equal(t, http.StatusOK, status, text)
 		scraped += text
 	}
-	for _, sample := range []string{`salvor_partitions{state="healthy"} 4`, `salvor_nodes{state="alive"} 3`, "salvor_meta_leader 1", `salvor_node_requests_total{status="ok"} 1`} {
+	for _, sample := range []string{
+		`salvor_partitions{state="healthy"} 4`, `salvor_nodes{state="alive"} 3`,
+		"salvor_meta_leader 1", `salvor_node_requests_total{status="ok"} 1`,
+	} {
 		require.Contains(t, scraped, "\n"+sample+"\n")
 	}
 	documentation, err := os.ReadFile("../../docs/monitoring.md")

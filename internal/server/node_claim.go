@@ -27,7 +27,9 @@ func (s *metaServer) checkNodeClaim(peerName string, message proto.Message) *pro
 		// The node was added after this member read its cluster file.
 		for other := range proto.NodeID(max(len(s.cluster.Nodes), len(s.service.GetState().Nodes))) {
 			if s.getNodeName(other) == peerName {
-				return &proto.Registered{Run: claim.Run, Refusal: fmt.Sprintf("%s is node %d of the cluster, not %d", peerName, other, claim.Node)}
+				return &proto.Registered{
+					Run: claim.Run, Refusal: fmt.Sprintf("%s is node %d of the cluster, not %d", peerName, other, claim.Node),
+				}
 			}
 		}
 	}

@@ -32,7 +32,9 @@ func (h *handle) checkSpan(span Span) error {
 // ReadExtents returns the readable blocks of span for another node, and the bad blocks that it met. A
 // complete file's blocks below a bad page are returned as unverified, because the receiver may have the
 // page.
-func (s *Store) ReadExtents(partition proto.PartitionID, file *proto.TableFile, span Span) (extents []proto.Extent, bad []int64, err error) {
+func (s *Store) ReadExtents(
+	partition proto.PartitionID, file *proto.TableFile, span Span,
+) (extents []proto.Extent, bad []int64, err error) {
 	complete := s.GetPresence(GetKey(partition, file)) == proto.FileComplete
 	err = s.useFile(partition, file, false, func(h *handle) error {
 		if err := h.checkSpan(span); err != nil {
@@ -72,7 +74,7 @@ func (s *Store) WriteExtent(partition proto.PartitionID, file *proto.TableFile, 
 		if err := h.checkSpan(span); err != nil {
 			return err
 		}
-		if verdicts, err = h.judgeBlocks(span, extent.Data); err != nil {
+		if verdicts, err = h.checkBlocks(span, extent.Data); err != nil {
 			return err
 		}
 		start := int64(0)
@@ -96,8 +98,8 @@ func (s *Store) WriteExtent(partition proto.PartitionID, file *proto.TableFile, 
 	return verdicts, err
 }
 
-// judgeBlocks runs backwards, because a page follows the blocks that it covers.
-func (h *handle) judgeBlocks(span Span, data []byte) ([]Verdict, error) {
+// checkBlocks runs backwards, because a page follows the blocks that it covers.
+func (h *handle) checkBlocks(span Span, data []byte) ([]Verdict, error) {
 	v := verifier{handle: h}
 	verdicts := make([]Verdict, span.Count)
 	for index := span.Count - 1; index >= 0; index-- {
@@ -147,7 +149,7 @@ func (s *Store) CompleteFile(partition proto.PartitionID, file *proto.TableFile)
 			return err
 		}
 		key := GetKey(partition, file)
-		return s.publish(key.GetPath(false), key)
+		return s.publishFile(key.GetPath(false), key)
 	})
 }
 
@@ -169,7 +171,9 @@ func (s *Store) FindBadBlocks(partition proto.PartitionID, file *proto.TableFile
 	return s.verifySpan(partition, file, Span{Count: layout.BlockCount}, false)
 }
 
-func (s *Store) verifySpan(partition proto.PartitionID, file *proto.TableFile, span Span, restoresMirror bool) (bad, degraded []int64, err error) {
+func (s *Store) verifySpan(
+	partition proto.PartitionID, file *proto.TableFile, span Span, restoresMirror bool,
+) (bad, degraded []int64, err error) {
 	err = s.useFile(partition, file, false, func(h *handle) error {
 		if err := h.checkSpan(span); err != nil {
 			return err

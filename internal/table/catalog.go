@@ -127,8 +127,8 @@ func (s *Store) removeDetached(key FileKey) error {
 	return nil
 }
 
-// publish durably gives the synced file at partialPath the complete name of key.
-func (s *Store) publish(partialPath string, key FileKey) error {
+// publishFile durably gives the synced file at partialPath the complete name of key.
+func (s *Store) publishFile(partialPath string, key FileKey) error {
 	lock := s.lockName(key)
 	err := s.removeDetached(key)
 	if err == nil && s.getState(key) < stateRenamed {

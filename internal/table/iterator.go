@@ -139,7 +139,8 @@ func (h *handle) newCursor(bufferPool *block.BufferPool) (sstable.Iterator, erro
 		return reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	}
 	environment := sstable.ReadEnv{Block: block.ReadEnv{BufferPool: bufferPool}}
-	return reader.NewCompactionIter(sstable.NoTransforms, environment, sstable.MakeTrivialReaderProvider(reader), sstable.AssertNoBlobHandles)
+	return reader.NewCompactionIter(sstable.NoTransforms, environment,
+		sstable.MakeTrivialReaderProvider(reader), sstable.AssertNoBlobHandles)
 }
 
 func (s *source) setRecord(key sstable.InternalKey, value []byte) (valid bool) {

@@ -69,7 +69,9 @@ func (h *handle) readIndex() ([]indexEntry, error) {
 		err = cursor.Init(comparer, buffer.BlockData(), sstable.NoTransforms)
 		for valid := err == nil && cursor.First(); valid; valid = cursor.Next() {
 			data := layout.Data[len(entries)]
-			entries = append(entries, indexEntry{int64(data.Offset + data.Length + block.TrailerLen), string(decodeKey(cursor.Separator()))})
+			entries = append(entries, indexEntry{
+				int64(data.Offset + data.Length + block.TrailerLen), string(decodeKey(cursor.Separator())),
+			})
 		}
 		buffer.Release()
 		if err != nil {

@@ -41,7 +41,9 @@ func (s *Store) NewMerge(partition proto.PartitionID, manifest *proto.Manifest, 
 }
 
 // NewFlush is like NewMerge for log entries in decree order and inputs, the newest files of manifest.
-func (s *Store) NewFlush(partition proto.PartitionID, manifest *proto.Manifest, entries []proto.Entry, inputs []proto.TableFile, id proto.FileID) *Merge {
+func (s *Store) NewFlush(
+	partition proto.PartitionID, manifest *proto.Manifest, entries []proto.Entry, inputs []proto.TableFile, id proto.FileID,
+) *Merge {
 	merge := s.newMerge(partition, manifest, Compaction{inputs: inputs, isFlush: true}, id)
 	merge.unsorted = entries
 	return merge
@@ -131,7 +133,7 @@ func (m *Merge) writeRecord(record *source) (err error) {
 		}
 		m.nextID.Part++
 	}
-	if err := m.writer.add(record.key, record.value, record.deleted); err != nil || !m.writer.isFull() {
+	if err := m.writer.addRecord(record.key, record.value, record.deleted); err != nil || !m.writer.isFull() {
 		return err
 	}
 	return m.finishFile()

@@ -36,7 +36,8 @@ func (s *Store) Get(partition proto.PartitionID, manifest *proto.Manifest, key [
 			}
 			if record := cursor.SeekPrefixGE(storedKey, storedKey, 0); record != nil && bytes.Equal(record.K.UserKey, storedKey) {
 				hasRecord = true
-				if found = record.Kind() != sstable.InternalKeyKindDelete; found {
+				found = record.Kind() != sstable.InternalKeyKindDelete
+				if found {
 					value = append([]byte{}, record.InPlaceValue()...)
 				}
 			}

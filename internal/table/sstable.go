@@ -72,7 +72,7 @@ func (r *payloadReader) ReadAt(_ context.Context, buffer []byte, offset int64) e
 	end := offset + int64(len(buffer))
 	if offset < r.verifiedOffset || end > r.verifiedOffset+int64(len(r.verified)) {
 		// An error in a block that was only read ahead is ignored until that block is needed.
-		err := r.fill(offset, min(max(end, offset+r.minReadSize), r.descriptor.PayloadSize))
+		err := r.fillBuffer(offset, min(max(end, offset+r.minReadSize), r.descriptor.PayloadSize))
 		if err != nil && end > r.verifiedOffset+int64(len(r.verified)) {
 			return err
 		}
@@ -81,8 +81,8 @@ func (r *payloadReader) ReadAt(_ context.Context, buffer []byte, offset int64) e
 	return nil
 }
 
-// fill reads the blocks that overlap the byte range from start to end, up to the first bad one.
-func (r *payloadReader) fill(start, end int64) error {
+// fillBuffer reads the blocks that overlap the byte range from start to end, up to the first bad one.
+func (r *payloadReader) fillBuffer(start, end int64) error {
 	blockSize := r.layout.BlockSize
 	r.verifiedOffset = start / blockSize * blockSize
 	size := divideRoundingUp(end, blockSize)*blockSize - r.verifiedOffset

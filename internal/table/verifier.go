@@ -97,7 +97,8 @@ func (v *verifier) readCopy(block, offset int64, buffer []byte) error {
 func (v *verifier) readBlock(block int64, buffer []byte) error {
 	var err error
 	for _, offset := range v.layout.GetOffsets(block) {
-		if err = v.readCopy(block, offset, buffer); AsCorruption(err) == nil {
+		err = v.readCopy(block, offset, buffer)
+		if AsCorruption(err) == nil {
 			break
 		}
 	}

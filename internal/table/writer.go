@@ -59,7 +59,7 @@ func (s *Store) newWriter(partition proto.PartitionID, id proto.FileID, withFilt
 	return w, nil
 }
 
-func (w *writer) add(key, value []byte, deleted bool) error {
+func (w *writer) addRecord(key, value []byte, deleted bool) error {
 	if w.keyCount == 0 {
 		w.descriptor.SmallestKey = string(key)
 	}
@@ -125,7 +125,7 @@ func (w *writer) finish() (proto.TableFile, error) {
 		return proto.TableFile{}, err
 	}
 	w.close()
-	return *file, w.store.publish(w.path, GetKey(w.partition, file))
+	return *file, w.store.publishFile(w.path, GetKey(w.partition, file))
 }
 
 // appendTree pads the payload in the buffer, appends each level of pages, and sets the file's digest.

@@ -16,7 +16,10 @@ import (
 )
 
 func newSecureEndpoint(t testing.TB, cluster *config.Cluster, name, credentialName string) *Endpoint {
-	return &Endpoint{ClusterID: cluster.ID, Name: name, Credential: credentialstest.Load(t, cluster, credentialName), Logger: slog.New(slog.DiscardHandler)}
+	return &Endpoint{
+		ClusterID: cluster.ID, Name: name, Credential: credentialstest.Load(t, cluster, credentialName),
+		Logger: slog.New(slog.DiscardHandler),
+	}
 }
 
 // startEchoServer returns the address of endpoint, which returns what it reads.
@@ -53,7 +56,11 @@ func TestEachRoleOpensOnlyItsChannels(t *testing.T) {
 		// expected maps each permitted channel to its listener.
 		expected map[Channel]string
 	}{
-		{"n0", "n0", map[Channel]string{ChannelLive: "n1", ChannelBulk: "n1", ChannelClient: "n1", ChannelMeta: "m0", ChannelRouting: "m0"}},
+		{
+			"n0", "n0", map[Channel]string{
+				ChannelLive: "n1", ChannelBulk: "n1", ChannelClient: "n1", ChannelMeta: "m0", ChannelRouting: "m0",
+			},
+		},
 		{"m0", "m0", map[Channel]string{ChannelRaft: "m0"}},
 		{"", "client", map[Channel]string{ChannelClient: "n1", ChannelRouting: "m0"}},
 		{"n0", "client", nil},

@@ -49,7 +49,8 @@ func (e *Endpoint) Dial(ctx context.Context, peerName, address string, channel C
 	}
 	plain, local := e.wrapConn(conn, peerName), e.newHello(peerName, channel)
 	stop := context.AfterFunc(ctx, func() { _ = plain.Close() })
-	if conn, err = plain, startHandshake(plain, local); err == nil && local.usesTLS {
+	conn, err = plain, startHandshake(plain, local)
+	if err == nil && local.usesTLS {
 		conn, err = e.authenticateListener(plain, local)
 	}
 	if !stop() {
@@ -136,7 +137,10 @@ func (e *Endpoint) answerHandshake(accepted net.Conn) (net.Conn, hello, error) {
 }
 
 func (e *Endpoint) newHello(peerName string, channel Channel) hello {
-	return hello{version: protocolVersion, channel: channel, clusterID: e.ClusterID, sender: e.Name, receiver: peerName, usesTLS: e.Credential != nil}
+	return hello{
+		version: protocolVersion, channel: channel, clusterID: e.ClusterID,
+		sender: e.Name, receiver: peerName, usesTLS: e.Credential != nil,
+	}
 }
 
 func (e *Endpoint) wrapConn(conn net.Conn, peerName string) net.Conn {

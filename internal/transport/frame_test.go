@@ -49,7 +49,9 @@ func TestFramesSurviveAnySegmentation(t *testing.T) {
 			frame := encodeFrame(t, newMessage(uint64(id), size))
 			stream, expected = append(stream, frame...), append(expected, frame[frameHeaderSize:])
 		}
-		reader := frameReader{source: &segmentReader{source: bytes.NewReader(stream), sizes: rapid.SliceOfN(sizes, 1, 5).Draw(t, "segments")}}
+		reader := frameReader{
+			source: &segmentReader{source: bytes.NewReader(stream), sizes: rapid.SliceOfN(sizes, 1, 5).Draw(t, "segments")},
+		}
 		for range expected {
 			payload, err := reader.readFrame()
 			require.NoError(t, err)

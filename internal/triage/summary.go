@@ -50,7 +50,8 @@ func Summarize(diagnosis *admin.Diagnosis, nodes []admin.NodeStatus, isRecoveryM
 		partition := &diagnosis.Partitions[index]
 		cause, requiredCount := classifyPartition(partition, isRecoveryManual)
 		counted := &summary.Causes[slices.Index(causesBySeverity, cause)]
-		if counted.Count++; counted.Count == 1 {
+		counted.Count++
+		if counted.Count == 1 {
 			counted.Example = partition.ID
 		}
 		if requiredCount == 0 {
@@ -59,7 +60,8 @@ func Summarize(diagnosis *admin.Diagnosis, nodes []admin.NodeStatus, isRecoveryM
 		}
 		summary.BlockedCount++
 		if len(partition.WaitingFor) < requiredCount {
-			if summary.UnprovableCount++; summary.UnprovableCount == 1 {
+			summary.UnprovableCount++
+			if summary.UnprovableCount == 1 {
 				summary.UnprovableExample = &partition.ID
 			}
 		}

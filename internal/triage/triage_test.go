@@ -17,7 +17,9 @@ func newBlockedPartition(survivors []admin.Survivor, waitingFor ...string) admin
 }
 
 func TestNoSingleNodeProvesAPartitionWithoutWitnesses(t *testing.T) {
-	nodes := []admin.NodeStatus{{Name: "n0", Rack: "r0"}, {Name: "n1", Rack: "r0"}, {Name: "n2", Rack: "r1"}, {Name: "n3", Rack: "r2"}, {Name: "n4", Alive: true}}
+	nodes := []admin.NodeStatus{
+		{Name: "n0", Rack: "r0"}, {Name: "n1", Rack: "r0"}, {Name: "n2", Rack: "r1"}, {Name: "n3", Rack: "r2"}, {Name: "n4", Alive: true},
+	}
 	summary := Summarize(&admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{
 		newBlockedPartition(nil, "n0", "n1", "n2"),
 		newBlockedPartition(nil, "n0", "n1"),
@@ -28,7 +30,9 @@ func TestNoSingleNodeProvesAPartitionWithoutWitnesses(t *testing.T) {
 	require.Equal(t, []Step{{"n3", 1, 1}, {"n0", 0, 1}, {"n1", 2, 3}}, summary.Nodes)
 	require.Equal(t, []Step{{"r0", 2, 2}, {"r2", 1, 3}}, summary.Racks)
 	require.Equal(t, 1, summary.UnprovableCount)
-	require.Equal(t, []CauseCount{{Cause: causeNoWitness, Count: 1}, {Cause: causeLoneWitness, Count: 2}, {Cause: causeNoCopy, Count: 2}}, summary.Causes)
+	require.Equal(t, []CauseCount{
+		{Cause: causeNoWitness, Count: 1}, {Cause: causeLoneWitness, Count: 2}, {Cause: causeNoCopy, Count: 2},
+	}, summary.Causes)
 }
 
 func TestEachStepIsTheBestAndItsTotalIsExact(t *testing.T) {
@@ -38,13 +42,18 @@ func TestEachStepIsTheBestAndItsTotalIsExact(t *testing.T) {
 			names = append(names, fmt.Sprint(index))
 		}
 		requirements := rapid.SliceOf(rapid.Custom(func(t *rapid.T) requirement {
-			return requirement{rapid.SliceOfNDistinct(rapid.SampledFrom(names), 0, 3, rapid.ID).Draw(t, "nodes"), rapid.IntRange(1, 3).Draw(t, "requiredCount")}
+			return requirement{
+				rapid.SliceOfNDistinct(rapid.SampledFrom(names), 0, 3, rapid.ID).Draw(t, "nodes"),
+				rapid.IntRange(1, 3).Draw(t, "requiredCount"),
+			}
 		})).Draw(t, "requirements")
 		unitCount := rapid.IntRange(1, len(names)).Draw(t, "unitCount")
 		getUnitName := func(node string) string { return names[slices.Index(names, node)%unitCount] }
 		countProven := func(units []string) (count int) {
 			for _, required := range requirements {
-				poweredNodes := slices.DeleteFunc(slices.Clone(required.nodes), func(node string) bool { return !slices.Contains(units, getUnitName(node)) })
+				poweredNodes := slices.DeleteFunc(slices.Clone(required.nodes), func(node string) bool {
+					return !slices.Contains(units, getUnitName(node))
+				})
 				if len(poweredNodes) >= required.requiredCount {
 					count++
 				}
@@ -70,6 +79,8 @@ func TestTimelineSplitsAtAPause(t *testing.T) {
 	groups := []admin.EventGroup{newGroup("seal", 60), newGroup("drop", 3, "n2"), newGroup("seal", 2), newGroup("drop", 1, "n10", "n2")}
 	timeline := BuildTimeline(groups)
 	require.Len(t, timeline, 3)
-	require.Equal(t, admin.EventGroup{Kind: "drop", Count: 2, First: time.Unix(1, 0), Last: time.Unix(3, 0), Dropped: []string{"n2", "n10"}}, timeline[0])
+	require.Equal(t, admin.EventGroup{
+		Kind: "drop", Count: 2, First: time.Unix(1, 0), Last: time.Unix(3, 0), Dropped: []string{"n2", "n10"},
+	}, timeline[0])
 	require.Equal(t, []admin.EventGroup{{Kind: "seal", Count: 2, First: time.Unix(2, 0), Last: time.Unix(60, 0)}}, CountDecisions(groups))
 }

@@ -123,7 +123,9 @@ func TestRecordsOfEverySizeSurviveRestarts(t *testing.T) {
 		require.Equal(t, Replay{LastLSN: LSN(len(expected))}, replay)
 		require.NoError(t, log.Preallocate())
 		exactLength := sectorBodyLength - entryPrefixLength
-		for _, lengths := range [][2]int{{0, 0}, {exactLength, 0}, {0, exactLength}, {256 << 10, 1 << 20}, {1, MaxRecordLength - 1}, {60, 1}} {
+		for _, lengths := range [][2]int{
+			{0, 0}, {exactLength, 0}, {0, exactLength}, {256 << 10, 1 << 20}, {1, MaxRecordLength - 1}, {60, 1},
+		} {
 			expected = append(expected, appendRecord(log, lengths[0], lengths[1]))
 		}
 		syncAll(t, log)

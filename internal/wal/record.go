@@ -76,18 +76,18 @@ func (b *batch) addRecord(record Record) {
 	payloadLength := uint32(damagedPayloadLength)
 	if !record.Damaged {
 		payloadLength = uint32(len(record.Payload))
-		b.payloads = append(reserve(b.payloads, len(record.Payload)), record.Payload...)
+		b.payloads = append(growBuffer(b.payloads, len(record.Payload)), record.Payload...)
 	}
-	table := binary.LittleEndian.AppendUint64(reserve(b.table, 16+len(record.Header)), uint64(record.LSN))
+	table := binary.LittleEndian.AppendUint64(growBuffer(b.table, entryPrefixLength+len(record.Header)), uint64(record.LSN))
 	table = binary.LittleEndian.AppendUint32(table, uint32(len(record.Header)))
 	table = binary.LittleEndian.AppendUint32(table, payloadLength)
 	b.table = append(table, record.Header...)
 	b.recordCount++
 }
 
-// reserve makes room for count more bytes by doubling. append grows a large buffer by a quarter, and so
+// growBuffer makes room for count more bytes by doubling. append grows a large buffer by a quarter, and so
 // copies it five times as often.
-func reserve(buffer []byte, count int) []byte {
+func growBuffer(buffer []byte, count int) []byte {
 	if cap(buffer)-len(buffer) >= count {
 		return buffer
 	}

@@ -217,7 +217,8 @@ func (r *replayer) visitRecords(f *scannedFrame, isIntact bool) error {
 		record := Record{LSN: decoded.lsn, Header: decoded.header, Damaged: decoded.damaged}
 		if payloadStart < payloadEnd {
 			sectors := f.dataValid[payloadStart/sectorBodyLength : countSectors(payloadEnd)]
-			if record.Damaged = !isIntact && slices.Contains(sectors, false); !record.Damaged {
+			record.Damaged = !isIntact && slices.Contains(sectors, false)
+			if !record.Damaged {
 				record.Payload = f.content[payloadStart:payloadEnd:payloadEnd]
 			}
 		}

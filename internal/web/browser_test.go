@@ -55,9 +55,12 @@ func TestPageInChromium(t *testing.T) {
 	waitForText("rebuild", "50.0 MB/s, about 40 s left, limited by n7")
 	waitForText("latency", "3.5 ms")
 	require.Equal(t, "200", evaluateExpression(`document.querySelectorAll(".node.dead").length`))
-	require.Equal(t, "6000", evaluateExpression(`map.getContext("2d").getImageData(0, 0, map.width, map.height).data.filter((v, i) => i % 4 == 0 && v == 0xf0).length`))
+	require.Equal(t, "6000",
+		evaluateExpression(
+			`map.getContext("2d").getImageData(0, 0, map.width, map.height).data.filter((v, i) => i % 4 == 0 && v == 0xf0).length`))
 
-	evaluateExpression(`map.dispatchEvent(new MouseEvent("mousemove", {clientX: map.getBoundingClientRect().x + 20, clientY: map.getBoundingClientRect().y + 20}))`)
+	evaluateExpression(
+		`map.dispatchEvent(new MouseEvent("mousemove", {clientX: map.getBoundingClientRect().x + 20, clientY: map.getBoundingClientRect().y + 20}))`)
 	waitForText("hover", ": dead")
 
 	require.NoError(t, chromedp.Do(tab, chromedp.Click(chromedp.ID("map"))))

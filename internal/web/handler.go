@@ -52,6 +52,8 @@ func NewHandler(client *admin.Client, cluster *config.Cluster) (handler http.Han
 	return restrictToLoopbackHost(mux), path
 }
 
+const contentSecurityPolicy = "default-src 'self'; img-src data:; frame-ancestors 'none'; require-trusted-types-for 'script'"
+
 // restrictToLoopbackHost refuses a Host header that another site could resolve to this machine. Any port is
 // accepted, because a forwarded port may differ.
 func restrictToLoopbackHost(next http.Handler) http.Handler {
@@ -60,7 +62,7 @@ func restrictToLoopbackHost(next http.Handler) http.Handler {
 			http.Error(writer, "the Host header must be 127.0.0.1, [::1] or localhost", http.StatusForbidden)
 			return
 		}
-		writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'; require-trusted-types-for 'script'")
+		writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("Cache-Control", "no-store")
 		next.ServeHTTP(writer, request)

@@ -38,24 +38,32 @@ func (l *fakeLeader) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Req
 	case path == admin.PathStatus:
 		status := admin.Status{
 			Leader: "m0", Alarms: []string{}, Partitions: admin.PartitionCounts{Healthy: 42_000, Dead: 6000},
-			Rebuild: admin.RebuildStatus{BytesRemaining: 2e9, BytesPerSecond: 5e7, EstimatedSeconds: 40, LimitingNode: "n7", LiveP99Milliseconds: 3.5},
+			Rebuild: admin.RebuildStatus{
+				BytesRemaining: 2e9, BytesPerSecond: 5e7, EstimatedSeconds: 40, LimitingNode: "n7", LiveP99Milliseconds: 3.5,
+			},
 		}
 		for index := range 400 {
-			status.Nodes = append(status.Nodes, admin.NodeStatus{Name: fmt.Sprintf("n%d", index), Rack: fmt.Sprintf("r%d", index%20), Alive: index%2 == 0})
+			status.Nodes = append(status.Nodes, admin.NodeStatus{
+				Name: fmt.Sprintf("n%d", index), Rack: fmt.Sprintf("r%d", index%20), Alive: index%2 == 0,
+			})
 		}
 		response = status
 	case path == admin.PathPartitions:
 		partitions := make([]admin.Partition, partitionCount)
 		for index := range partitions {
-			if partitions[index].State = "healthy"; index%8 == 0 {
+			partitions[index].State = "healthy"
+			if index%8 == 0 {
 				partitions[index].State = "dead"
 			}
 		}
 		response = admin.PartitionList{Partitions: partitions}
 	case path == admin.PathDiagnose:
 		response = admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{{
-			ID: *request.Partition, State: "dead", Verdict: "unproven", Rule: "none", WaitingFor: []string{"n1", "n3"}, Survivors: []admin.Survivor{{Node: "n4"}},
-			Loss: &admin.Loss{FirstDecree: 1235, LastDecree: 3400, Keys: []admin.Text{admin.Text(markupKey)}, KeyRanges: []admin.KeyRange{}},
+			ID: *request.Partition, State: "dead", Verdict: "unproven", Rule: "none",
+			WaitingFor: []string{"n1", "n3"}, Survivors: []admin.Survivor{{Node: "n4"}},
+			Loss: &admin.Loss{
+				FirstDecree: 1235, LastDecree: 3400, Keys: []admin.Text{admin.Text(markupKey)}, KeyRanges: []admin.KeyRange{},
+			},
 		}}}
 	case path == admin.PathHistory:
 		response = admin.History{Events: []admin.Event{{Kind: "drop", Dropped: []string{"n4"}, WriteSet: []string{"n1", "n3"}}}}

@@ -34,7 +34,8 @@ func buildMutant(t *testing.T, row mutation, packageName string) mutant {
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 
 	built := mutant{filepath.Join(directory, "mutant.test"), filepath.Join(sourceRoot, packageName)}
-	command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-ldflags=-s -w", "-c", "-o", built.binaryPath)
+	command := exec.CommandContext(t.Context(), "go", "test", "-overlay",
+		overlayPath, "-vet=off", "-ldflags=-s -w", "-c", "-o", built.binaryPath)
 	command.Dir = built.packageDirectory
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "the mutant does not compile: %s", output)

@@ -74,7 +74,8 @@ func readFile(t *testing.T, path string) string {
 
 func TestTableMatchesSource(t *testing.T) {
 	runMutations(t, func(mutation) bool { return true }, func(t *testing.T, row mutation) {
-		require.Equal(t, 1, strings.Count(readFile(t, filepath.Join(sourceRoot, row.File)), row.Text), "occurrences of %q in %s", row.Text, row.File)
+		require.Equal(t, 1, strings.Count(readFile(t, filepath.Join(sourceRoot, row.File)), row.Text),
+			"occurrences of %q in %s", row.Text, row.File)
 		require.NotEqual(t, row.Text, row.Replacement)
 		require.Contains(t, []string{"", "caught", "missed"}, row.Simulation)
 		if row.Redundant != "" {
@@ -105,7 +106,8 @@ func TestNamedTestFailsWithoutGuard(t *testing.T) {
 			return
 		}
 		output, _ = built.newCommand(t.Context(), "-test.failfast").CombinedOutput()
-		t.Errorf("%s passes without the guard; failures in package %s: %q", row.Test, row.Package, failedTest.FindAllString(string(output), -1))
+		t.Errorf("%s passes without the guard; failures in package %s: %q",
+			row.Test, row.Package, failedTest.FindAllString(string(output), -1))
 	})
 }
 

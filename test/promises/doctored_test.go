@@ -98,8 +98,11 @@ func TestZonesAgreeWithPorcupine(t *testing.T) {
 			op.Return = op.Call + time.Duration(random.IntN(15))
 			if source := writes[random.IntN(len(writes))]; random.IntN(2) == 0 && source.Call <= op.Return {
 				op.Command, op.Value = "GET", source.Value
-			} else if writes = append(writes, op); random.IntN(4) == 0 {
-				op.Outcome = unknown
+			} else {
+				writes = append(writes, op)
+				if random.IntN(4) == 0 {
+					op.Outcome = unknown
+				}
 			}
 			operations = append(operations, op)
 		}

@@ -159,7 +159,8 @@ func (c *cluster) verifyScan() {
 		for _, key := range result.Elements[1].Elements {
 			scanned[key.Text] = true
 		}
-		if cursor = result.Elements[0].Text; cursor == "0" {
+		cursor = result.Elements[0].Text
+		if cursor == "0" {
 			break
 		}
 	}

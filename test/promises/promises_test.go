@@ -20,7 +20,8 @@ import (
 var (
 	duration        = flag.Duration("duration", 0, "repeat all fault scenarios until this duration has elapsed; 0 skips them")
 	seed            = flag.Uint64("seed", 0, "seed of the faults and the load; 0 selects a random seed")
-	outputDirectory = flag.String("output-directory", filepath.Join(os.TempDir(), "promise-findings"), "receives the evidence of failed scenarios")
+	outputDirectory = flag.String("output-directory",
+		filepath.Join(os.TempDir(), "promise-findings"), "receives the evidence of failed scenarios")
 )
 
 type scenario struct {
@@ -89,7 +90,8 @@ func runScenario(c *cluster, current scenario) {
 	if current.replacesCopies {
 		settings += " --set replace_lone_after=500ms --set replace_after=1s"
 	}
-	c.runLocal(fmt.Sprintf("up --nodes %d --racks %d --partitions %d --recovery %s", nodeCount, rackCount, partitionCount, c.mode), settings)
+	c.runLocal(fmt.Sprintf("up --nodes %d --racks %d --partitions %d --recovery %s",
+		nodeCount, rackCount, partitionCount, c.mode), settings)
 	c.stopLoad = func() {}
 	defer finishScenario(c, current.name)
 	c.addresses = map[string]string{}

@@ -39,7 +39,8 @@ func convertToScript(t *testing.T, markdown string) string {
 		language, code := match[1], match[2]
 		if language == "yaml" {
 			code = addressPattern.ReplaceAllStringFunc(code, func(address string) string { return allocateLoopbackAddress(t, address) })
-			fmt.Fprintf(&script, "sed -i '/name: m2,/r /dev/stdin' \"$SALVOR_CLUSTER\" <<'END'\n%sEND\n", listItemPattern.ReplaceAllString(code, "  - "))
+			fmt.Fprintf(&script, "sed -i '/name: m2,/r /dev/stdin' \"$SALVOR_CLUSTER\" <<'END'\n%sEND\n",
+				listItemPattern.ReplaceAllString(code, "  - "))
 			continue
 		}
 		require.Equal(t, "sh", language)
