@@ -23,7 +23,7 @@ const (
 	PathScrub            = "/v1/scrub"             // Takes TaskID. Returns TaskState.
 	PathQuarantineList   = "/v1/quarantine/list"   // Returns QuarantineList.
 	PathQuarantineExport = "/v1/quarantine/export" // Takes Node, Name and Cursor. Returns QuarantinePage.
-	PathRebuildMeta      = "/v1/meta/rebuild"      // Takes the Nodes that are gone for good. Returns MetaRebuild.
+	PathRebuildMeta      = "/v1/meta/rebuild"      // Takes the Nodes that are permanently lost. Returns MetaRebuild.
 	PathCheckStop        = "/v1/ok-to-stop"        // Takes Nodes. Returns StopCheck.
 	PathDrain            = "/v1/drain"             // Takes Node. Returns DrainState.
 	PathSetRebuild       = "/v1/rebuild/set"       // Takes Rebuild. Returns RebuildStatus.

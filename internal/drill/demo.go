@@ -133,11 +133,7 @@ func (d *demo) cutPower(ctx context.Context) error {
 	if _, err := d.waitUntilSettled(ctx); err != nil {
 		return err
 	}
-	status, err := d.admin.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	diagnosis, err := d.admin.Diagnose(ctx, nil)
+	status, diagnosis, err := d.diagnoseCluster(ctx)
 	if err != nil {
 		return err
 	}
@@ -202,7 +198,9 @@ func (d *demo) returnWitnesses(ctx context.Context) error {
 
 func (d *demo) recoverPartitions(ctx context.Context) error {
 	d.printLine("$ salvor recover --wait 1m")
-	err := d.runSteps(ctx, []step{{Probe: &struct{}{}}, {Phase: "recovery"}, {Recover: &struct{}{}}, {Wait: waitWritable}, {Wait: waitHealthy}, {Phase: "after"}})
+	err := d.runSteps(ctx, []step{
+		{Probe: &struct{}{}}, {Phase: "recovery"}, {Recover: &struct{}{}}, {Wait: waitWritable}, {Wait: waitHealthy}, {Phase: "after"},
+	})
 	if err == nil {
 		d.printLine("Every partition acknowledged a write within %.2f s of that command, and all have three copies again.",
 			d.measurement.findLastWriteTime().Sub(d.measurement.beginTime).Seconds())

@@ -65,16 +65,21 @@ func (d *drill) waitUntilSettled(ctx context.Context) (partitions []admin.Partit
 	return partitions, err
 }
 
+func (d *drill) diagnoseCluster(ctx context.Context) (*admin.Status, *admin.Diagnosis, error) {
+	status, err := d.admin.GetStatus(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	diagnosis, err := d.admin.Diagnose(ctx, nil)
+	return status, diagnosis, err
+}
+
 func (d *drill) beginMeasurement(ctx context.Context) error {
 	partitions, err := d.waitUntilSettled(ctx)
 	if err != nil {
 		return err
 	}
-	status, err := d.admin.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	diagnosis, err := d.admin.Diagnose(ctx, nil)
+	status, diagnosis, err := d.diagnoseCluster(ctx)
 	if err != nil {
 		return err
 	}

@@ -103,7 +103,8 @@ func (d *drill) pauseRebuild(ctx context.Context) error {
 }
 
 func (d *drill) measureRebuild(ctx context.Context, s *rebuildStep) error {
-	if err := cmp.Or(d.pauseRebuild(ctx), d.applyFault(ctx, step{Limit: &limitStep{Targets: targets{targetRunning}, Bandwidth: &s.Bandwidth}})); err != nil {
+	limit := step{Limit: &limitStep{Targets: targets{targetRunning}, Bandwidth: &s.Bandwidth}}
+	if err := cmp.Or(d.pauseRebuild(ctx), d.applyFault(ctx, limit)); err != nil {
 		return err
 	}
 	d.session.StartPhase(phasePaused)
@@ -118,7 +119,8 @@ func (d *drill) measureRebuild(ctx context.Context, s *rebuildStep) error {
 		Throttle: cmp.Or(d.options.Throttle, ThrottleController), BytesMissing: before.Rebuild.BytesRemaining,
 		BandwidthFactor: float64(s.Bandwidth) / fullBandwidth, SizeFactor: float64(d.partitionSize) / fullPartitionSize, DeadlineFactor: s.Deadline.Seconds() / fullDeadline.Seconds(),
 	}
-	rate := map[string]int64{ThrottleFixed: int64(fullFixedRate * result.BandwidthFactor), ThrottleNone: admin.MaxFixedRate}[result.Throttle]
+	fixedRates := map[string]int64{ThrottleFixed: int64(fullFixedRate * result.BandwidthFactor), ThrottleNone: admin.MaxFixedRate}
+	rate := fixedRates[result.Throttle]
 	d.session.StartPhase(phaseRebuild)
 	start := time.Now()
 	if _, err := d.admin.SetRebuild(ctx, admin.RebuildChange{Paused: new(false), Deadline: &s.Deadline, FixedRate: &rate}); err != nil {
@@ -152,7 +154,8 @@ func (r *Rebuild) countBytes(before, after *admin.Status) {
 	r.BytesMoved = after.Rebuild.BytesCopied - before.Rebuild.BytesCopied
 	for index, node := range after.Nodes {
 		old := before.Nodes[index]
-		if moved := max(node.RebuildBytesReceived-old.RebuildBytesReceived, node.RebuildBytesSent-old.RebuildBytesSent); moved > r.LimitingBytes {
+		moved := max(node.RebuildBytesReceived-old.RebuildBytesReceived, node.RebuildBytesSent-old.RebuildBytesSent)
+		if moved > r.LimitingBytes {
 			r.LimitingNode, r.LimitingBytes = node.Name, moved
 		}
 		if node.Alive {

@@ -41,7 +41,8 @@ func (d *drill) summarizeStages() (stages []Stage, floor float64) {
 	}
 	for _, current := range m.prober.probes {
 		// A partition that was sealed before the measurement skips the first stages.
-		if timing := m.timings.Partitions[current.partition]; timing.Sealed > begin && timing.Opened > timing.Sealed && current.isWritable() {
+		timing := m.timings.Partitions[current.partition]
+		if timing.Sealed > begin && timing.Opened > timing.Sealed && current.isWritable() {
 			samples.add("fence", timing.Fenced, timing.Decided)
 			samples.add("decide", 0, timing.DecideTime)
 			samples.add("seal", timing.Decided, timing.Sealed)

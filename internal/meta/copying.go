@@ -131,8 +131,9 @@ func (l *Leader) updateDemand() {
 func (l *Leader) appendSources(sources []proto.NodeID, record *proto.Record) []proto.NodeID {
 	for index := range record.Copies {
 		holder := &record.Copies[index]
-		if l.holdsRole(holder) && (holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup || holder.Role == proto.RoleReader ||
-			l.partitions[record.Partition].findRequest(proto.ChangeAssembled, holder) != nil) {
+		isComplete := holder.Role.IsMember() || holder.Role == proto.RoleReader ||
+			l.partitions[record.Partition].findRequest(proto.ChangeAssembled, holder) != nil
+		if isComplete && l.holdsRole(holder) {
 			sources = append(sources, holder.Node)
 		}
 	}
@@ -183,6 +184,6 @@ func (l *Leader) planBalance() {
 		default:
 			continue // The copy is the primary until a handoff, which schedules another balancing.
 		}
-		l.propose(next, nil)
+		l.proposeRecord(next, nil)
 	}
 }

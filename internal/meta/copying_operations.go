@@ -26,7 +26,8 @@ func (l *Leader) SetRebuild(change admin.RebuildChange, done func(admin.RebuildS
 		policy.RestartedAt = l.driver.GetWallTime()
 	}
 	policy.Paused, policy.Deadline = *cmp.Or(change.Paused, &policy.Paused), *cmp.Or(change.Deadline, &policy.Deadline)
-	policy.LatencyFactor, policy.FixedRate = *cmp.Or(change.LatencyFactor, &policy.LatencyFactor), *cmp.Or(change.FixedRate, &policy.FixedRate)
+	policy.LatencyFactor = *cmp.Or(change.LatencyFactor, &policy.LatencyFactor)
+	policy.FixedRate = *cmp.Or(change.FixedRate, &policy.FixedRate)
 	l.command.Policy = &policy
 	isStored := func() bool {
 		return l.command.Policy == nil && !slices.ContainsFunc(l.proposals, func(command *Command) bool { return command.Policy != nil })
@@ -60,7 +61,7 @@ func (l *Leader) describeRebuild(status *admin.Status) {
 			result.BytesPerSecond += int64(session.receiveRate)
 		}
 		if isCopying && session.report.InConflict {
-			result.ConflictNodes = append(result.ConflictNodes, l.getNodeName(session.node))
+			result.ConflictNodes = append(result.ConflictNodes, l.GetNodeName(session.node))
 		}
 	}
 	if len(result.ConflictNodes) > 0 {
@@ -74,7 +75,7 @@ func (l *Leader) describeRebuild(status *admin.Status) {
 		return 0
 	})
 	if isCopying && seconds > 0 {
-		result.LimitingNode, result.EstimatedSeconds = l.getNodeName(limiting), seconds
+		result.LimitingNode, result.EstimatedSeconds = l.GetNodeName(limiting), seconds
 	}
 }
 
@@ -117,7 +118,7 @@ func (l *Leader) EstimateRebuild(names []string) (admin.RebuildEstimate, error) 
 	}
 	limiting, seconds := demand.FindLimitingNode(func(proto.NodeID) int64 { return 1 })
 	if seconds > 0 {
-		estimate.LimitingNode, estimate.LimitingBytes = l.getNodeName(limiting), demand[limiting].GetBytes()
+		estimate.LimitingNode, estimate.LimitingBytes = l.GetNodeName(limiting), demand[limiting].GetBytes()
 	}
 	switch floor := demand[limiting].GetFloor() + 1; {
 	case policy.FixedRate > 0:

@@ -24,8 +24,8 @@ type finding struct {
 	decision recovery.Decision
 }
 
-// survey evaluates partitions with one request to each live node. It fences nothing.
-func (l *Leader) survey(partitions []proto.PartitionID, done func(findings []finding, silent []proto.NodeID, err error)) {
+// surveyPartitions evaluates partitions with one request to each live node. It fences nothing.
+func (l *Leader) surveyPartitions(partitions []proto.PartitionID, done func(findings []finding, silent []proto.NodeID, err error)) {
 	findings := make([]finding, len(partitions))
 	saved := make([]proto.Decree, len(partitions))
 	evidence := make([][]proto.Evidence, len(partitions))
@@ -56,18 +56,19 @@ func (l *Leader) survey(partitions []proto.PartitionID, done func(findings []fin
 		}
 	}, func(silent []proto.NodeID, err error) {
 		for index := range findings {
-			findings[index].decision = l.evaluate(findings[index].record, saved[index], evidence[index])
+			findings[index].decision = l.evaluateEvidence(findings[index].record, saved[index], evidence[index])
 		}
 		done(findings, silent, err)
 	})
 }
 
-// evaluate decides on unfenced evidence. The copies of a serving partition answer at different times, so under
+// evaluateEvidence decides on unfenced evidence. The copies of a serving partition answer at different times, so under
 // load they would seem to contradict each other: there the server's evidence decides, and the rest is only listed.
-func (l *Leader) evaluate(record *proto.Record, savedCommitted proto.Decree, evidence []proto.Evidence) recovery.Decision {
+func (l *Leader) evaluateEvidence(record *proto.Record, savedCommitted proto.Decree, evidence []proto.Evidence) recovery.Decision {
 	decision := recovery.Decide(record, savedCommitted, evidence)
 	server := l.getActiveServer(record.Partition)
-	if index := slices.IndexFunc(evidence, func(item proto.Evidence) bool { return server != nil && item.Member == server.GetMember() }); index >= 0 {
+	isFromServer := func(item proto.Evidence) bool { return server != nil && item.Member == server.GetMember() }
+	if index := slices.IndexFunc(evidence, isFromServer); index >= 0 {
 		survivors := decision.Survivors
 		decision = recovery.Decide(record, savedCommitted, evidence[index:index+1])
 		decision.Survivors = survivors
@@ -90,10 +91,11 @@ func (l *Leader) Diagnose(partition *proto.PartitionID, done func(admin.Diagnosi
 			}
 		}
 	}
-	l.survey(partitions, func(findings []finding, silent []proto.NodeID, err error) {
+	l.surveyPartitions(partitions, func(findings []finding, silent []proto.NodeID, err error) {
 		diagnosis := admin.Diagnosis{Partitions: make([]admin.PartitionDiagnosis, 0, len(findings)), Unresponsive: l.getNodeNames(silent)}
 		for index := range findings {
-			if found := &findings[index]; partition != nil || found.decision.Loss != nil || l.getActiveServer(found.record.Partition) == nil {
+			found := &findings[index]
+			if partition != nil || found.decision.Loss != nil || l.getActiveServer(found.record.Partition) == nil {
 				diagnosis.Partitions = append(diagnosis.Partitions, l.describeFinding(found, historyLimit))
 			}
 		}
@@ -109,7 +111,7 @@ func (l *Leader) describeFinding(found *finding, historyLimit int) admin.Partiti
 		return stored.Decommissioned || decision.GetVerdict() == recovery.VerdictUnproven && !record.Sealed &&
 			!slices.Contains(record.WriteSet, proto.Member{Node: node, Generation: stored.Generation})
 	})
-	diagnosis := DescribeDecision(record, decision, l.getNodeName)
+	diagnosis := DescribeDecision(record, decision, l.GetNodeName)
 	diagnosis.State, diagnosis.Reason = l.GetPartitionState(record.Partition).String(), l.explainDecision(record, decision)
 	diagnosis.WaitingFor, diagnosis.DropHistory = l.getNodeNames(waitingFor), l.getDropHistory(record.Partition, historyLimit)
 	diagnosis.Loss = describeLoss(l.completeLoss(record, decision.Loss), decision.Point)
@@ -132,10 +134,10 @@ func DescribeDecision(record *proto.Record, decision *recovery.Decision, getNode
 func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decision) string {
 	var members, witnesses, verified, others []string
 	for _, member := range record.WriteSet {
-		members = append(members, l.getNodeName(member.Node))
+		members = append(members, l.GetNodeName(member.Node))
 	}
 	for _, survivor := range decision.Survivors {
-		name := l.getNodeName(survivor.Member.Node)
+		name := l.GetNodeName(survivor.Member.Node)
 		switch {
 		case survivor.Witness:
 			if witnesses = append(witnesses, name); survivor.Tail == proto.TailVerified {
@@ -159,11 +161,13 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 	case decision.Problem == recovery.ProblemMissingCopy:
 		reason = "the record was rebuilt from the replicas, and a copy that may hold later writes is absent or was wiped"
 	case decision.Problem == recovery.ProblemLoneWitness:
-		reason = fmt.Sprintf("%s is the only witness, and it lost power, so its disk may have dropped acknowledged writes; a second member of %s would prove it", witnesses[0], join(members))
+		reason = fmt.Sprintf("%s is the only witness, and it lost power, so its disk may have dropped acknowledged writes; "+
+			"a second member of %s would prove it", witnesses[0], join(members))
 	case decision.Problem == recovery.ProblemBelowFloor:
 		reason = fmt.Sprintf("decree %d is known to be committed, but the logs of the witnesses %s end before it", decision.Floor, join(witnesses))
 	case decision.Problem == recovery.ProblemSealNotReached:
-		reason = strings.Join(append(others, fmt.Sprintf("the history is sealed at decree %d, and the survivors reach only decree %d", decision.Loss.Last, point)), "; ")
+		reason = fmt.Sprintf("the history is sealed at decree %d, and the survivors reach only decree %d", decision.Loss.Last, point)
+		reason = strings.Join(append(others, reason), "; ")
 	case decision.Problem == recovery.ProblemDamagedEntry:
 		reason = fmt.Sprintf("the entry after decree %d is intact on no survivor, and the history reaches decree %d", point, decision.Loss.Last)
 	case decision.Loss != nil:

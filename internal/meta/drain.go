@@ -107,7 +107,7 @@ func (l *Leader) Drain(name string, done func(admin.DrainState, error)) {
 // planDrain moves one role off a draining node, if two members remain without it. It reports whether it did.
 func (l *Leader) planDrain(record *proto.Record) bool {
 	index := slices.IndexFunc(record.Copies, func(holder proto.Copy) bool {
-		return l.state.GetNode(holder.Node).DrainingRun == holder.Run && holder.Run != 0 && (holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup)
+		return l.state.GetNode(holder.Node).DrainingRun == holder.Run && holder.Run != 0 && holder.Role.IsMember()
 	})
 	switch {
 	case index < 0 || len(l.listRemaining(record, nil)) < 2:

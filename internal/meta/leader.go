@@ -127,11 +127,16 @@ func (l *Leader) hasPassed(partition proto.PartitionID, deadline time.Duration) 
 	if l.now >= deadline {
 		return true
 	}
+	l.schedulePlan(partition, deadline)
+	return false
+}
+
+// schedulePlan has partition planned again by deadline.
+func (l *Leader) schedulePlan(partition proto.PartitionID, deadline time.Duration) {
 	if state := &l.partitions[partition]; state.wakeAt == 0 || deadline < state.wakeAt {
 		state.wakeAt = deadline
 		heap.Push(&l.timers, timer{deadline, partition})
 	}
-	return false
 }
 
 // handleApplied follows a command that the state has just executed.
@@ -175,9 +180,7 @@ func (l *Leader) handleRecordChanged(record *proto.Record) {
 	l.markDirty(record.Partition)
 	for _, holder := range record.Copies {
 		session := l.getSession(holder.Node)
-		if index, found := slices.BinarySearch(session.partitions, record.Partition); !found {
-			session.partitions = slices.Insert(session.partitions, index, record.Partition)
-		}
+		session.addPartition(record.Partition)
 		l.scheduleRecord(session, record.Partition)
 	}
 }
@@ -240,7 +243,7 @@ func (l *Leader) planDirty() {
 		state := &l.partitions[partition]
 		wasAdvancing := state.advancing
 		state.dirty = false
-		if l.plan(partition); state.advancing && !wasAdvancing {
+		if l.planPartition(partition); state.advancing && !wasAdvancing {
 			l.advancingCount++
 		} else if wasAdvancing && !state.advancing {
 			l.advancingCount--
@@ -256,8 +259,7 @@ func (l *Leader) isRecoveringMany() bool {
 }
 
 func (l *Leader) proposeCommand() {
-	if command := &l.command; command.Rollback == "" && command.Rebuild == nil && command.Policy == nil &&
-		len(command.Registrations)+len(command.Decommissions)+len(command.Drains)+len(command.Changes)+len(command.Limits)+len(command.Progress) == 0 {
+	if l.command.isEmpty() {
 		return
 	}
 	command := l.command

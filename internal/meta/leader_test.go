@@ -130,6 +130,6 @@ func TestReplacedReaderJoinsEarlierLeaseHolders(t *testing.T) {
 	record.Sealed, record.Copies[0].Role, record.LeaseHolders = true, proto.RoleReader, []proto.LeaseHolder{earlier}
 	next := newEpoch(record)
 	next.Copies[0].Role = proto.RoleAssembler
-	l.propose(next, nil)
+	l.proposeRecord(next, nil)
 	require.Equal(t, []proto.LeaseHolder{earlier, {Member: proto.Member{Generation: 1}, Run: testRun}}, next.LeaseHolders)
 }

@@ -38,7 +38,7 @@ type operationState struct {
 	lastID  uint64
 }
 
-func (s *operationState) permits(partition proto.PartitionID) bool {
+func (s *operationState) permitsRecovery(partition proto.PartitionID) bool {
 	return slices.ContainsFunc(s.running, func(running *operation) bool {
 		return running.recovers && (running.partition == nil || *running.partition == partition)
 	})
@@ -121,7 +121,7 @@ func (l *Leader) IsViewCurrent() bool {
 func (l *Leader) getNodeNames(nodes []proto.NodeID) []string {
 	names := make([]string, len(nodes))
 	for index, node := range nodes {
-		names[index] = l.getNodeName(node)
+		names[index] = l.GetNodeName(node)
 	}
 	return names
 }
@@ -138,7 +138,7 @@ func (l *Leader) findNodes(names []string) (nodes []proto.NodeID, err error) {
 }
 
 func (l *Leader) findNode(name string) (*session, error) {
-	if index := slices.IndexFunc(l.sessions, func(s *session) bool { return l.getNodeName(s.node) == name }); index >= 0 {
+	if index := slices.IndexFunc(l.sessions, func(s *session) bool { return l.GetNodeName(s.node) == name }); index >= 0 {
 		return l.sessions[index], nil
 	}
 	return nil, fmt.Errorf("the cluster has no node %q", name)

@@ -54,8 +54,8 @@ func (s *partitionState) findRequest(kind proto.ChangeKind, grant *proto.Copy) *
 	return nil
 }
 
-// plan takes the next step that partition's record, its nodes and their requests call for.
-func (l *Leader) plan(partition proto.PartitionID) {
+// planPartition takes the next step that partition's record, its nodes and their requests call for.
+func (l *Leader) planPartition(partition proto.PartitionID) {
 	record, state := l.getRecord(partition), &l.partitions[partition]
 	if state.proposed {
 		return
@@ -78,13 +78,13 @@ func (l *Leader) plan(partition proto.PartitionID) {
 // holdsRole reports whether grant's run is the registered one, and is not known to be dead.
 func (l *Leader) holdsRole(grant *proto.Copy) bool {
 	session := l.getSession(grant.Node)
-	return grant.Role != proto.RoleNone && grant.Run != 0 && grant.Run == l.getRun(grant.Node) && (session.live || session.presumed)
+	return grant.Role != proto.RoleNone && grant.Run != 0 && grant.Run == l.getRun(grant.Node) && session.mayBeAlive()
 }
 
 // canStoreEntries reports whether node is alive and has disk space.
 func (l *Leader) canStoreEntries(node proto.NodeID) bool {
 	session := l.getSession(node)
-	return (session.live || session.presumed) && !session.stats.DiskUnusable
+	return session.mayBeAlive() && !session.stats.DiskUnusable
 }
 
 // getActiveServer returns the primary or lone reader that serves partition now, or nil.
@@ -103,7 +103,7 @@ func (l *Leader) isAdvancing(partition proto.PartitionID) bool {
 
 // mayRecover reports whether a dead partition may be recovered now.
 func (l *Leader) mayRecover(partition proto.PartitionID) bool {
-	return l.cluster.Recovery != config.RecoveryManual || l.operations.permits(partition)
+	return l.cluster.Recovery != config.RecoveryManual || l.operations.permitsRecovery(partition)
 }
 
 // getBallotBase returns a ballot above those of every earlier term, and below those of this one.
@@ -129,8 +129,15 @@ func newEpoch(record *proto.Record) *proto.Record {
 	return &next
 }
 
-// grant gives role to the registered run of holder's node.
-func (l *Leader) grant(next *proto.Record, holder *proto.Copy, role proto.Role) {
+// revokeRoles leaves every copy of next without a role.
+func revokeRoles(next *proto.Record) {
+	for index, holder := range next.Copies {
+		next.Copies[index] = proto.Copy{Node: holder.Node}
+	}
+}
+
+// assignRole gives role to the registered run of holder's node.
+func (l *Leader) assignRole(next *proto.Record, holder *proto.Copy, role proto.Role) {
 	node := l.state.GetNode(holder.Node)
 	*holder = proto.Copy{Node: holder.Node, Role: role, Run: node.Address.Run, Generation: node.Generation, Since: next.Epoch}
 }
@@ -144,19 +151,20 @@ func (l *Leader) grantRole(next *proto.Record, role proto.Role) (granted bool) {
 		case role == proto.RoleLearner && session.heardAt <= session.droppedAt:
 			l.awaitHeartbeat(session, next.Partition) // It was probably dropped because it is dead.
 		default:
-			l.grant(next, holder, role)
+			l.assignRole(next, holder, role)
 			granted = true
 		}
 	}
 	return granted
 }
 
-// propose stores next, the successor of the current record. A server that loses its role by it becomes a
+// proposeRecord stores next, the successor of the current record. A server that loses its role by it becomes a
 // lease holder, unless it is fenced.
-func (l *Leader) propose(next *proto.Record, event *Event) {
+func (l *Leader) proposeRecord(next *proto.Record, event *Event) {
 	record, state := l.getRecord(next.Partition), &l.partitions[next.Partition]
 	server, nextServer := record.FindServer(), next.FindServer()
-	if server != nil && server.Run != 0 && (nextServer == nil || nextServer.Run != server.Run) && (record.Sealed || !state.round.hasAnswered(server.Run)) {
+	losesRole := server != nil && server.Run != 0 && (nextServer == nil || nextServer.Run != server.Run)
+	if losesRole && (record.Sealed || !state.round.hasAnswered(server.Run)) {
 		holder := proto.LeaseHolder{Member: server.GetMember(), Run: server.Run, Unfenced: !record.Sealed && !state.round.hasMemberOf(record.WriteSet)}
 		next.LeaseHolders = append(slices.Clip(next.LeaseHolders), holder)
 	}
@@ -183,7 +191,7 @@ func (l *Leader) propose(next *proto.Record, event *Event) {
 func setWriteSet(next *proto.Record) {
 	next.WriteSet = nil
 	for index := range next.Copies {
-		if holder := &next.Copies[index]; holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup {
+		if holder := &next.Copies[index]; holder.Role.IsMember() {
 			next.WriteSet = append(next.WriteSet, holder.GetMember())
 		}
 	}

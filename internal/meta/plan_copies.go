@@ -35,7 +35,7 @@ func (l *Leader) removeCopies(next *proto.Record) bool {
 	next.Copies = slices.DeleteFunc(next.Copies, func(holder proto.Copy) bool {
 		session := l.getSession(holder.Node)
 		isGone := holder.Role == proto.RoleRetired && l.partitions[next.Partition].findRequest(proto.ChangeDeleted, &holder) != nil ||
-			holder.Role == proto.RoleNone && l.state.GetNode(holder.Node).Decommissioned && !session.live && !session.presumed
+			holder.Role == proto.RoleNone && l.state.GetNode(holder.Node).Decommissioned && !session.mayBeAlive()
 		if index, found := slices.BinarySearch(session.partitions, next.Partition); isGone && found {
 			session.partitions = slices.Delete(session.partitions, index, index+1)
 		}
@@ -83,9 +83,10 @@ func (l *Leader) addReplacements(next *proto.Record) (added bool) {
 			state.heldCount = proto.ReplicaCount - availableCount
 			break
 		}
-		target, found := rebuild.PickTarget(l.getSchedulerNodes(), l.listStaying(next), state.size, func(node proto.NodeID) bool { return next.FindCopy(node) != nil })
+		hasCopy := func(node proto.NodeID) bool { return next.FindCopy(node) != nil }
+		target, found := rebuild.PickTarget(l.getSchedulerNodes(), l.listStaying(next), state.size, hasCopy)
 		if !found {
-			l.hasPassed(next.Partition, l.now+targetRetryInterval)
+			l.schedulePlan(next.Partition, l.now+targetRetryInterval)
 			break
 		}
 		l.addCopy(next, target)
@@ -98,7 +99,7 @@ func (l *Leader) addReplacements(next *proto.Record) (added bool) {
 func (l *Leader) isMassOutage() bool {
 	downCount := 0
 	for _, session := range l.sessions {
-		if !session.live && !session.presumed && !l.state.GetNode(session.node).Decommissioned {
+		if !session.mayBeAlive() && !l.state.GetNode(session.node).Decommissioned {
 			downCount++
 		}
 	}
@@ -139,8 +140,6 @@ func (l *Leader) listStaying(record *proto.Record) (staying []proto.NodeID) {
 
 // addCopy adds target to next. It counts in the target's load from now on.
 func (l *Leader) addCopy(next *proto.Record, target proto.NodeID) {
-	session := l.getSession(target)
-	index, _ := slices.BinarySearch(session.partitions, next.Partition)
-	session.partitions = slices.Compact(slices.Insert(session.partitions, index, next.Partition))
+	l.getSession(target).addPartition(next.Partition)
 	next.Copies = append(next.Copies, proto.Copy{Node: target})
 }

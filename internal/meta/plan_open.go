@@ -50,8 +50,15 @@ func (l *Leader) planOpen(record *proto.Record) {
 		if l.haveOutlived(record.Partition, append(healthy, primary), failedAt) {
 			l.dropBackups(record, failed, "the backup "+reason)
 		}
-	case l.planDrain(record), l.planLearners(record), l.planLimit(record, primary):
-	case l.needsHandoff(record, primary):
+	default:
+		l.planMaintenance(record, primary)
+	}
+}
+
+// planMaintenance proposes the first change, if any, that an open partition without a failure needs.
+func (l *Leader) planMaintenance(record *proto.Record, primary *proto.Copy) {
+	proposed := l.planDrain(record) || l.planLearners(record) || l.planLimit(record, primary)
+	if !proposed && l.needsHandoff(record, primary) {
 		l.planRecovery(record, "planned handoff to the preferred primary")
 	}
 }
@@ -101,7 +108,7 @@ func (l *Leader) dropBackups(record *proto.Record, backups []*proto.Copy, reason
 		}
 	}
 	setWriteSet(next)
-	l.propose(next, &Event{Kind: EventDrop, Reason: reason})
+	l.proposeRecord(next, &Event{Kind: EventDrop, Reason: reason})
 }
 
 // planLearners promotes, removes or appoints learners, and retires surplus copies. It reports whether it
@@ -112,7 +119,7 @@ func (l *Leader) planLearners(record *proto.Record) bool {
 	var leaving []*proto.Copy
 	for index := range record.Copies {
 		switch holder := &record.Copies[index]; {
-		case holder.Role != proto.RolePrimary && holder.Role != proto.RoleBackup:
+		case !holder.Role.IsMember():
 		case !l.isLeaving(holder):
 			memberCount++
 		case holder.Role == proto.RoleBackup:
@@ -159,7 +166,7 @@ func (l *Leader) planLearners(record *proto.Record) bool {
 		changed = l.grantRole(next, proto.RoleRetired) || changed
 	}
 	if changed {
-		l.propose(next, event)
+		l.proposeRecord(next, event)
 	}
 	return changed
 }
@@ -179,7 +186,7 @@ func (l *Leader) planLimit(record *proto.Record, primary *proto.Copy) bool {
 // needsHandoff reports whether a healthy partition's primary should give way to a preferred backup.
 func (l *Leader) needsHandoff(record *proto.Record, primary *proto.Copy) bool {
 	preferred := slices.IndexFunc(record.Copies, func(holder proto.Copy) bool {
-		return (holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup) && !l.isLeaving(&holder) && !l.isDraining(holder.Node)
+		return holder.Role.IsMember() && !l.isLeaving(&holder) && !l.isDraining(holder.Node)
 	})
 	if preferred < 0 || record.Copies[preferred].Node == primary.Node || len(record.WriteSet) < proto.ReplicaCount {
 		return false

@@ -67,7 +67,8 @@ func (l *Leader) handleEvidence(session *session, reply *proto.FenceReply) {
 func (l *Leader) collectEvidence(record *proto.Record, reason string) (decision recovery.Decision, waiting, incomplete bool) {
 	state := &l.partitions[record.Partition]
 	if state.round == nil {
-		if state.round = (&evidenceRound{reason: reason}); !record.Sealed {
+		state.round = &evidenceRound{reason: reason}
+		if !record.Sealed {
 			state.round.ballot = l.issueBallot(record)
 		}
 	}
@@ -99,7 +100,7 @@ func (l *Leader) collectEvidence(record *proto.Record, reason string) (decision 
 			asked.sentAt = l.now
 			session.fences = append(session.fences, proto.FenceItem{Partition: record.Partition, Epoch: record.Epoch, Ballot: round.ballot})
 			l.queueSession(session)
-			l.hasPassed(record.Partition, l.now+fenceRetryInterval)
+			l.schedulePlan(record.Partition, l.now+fenceRetryInterval)
 		}
 		waiting, incomplete = !l.hasPassed(record.Partition, asked.firstSentAt+evidenceTimeout) || waiting, true
 	}
@@ -115,7 +116,7 @@ func (l *Leader) planRecovery(record *proto.Record, reason string) {
 	state := &l.partitions[record.Partition]
 	hasLiveRole, hasLiveMember := false, false
 	for index := range record.Copies {
-		if holder := &record.Copies[index]; holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup {
+		if holder := &record.Copies[index]; holder.Role.IsMember() {
 			hasLiveRole = hasLiveRole || l.holdsRole(holder) && (l.getSession(holder.Node).live || l.mayRecover(record.Partition))
 			hasLiveMember = hasLiveMember || l.getSession(holder.Node).live && l.state.GetNode(holder.Node).Generation == holder.Generation
 		}
@@ -132,7 +133,8 @@ func (l *Leader) planRecovery(record *proto.Record, reason string) {
 	primary := record.FindServer()
 	needsMore := decision.Rule != recovery.RuleVerifiedTail || l.holdsRole(primary) && !state.round.hasAnswered(primary.Run)
 	if state.advancing = true; !waiting || !needsMore {
-		l.proposeSeal(record, &decision, state.round.ballot, &Event{Kind: EventSeal, Reason: state.round.reason + "; rule " + string(decision.Rule)})
+		event := &Event{Kind: EventSeal, Reason: state.round.reason + "; rule " + string(decision.Rule)}
+		l.proposeSeal(record, &decision, state.round.ballot, event)
 	}
 }
 
@@ -150,13 +152,11 @@ func (l *Leader) proposeSeal(record *proto.Record, decision *recovery.Decision, 
 	if event.Loss != nil {
 		next.LostThrough, next.AcceptedBlocks = max(record.LostThrough, event.Loss.Last), acceptBlocks(record, event.Loss.Blocks)
 	}
-	for index, holder := range next.Copies {
-		next.Copies[index] = proto.Copy{Node: holder.Node}
-	}
+	revokeRoles(next)
 	l.grantRole(next, proto.RoleAssembler)
 	event.Rule, event.Point, event.Evidence = string(decision.Rule), decision.Point, summarizeSurvivors(decision.Survivors)
 	l.markProven(record.Partition, decision)
-	l.propose(next, event)
+	l.proposeRecord(next, event)
 }
 
 // markProven remembers which runs can together assemble the sealed position.

@@ -54,38 +54,41 @@ func (l *Leader) planSealed(record *proto.Record) {
 		successor = complete[0]
 	}
 	reader, next := record.FindServer(), newEpoch(record)
-	// A reader that is replaced must first be recorded as a lease holder.
-	replaced := reader != nil && successor != nil && successor != reader
-	if replaced {
-		next.FindCopy(reader.Node).Role = proto.RoleAssembler
-	}
 	switch {
-	case replaced:
+	case reader != nil && successor != nil && successor != reader:
+		// A reader that is replaced must first be recorded as a lease holder.
+		next.FindCopy(reader.Node).Role = proto.RoleAssembler
 		l.grantRole(next, proto.RoleAssembler)
-		l.propose(next, nil)
+		l.proposeRecord(next, nil)
 	case len(writable) >= 2:
 		delay := openDelay
 		if len(record.WriteSet) == 0 {
 			delay = firstOpenDelay
 		}
-		if (assemblingCount == 0 || len(writable) >= proto.ReplicaCount || l.hasPassed(record.Partition, completedAt+delay)) && l.areLeasesOver(record, successor.Run) {
+		hasAllCopies := assemblingCount == 0 || len(writable) >= proto.ReplicaCount
+		if (hasAllCopies || l.hasPassed(record.Partition, completedAt+delay)) && l.areLeasesOver(record, successor.Run) {
 			l.proposeOpen(record, writable)
 		}
-	case l.addAssemblers(next, len(complete) > 0 || record.LastSeal().Position.Decree == 0):
-		l.propose(next, nil)
-	case successor == nil || successor == reader:
-		state.advancing = assemblingCount > 0
-	case (assemblingCount == 0 || l.hasPassed(record.Partition, completedAt+readerDelay)) && l.areLeasesOver(record, successor.Run):
-		next.FindCopy(successor.Node).Role, next.LeaseHolders = proto.RoleReader, nil
-		l.propose(next, &Event{Kind: EventReader, Reason: "one replica holds the sealed position"})
+	default:
+		added := l.addAssemblers(next, len(complete) > 0 || record.LastSeal().Position.Decree == 0)
+		switch {
+		case added:
+			l.proposeRecord(next, nil)
+		case successor == nil || successor == reader:
+			state.advancing = assemblingCount > 0
+		case (assemblingCount == 0 || l.hasPassed(record.Partition, completedAt+readerDelay)) && l.areLeasesOver(record, successor.Run):
+			next.FindCopy(successor.Node).Role, next.LeaseHolders = proto.RoleReader, nil
+			l.proposeRecord(next, &Event{Kind: EventReader, Reason: "one replica holds the sealed position"})
+		}
 	}
 }
 
 // rankPrimary orders the candidates for the primary role: lower is better, and ties keep the order of the
 // record. The lone reader comes first, because then no lease has to end.
 func (l *Leader) rankPrimary(state *partitionState, holder *proto.Copy) int {
+	isSuspected := holder.Run == state.avoidPrimary && holder.Role != proto.RoleReader
 	switch {
-	case holder.Run == state.avoidPrimary && holder.Role != proto.RoleReader || l.state.GetNode(holder.Node).Decommissioned || l.isDraining(holder.Node):
+	case isSuspected || l.state.GetNode(holder.Node).Decommissioned || l.isDraining(holder.Node):
 		return 2
 	case holder.Role == proto.RoleReader:
 		return 0
@@ -126,15 +129,13 @@ func (l *Leader) isSealReachable(record *proto.Record) bool {
 // proposeOpen records the write set, of which the first member is the primary. Other live copies become learners.
 func (l *Leader) proposeOpen(record *proto.Record, writable []*proto.Copy) {
 	state, next := &l.partitions[record.Partition], newEpoch(record)
-	for index, holder := range next.Copies {
-		next.Copies[index] = proto.Copy{Node: holder.Node}
-	}
+	revokeRoles(next)
 	for index, member := range writable[:min(len(writable), proto.ReplicaCount)] {
 		role := proto.RoleBackup
 		if index == 0 {
 			role = proto.RolePrimary
 		}
-		l.grant(next, next.FindCopy(member.Node), role)
+		l.assignRole(next, next.FindCopy(member.Node), role)
 	}
 	if setWriteSet(next); len(next.WriteSet) < proto.ReplicaCount {
 		l.grantRole(next, proto.RoleLearner)
@@ -142,5 +143,5 @@ func (l *Leader) proposeOpen(record *proto.Record, writable []*proto.Copy) {
 	next.Sealed, next.Ballot, next.LeaseHolders = false, l.issueBallot(record), nil
 	next.DecreeLimit = max(record.LastSeal().Position.Decree, record.LostThrough) + proto.MinDecreeLead
 	state.proven, state.provenBy, state.avoidPrimary, state.stages.assembledAt = false, nil, 0, l.now
-	l.propose(next, &Event{Kind: EventOpen, Reason: "the write set holds the sealed position"})
+	l.proposeRecord(next, &Event{Kind: EventOpen, Reason: "the write set holds the sealed position"})
 }

@@ -39,8 +39,8 @@ func (l *Leader) Rebuild(gone []string, done func(admin.MetaRebuild, error)) {
 		}
 	}, func(silent []proto.NodeID, err error) {
 		if err == nil && len(silent) > 0 {
-			err = fmt.Errorf("a rebuild needs the records of every node, and %s did not answer; start them, or pass --gone for those that are lost for good",
-				strings.Join(l.getNodeNames(silent), ", "))
+			err = fmt.Errorf("a rebuild needs the records of every node, and %s did not answer; "+
+				"start them, or pass --gone for those that are lost for good", strings.Join(l.getNodeNames(silent), ", "))
 		}
 		if err != nil {
 			done(result, err)
@@ -49,7 +49,8 @@ func (l *Leader) Rebuild(gone []string, done func(admin.MetaRebuild, error)) {
 		l.command.Rebuild, result = l.mergeDumps(dumps)
 		// Applying the rebuild replaces this Leader, which ends the operation.
 		l.startOperation(storeTimeout, &operation{finish: func(err error) {
-			if err = cmp.Or(err, ErrNotLeader); l.state.Rollback == "" {
+			err = cmp.Or(err, ErrNotLeader)
+			if l.state.Rollback == "" {
 				err = nil
 			}
 			done(result, err)
@@ -74,7 +75,8 @@ func (l *Leader) mergeDumps(dumps []*proto.RecordDump) (*State, admin.MetaRebuil
 		})
 		for _, record := range dump.Records {
 			holders[record.Partition] = append(holders[record.Partition], proto.NodeID(node))
-			if partition := &state.Partitions[record.Partition]; partition.Record == nil || record.Revision.IsAfter(partition.Record.Revision) {
+			partition := &state.Partitions[record.Partition]
+			if partition.Record == nil || record.Revision.IsAfter(partition.Record.Revision) {
 				partition.Record = record
 			}
 			for _, member := range record.WriteSet {

@@ -93,7 +93,7 @@ func (l *Leader) Approve(partition proto.PartitionID, token, operator string, do
 		l.partitions[partition].awaited = true
 		l.Recover(&partition, done)
 	}
-	l.survey([]proto.PartitionID{partition}, func(findings []finding, silent []proto.NodeID, err error) {
+	l.surveyPartitions([]proto.PartitionID{partition}, func(findings []finding, silent []proto.NodeID, err error) {
 		state, loss := &l.partitions[partition], findings[0].decision.Loss
 		switch {
 		case err != nil:
@@ -160,7 +160,7 @@ func (l *Leader) planApproval(record *proto.Record) {
 		next := newEpoch(record)
 		next.AcceptedBlocks = acceptBlocks(record, decision.Loss.Blocks)
 		event.Point, event.Evidence = decision.Point, summarizeSurvivors(decision.Survivors)
-		l.propose(next, event)
+		l.proposeRecord(next, event)
 	case record.Sealed:
 		l.proposeSeal(record, &decision, l.issueBallot(record), event)
 	default:
@@ -171,11 +171,11 @@ func (l *Leader) planApproval(record *proto.Record) {
 // acceptBlocks returns record's accepted blocks and blocks, sorted.
 func acceptBlocks(record *proto.Record, blocks []proto.LostBlock) []proto.LostBlock {
 	accepted := slices.Concat(record.AcceptedBlocks, blocks)
-	slices.SortFunc(accepted, recovery.CompareBlocks)
+	slices.SortFunc(accepted, proto.LostBlock.Compare)
 	return accepted
 }
 
-// Decommission records that the named nodes are gone for good. Their copies are replaced without delay.
+// Decommission records that the named nodes are permanently lost. Their copies are replaced without delay.
 func (l *Leader) Decommission(names []string, done func(error)) {
 	nodes, err := l.findNodes(names)
 	if err != nil {

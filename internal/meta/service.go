@@ -55,6 +55,14 @@ func (s *Service) GetState() *State { return s.state }
 // GetLeader returns the leader's state machine, or nil on a follower.
 func (s *Service) GetLeader() *Leader { return s.leader }
 
+// GetNodeName returns the name that owns node, or "" for an unused ID.
+func (s *Service) GetNodeName(node proto.NodeID) string {
+	if int(node) < len(s.cluster.Nodes) {
+		return s.cluster.Nodes[node].Name
+	}
+	return s.state.GetNode(node).Address.Name
+}
+
 // Apply executes a committed command.
 func (s *Service) Apply(revision proto.Revision, data []byte) error {
 	command := &Command{}

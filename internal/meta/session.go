@@ -31,7 +31,7 @@ type session struct {
 	live, presumed bool
 	// disconnected is set from the close of the connection until the next message.
 	disconnected bool
-	// left is set when the run has given up its lease for good.
+	// left is set when the run has given up its lease permanently.
 	left               bool
 	heardAt, expiresAt time.Duration
 	// unavailableSince is when the node last died or filled its disk.
@@ -76,20 +76,23 @@ type session struct {
 	registeredAt time.Duration
 }
 
+// mayBeAlive reports whether the run is not known to be dead.
+func (s *session) mayBeAlive() bool { return s.live || s.presumed }
+
+func (s *session) addPartition(partition proto.PartitionID) {
+	if index, found := slices.BinarySearch(s.partitions, partition); !found {
+		s.partitions = slices.Insert(s.partitions, index, partition)
+	}
+}
+
 func (l *Leader) getSession(node proto.NodeID) *session {
 	for int(node) >= len(l.sessions) {
 		created := &session{node: proto.NodeID(len(l.sessions)), unavailableSince: l.now, renewedAt: l.startedAt, formerRenewedAt: l.startedAt}
-		created.presumed, created.expiresAt = l.state.GetNode(created.node).Address.Run != 0, l.addDrift(l.startedAt, l.cluster.Settings.Lease)
+		created.presumed = l.getRun(created.node) != 0
+		created.expiresAt = l.addDrift(l.startedAt, l.cluster.Settings.Lease)
 		l.sessions = append(l.sessions, created)
 	}
 	return l.sessions[node]
-}
-
-func (l *Leader) getNodeName(node proto.NodeID) string {
-	if int(node) < len(l.cluster.Nodes) {
-		return l.cluster.Nodes[node].Name
-	}
-	return l.state.GetNode(node).Address.Name
 }
 
 func (l *Leader) getRack(node proto.NodeID) string {
@@ -146,13 +149,14 @@ func (l *Leader) HandleDisconnect(node proto.NodeID) {
 func (l *Leader) checkRollback(node proto.NodeID, seen proto.Revision) {
 	if !l.halted && !l.state.contains(seen) {
 		l.halted = true
-		l.command = Command{Rollback: fmt.Sprintf("node %s has seen entry %d of term %d, which the metadata log lacks", l.getNodeName(node), seen.Index, seen.Term)}
+		l.command = Command{Rollback: fmt.Sprintf("node %s has seen entry %d of term %d, which the metadata log lacks", l.GetNodeName(node), seen.Index, seen.Term)}
 		l.logger.Error("the metadata service was rolled back, or this leader is deposed", "evidence", l.command.Rollback)
 	}
 }
 
 func (l *Leader) handleRegister(session *session, request *proto.Register) {
-	if name := l.getNodeName(session.node); name != "" && name != request.Address.Name || request.Address.Node != session.node || request.Address.Run == 0 {
+	name := l.GetNodeName(session.node)
+	if name != "" && name != request.Address.Name || request.Address.Node != session.node || request.Address.Run == 0 {
 		l.driver.SendNode(session.node, &proto.Registered{
 			Run: request.Address.Run, Refusal: fmt.Sprintf("node %d of the cluster is %s, not %s", session.node, name, request.Address.Name),
 		})
@@ -211,7 +215,7 @@ func (l *Leader) markHeard(session *session) {
 }
 
 func (l *Leader) markDead(session *session) {
-	if session.live || session.presumed {
+	if session.mayBeAlive() {
 		session.live, session.presumed, session.unavailableSince = false, false, l.now
 	}
 	l.markNodeDirty(session)
@@ -224,11 +228,11 @@ func (l *Leader) expireSessions() {
 	stall := l.now - l.tickedAt
 	for _, session := range l.sessions {
 		switch {
-		case !session.live && !session.presumed:
+		case !session.mayBeAlive():
 		case stall > stallThreshold:
 			session.expiresAt += stall // The node's heartbeats may be waiting in a queue.
 		case l.now >= session.expiresAt:
-			l.logger.Info("node is down", "node", l.getNodeName(session.node))
+			l.logger.Info("node is down", "node", l.GetNodeName(session.node))
 			l.markDead(session)
 		}
 	}
@@ -322,7 +326,8 @@ func (l *Leader) takeChanged(session *session) []proto.PartitionID {
 // flushSession sends a node its changed records, and then its fences.
 func (l *Leader) flushSession(session *session) {
 	run := l.getRun(session.node)
-	if (session.live || session.renewal != 0) && !l.halted && session.assignmentDue && run != l.state.GetNode(session.node).ExpelledRun {
+	isExpelled := run == l.state.GetNode(session.node).ExpelledRun
+	if (session.live || session.renewal != 0) && !l.halted && session.assignmentDue && !isExpelled {
 		assignment := &proto.Assignment{
 			Run: run, After: session.sent, Revision: l.state.Applied, Renewal: session.renewal, Probe: session.probe,
 			Budget: l.getBudget(session.node),

@@ -24,6 +24,11 @@ func decodeVersioned(data []byte, value msgp.Unmarshaler) error {
 	return proto.Decode(data[1:], value)
 }
 
+func (c *Command) isEmpty() bool {
+	return c.Rollback == "" && c.Rebuild == nil && c.Policy == nil &&
+		len(c.Registrations)+len(c.Decommissions)+len(c.Drains)+len(c.Changes)+len(c.Limits)+len(c.Progress) == 0
+}
+
 // clone returns a copy that later commands do not change.
 func (s *State) clone() *State {
 	clone := *s
@@ -66,7 +71,7 @@ func (s *State) apply(revision proto.Revision, command *Command) {
 		s.stampAll()
 	}
 	for index := range command.Registrations {
-		s.register(&command.Registrations[index])
+		s.applyRegistration(&command.Registrations[index])
 	}
 	for _, node := range command.Decommissions {
 		s.getOrCreateNode(node).Decommissioned = true
@@ -106,8 +111,8 @@ func (s *State) stampAll() {
 	}
 }
 
-// register is the compare-and-swap of I5: a record that matches either run ID proves continuity.
-func (s *State) register(request *proto.Register) {
+// applyRegistration is the compare-and-swap of I5: a record that matches either run ID proves continuity.
+func (s *State) applyRegistration(request *proto.Register) {
 	node := s.getOrCreateNode(request.Address.Node)
 	continuous := node.Address.Run != 0 && node.Address.Run == request.LastRun
 	if node.Address.Run == request.Address.Run || !continuous && (request.Stored || request.Replaces != node.Address.Run) {

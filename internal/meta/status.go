@@ -18,7 +18,7 @@ func (l *Leader) GetPartitionState(partition proto.PartitionID) proto.PartitionS
 	}
 	memberCount := 0
 	for index := range record.Copies {
-		if holder := &record.Copies[index]; (holder.Role == proto.RolePrimary || holder.Role == proto.RoleBackup) && l.holdsRole(holder) {
+		if holder := &record.Copies[index]; holder.Role.IsMember() && l.holdsRole(holder) {
 			memberCount++
 		}
 	}
@@ -45,7 +45,7 @@ func (l *Leader) GetStatus() admin.Status {
 		status.Alarms = append(status.Alarms, l.CheckReady(nil).Error())
 	}
 	for _, session := range l.sessions {
-		node, name := l.state.GetNode(session.node), l.getNodeName(session.node)
+		node, name := l.state.GetNode(session.node), l.GetNodeName(session.node)
 		if name == "" {
 			continue
 		}
@@ -70,8 +70,10 @@ func (l *Leader) GetStatus() admin.Status {
 		}
 	}
 	l.describeRebuild(&status)
-	healthy, degraded, readOnly := l.stateCounts[proto.StateHealthy], l.stateCounts[proto.StateDegraded], l.stateCounts[proto.StateReadOnly]
-	status.Partitions = admin.PartitionCounts{Healthy: healthy, Degraded: degraded, ReadOnly: readOnly, Dead: l.cluster.Partitions - healthy - degraded - readOnly}
+	counts := &status.Partitions
+	counts.Healthy, counts.Degraded = l.stateCounts[proto.StateHealthy], l.stateCounts[proto.StateDegraded]
+	counts.ReadOnly = l.stateCounts[proto.StateReadOnly]
+	counts.Dead = l.cluster.Partitions - counts.Healthy - counts.Degraded - counts.ReadOnly
 	return status
 }
 
@@ -83,16 +85,16 @@ func (l *Leader) ListPartitions() admin.PartitionList {
 		record, server := l.getRecord(id), l.getActiveServer(id)
 		partition := admin.Partition{ID: id, State: l.GetPartitionState(id).String(), Replicas: []string{}}
 		if server != nil {
-			name := l.getNodeName(server.Node)
+			name := l.GetNodeName(server.Node)
 			partition.Primary, partition.Replicas = &name, []string{name}
 		}
 		for _, member := range record.WriteSet {
 			if server == nil || !record.Sealed && member.Node != server.Node {
-				partition.Replicas = append(partition.Replicas, l.getNodeName(member.Node))
+				partition.Replicas = append(partition.Replicas, l.GetNodeName(member.Node))
 			}
 		}
 		for _, holder := range record.Copies {
-			partition.Copies = append(partition.Copies, l.getNodeName(holder.Node))
+			partition.Copies = append(partition.Copies, l.GetNodeName(holder.Node))
 		}
 		list.Partitions[index] = partition
 	}
@@ -141,10 +143,10 @@ func (l *Leader) describeEvent(stored *Event) admin.Event {
 		Dropped: l.getNodeNames(stored.Dropped), WriteSet: l.getNodeNames(stored.WriteSet), Operator: stored.Operator,
 	}
 	if stored.Kind != EventSeal && stored.Kind != EventApproval {
-		event.Primary = l.getNodeName(stored.Server)
+		event.Primary = l.GetNodeName(stored.Server)
 		return event
 	}
-	event.Rule, event.Evidence = stored.Rule, describeSurvivors(stored.Evidence, l.getNodeName)
+	event.Rule, event.Evidence = stored.Rule, describeSurvivors(stored.Evidence, l.GetNodeName)
 	if event.Loss = describeLoss(stored.Loss, stored.Point); stored.Loss == nil || stored.Loss.First != 0 {
 		event.RecoveryPoint = new(toPoint(stored.Point))
 	}

@@ -31,7 +31,7 @@ func (l *Leader) askLiveNodes(task *proto.Task, collect func(name string, reply 
 func (l *Leader) askForTask(task *proto.Task, nodes []proto.NodeID, collect func(string, *proto.TaskReply), finish func([]proto.NodeID, error)) {
 	l.askNodes(task.ID, nodes, func(proto.NodeID) proto.Message { return task }, taskTimeout, func(node proto.NodeID, message proto.Message) {
 		if reply, isTaskReply := message.(*proto.TaskReply); isTaskReply {
-			collect(l.getNodeName(node), reply)
+			collect(l.GetNodeName(node), reply)
 		}
 	}, finish)
 }

@@ -70,7 +70,7 @@ func (n *Node) collectSizes() (changed []proto.PartitionBytes) {
 		n.budget.reportedSizes = make(map[proto.PartitionID]int64)
 	}
 	for _, r := range n.replicas {
-		if role := r.GetRole(); role != proto.RolePrimary && role != proto.RoleReader {
+		if !r.GetRole().IsServer() {
 			continue
 		}
 		size, reported := r.GetMemorySize()+r.GetManifest().GetSize(), n.budget.reportedSizes[r.GetPartition()]

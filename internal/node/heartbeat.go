@@ -116,8 +116,9 @@ func (n *Node) applyRecord(record *proto.Record) {
 		n.scheduleScrub(r)
 	}
 	// The leader need not wait out this run's lease once it knows that the run has applied the record.
-	lease := &n.lease
-	lease.reportDue = lease.reportDue || slices.ContainsFunc(record.LeaseHolders, func(holder proto.LeaseHolder) bool { return holder.Run == n.identity.current.Run })
+	if slices.ContainsFunc(record.LeaseHolders, func(holder proto.LeaseHolder) bool { return holder.Run == n.identity.current.Run }) {
+		n.lease.reportDue = true
+	}
 }
 
 func (n *Node) handleFence(fence *proto.Fence) {

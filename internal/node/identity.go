@@ -130,7 +130,7 @@ func (n *Node) runDiskWork(description string, work func() error, done func()) {
 	var err error
 	n.driver.Go(func() { err = work() }, func() {
 		if err != nil {
-			n.fail(fmt.Errorf("%s: %w", description, err))
+			n.exitRun(fmt.Errorf("%s: %w", description, err))
 		} else if !n.exited {
 			done()
 		}
@@ -188,7 +188,7 @@ func (n *Node) handleRegistered(reply *proto.Registered) {
 		n.storeRegistration()
 	case reply.Run != state.current.Run:
 	case reply.Refusal != "":
-		n.fail(fmt.Errorf("the metadata service refused this run: %s", reply.Refusal))
+		n.exitRun(fmt.Errorf("the metadata service refused this run: %s", reply.Refusal))
 	case state.phase == phaseRegistering && reply.Current != reply.Run:
 		state.replaces = reply.Current
 		n.sendRegistration()

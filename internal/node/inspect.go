@@ -66,7 +66,7 @@ func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 	}
 	inspection := &Inspection{Identity: identity}
 	nodeOptions := Options{ClusterID: identity.ClusterID, Address: proto.NodeAddress{Name: identity.Name}, FS: fileSystem, Mark: mark, Logger: logger}
-	n, err := load(offlineDriver{}, nodeOptions, func(visit func(wal.Record) error) (_ *wal.Log, _ wal.Replay, err error) {
+	n, err := loadNode(offlineDriver{}, nodeOptions, func(visit func(wal.Record) error) (_ *wal.Log, _ wal.Replay, err error) {
 		inspection.Log, err = wal.Read(fileSystem, visit)
 		return &wal.Log{}, inspection.Log, err // A Log that is never synced only buffers its appends.
 	})

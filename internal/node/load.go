@@ -10,8 +10,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wal"
 )
 
-// load builds a node from its data directory. It lists the tables but does not read them.
-func load(driver Driver, options Options, openLog func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error)) (*Node, error) {
+// loadNode builds a node from its data directory. It lists the tables but does not read them.
+func loadNode(driver Driver, options Options, openLog func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error)) (*Node, error) {
 	n := &Node{driver: driver, options: options, byPartition: make(map[proto.PartitionID]*replica.Replica)}
 	stored, err := readIdentity(options.FS, options.Logger)
 	if err != nil {

@@ -50,7 +50,7 @@ type logState struct {
 }
 
 func (h replicaHost) Append(r *replica.Replica, header *proto.LogHeader, payload []byte) wal.LSN {
-	enqueue(&h.log.awaiting, r, markAwaitsSync)
+	enqueueReplica(&h.log.awaiting, r, markAwaitsSync)
 	return h.appendRecord(header, payload)
 }
 
@@ -92,7 +92,7 @@ func (n *Node) SyncLog() (prepared wal.LSN, more bool, err error) {
 func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 	log := &n.log
 	if log.isOutOfSpace = errors.Is(err, wal.ErrNoSpace); err != nil && !log.isOutOfSpace {
-		n.fail(fmt.Errorf("the log failed, so the disk is out of service: %w", err))
+		n.exitRun(fmt.Errorf("the log failed, so the disk is out of service: %w", err))
 	}
 	if n.exited || prepared <= log.durable {
 		return
@@ -105,7 +105,7 @@ func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 	for _, r := range awaiting {
 		r.Marks &^= markAwaitsSync
 		if r.HandleDurable(prepared) {
-			enqueue(&log.awaiting, r, markAwaitsSync)
+			enqueueReplica(&log.awaiting, r, markAwaitsSync)
 		}
 	}
 	for len(log.waiters) > 0 && log.waiters[0].lsn <= prepared {
@@ -131,7 +131,7 @@ func (n *Node) runWhenDurable(callback func()) {
 func (n *Node) maintainLog(now time.Duration) {
 	log := &n.log
 	// A reclamation can end a full disk. A pause after that would let entries use up the reserve unnoticed.
-	if !log.preallocating && (now >= log.preallocateAt || log.Log.HasSpace()) && log.NeedsPreallocation() {
+	if !log.preallocating && (now >= log.preallocateAt || log.HasSpace()) && log.NeedsPreallocation() {
 		log.preallocating = true
 		var err error
 		n.driver.Go(func() { err = log.Preallocate() }, func() {
@@ -196,9 +196,7 @@ func (n *Node) limitMemory() {
 	if total > 2*limit {
 		n.clients.replicaSizeLimit = total / int64(len(n.replicas))
 	}
-	largest := slices.DeleteFunc(slices.Clone(n.replicas), func(r *replica.Replica) bool {
-		return r.GetRole() != proto.RolePrimary && r.GetRole() != proto.RoleBackup
-	})
+	largest := slices.DeleteFunc(slices.Clone(n.replicas), func(r *replica.Replica) bool { return !r.GetRole().IsMember() })
 	slices.SortStableFunc(largest, func(a, b *replica.Replica) int { return cmp.Compare(b.GetMemorySize(), a.GetMemorySize()) })
 	for _, r := range largest {
 		if total <= limit && (n.clients.replicaSizeLimit == 0 || r.GetMemorySize() < n.clients.replicaSizeLimit) {

@@ -111,7 +111,7 @@ const (
 // Start replays the node's log and begins its registration. It blocks until the log has been read.
 func Start(driver Driver, options Options) (*Node, error) {
 	started := driver.GetWallTime()
-	n, err := load(driver, options, func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error) {
+	n, err := loadNode(driver, options, func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error) {
 		return wal.Open(options.FS, wal.Options{MaxSize: int64(options.Settings.LogSize)}, visit)
 	})
 	if err != nil {
@@ -240,8 +240,8 @@ func (n *Node) Flush() {
 	n.flushChanges()
 }
 
-// fail takes the node out of service.
-func (n *Node) fail(err error) {
+// exitRun ends the run. An err other than nil takes the node out of service.
+func (n *Node) exitRun(err error) {
 	if !n.exited {
 		n.exited = true
 		n.driver.Exit(err)
@@ -262,12 +262,14 @@ func (h replicaHost) CountCopied(bytes int64) {
 
 func (h replicaHost) SendBulk(to proto.NodeID, message proto.Message) { h.driver.SendBulk(to, message) }
 
-func (h replicaHost) ScheduleFlush(r *replica.Replica) { enqueue(&h.flushQueue, r, markFlush) }
+func (h replicaHost) ScheduleFlush(r *replica.Replica) { enqueueReplica(&h.flushQueue, r, markFlush) }
 
-func (h replicaHost) ScheduleChanges(r *replica.Replica) { enqueue(&h.changeQueue, r, markChanges) }
+func (h replicaHost) ScheduleChanges(r *replica.Replica) {
+	enqueueReplica(&h.changeQueue, r, markChanges)
+}
 
-// enqueue adds r to queue, unless mark shows that it is there.
-func enqueue(queue *[]*replica.Replica, r *replica.Replica, mark uint8) {
+// enqueueReplica adds r to queue, unless mark shows that it is there.
+func enqueueReplica(queue *[]*replica.Replica, r *replica.Replica, mark uint8) {
 	if r.Marks&mark == 0 {
 		r.Marks |= mark
 		*queue = append(*queue, r)
@@ -301,7 +303,7 @@ func (h replicaHost) ReportError(partition proto.PartitionID, err error) {
 	case errors.Is(err, syscall.ENOSPC):
 		h.log.tablesFullUntil = h.driver.Now() + tableSpaceRetryInterval
 	case errors.Is(err, syscall.EIO) && !errors.Is(err, transfer.ErrDamaged):
-		h.fail(fmt.Errorf("partition %d: the disk is out of service: %w", partition, err))
+		h.exitRun(fmt.Errorf("partition %d: the disk is out of service: %w", partition, err))
 	}
 }
 

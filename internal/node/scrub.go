@@ -34,7 +34,7 @@ func (n *Node) scheduleScrub(r *replica.Replica) {
 	if len(state.queue) == 0 {
 		state.startAt = n.driver.Now() + scrubDelay
 	}
-	enqueue(&state.queue, r, markScrub)
+	enqueueReplica(&state.queue, r, markScrub)
 }
 
 func (n *Node) tickScrub(now time.Duration) {
@@ -86,7 +86,8 @@ func (n *Node) scrubNodeFiles(done func(proto.ScrubCounts, error)) {
 		counts.Checked, counts.Repaired, err = n.log.Verify()
 		logDamaged = counts.Repaired > 0
 		_, degraded, identityErr := vfs.ReadMirrored(n.options.FS, identityFile)
-		if counts.Checked++; degraded || identityErr != nil {
+		counts.Checked++
+		if degraded || identityErr != nil {
 			identityDamaged = true
 			counts.Repaired++
 		}

@@ -19,7 +19,7 @@ func (n *Node) advanceStop() {
 	case n.stopDeadline == 0 || state.phase == phaseLeft || state.writing:
 		return
 	case state.phase < phaseRegistering:
-		n.fail(nil) // This run has changed nothing, so the earlier run's marker still holds.
+		n.exitRun(nil) // This run has changed nothing, so the earlier run's marker still holds.
 		return
 	case n.clients.pendingBytes > 0 && n.driver.Now() < n.stopDeadline:
 		return
@@ -36,6 +36,6 @@ func (n *Node) advanceStop() {
 	n.saveRevision()
 	n.runWhenDurable(func() {
 		state.current.Stopped, state.current.LastLSN = true, uint64(n.log.durable)
-		n.writeIdentity(func() { n.fail(nil) })
+		n.writeIdentity(func() { n.exitRun(nil) })
 	})
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// maxTaskCount bounds the tasks that a node remembers.
 	maxTaskCount = 64
-	// taskRetention is how long a node remembers a task that nobody asks about.
+	// taskRetention is how long a node remembers a task after its last poll.
 	taskRetention = time.Minute
 )
 
@@ -92,7 +92,7 @@ func (n *Node) startCheckpoint(started *task) {
 	started.poll = func() {
 		done := true
 		for _, r := range n.replicas {
-			if role := r.GetRole(); (role == proto.RolePrimary || role == proto.RoleBackup) && r.HasUnflushedWrites(targets[r]) {
+			if r.GetRole().IsMember() && r.HasUnflushedWrites(targets[r]) {
 				done = false
 				r.RequestCheckpoint()
 			}

@@ -1,5 +1,7 @@
 package proto
 
+import "cmp"
+
 //msgp:vartuple FileID TableFile Manifest KeyRange LostBlock Gap
 
 // FileID names a table within its partition. One run of one primary holds each ballot, so equal
@@ -9,6 +11,11 @@ type FileID struct {
 	Sequence uint64
 	// Part numbers the files that one merge writes, in key order.
 	Part uint32
+}
+
+// Compare orders the file identifiers of one partition.
+func (id FileID) Compare(other FileID) int {
+	return cmp.Or(cmp.Compare(id.Ballot, other.Ballot), cmp.Compare(id.Sequence, other.Sequence), cmp.Compare(id.Part, other.Part))
 }
 
 // TableFile describes one immutable table.
@@ -75,4 +82,9 @@ type LostBlock struct {
 	Block int64
 	// Keys bounds the keys whose reads need the block.
 	Keys KeyRange
+}
+
+// Compare orders lost blocks by file and index. It ignores Keys.
+func (b LostBlock) Compare(other LostBlock) int {
+	return cmp.Or(b.File.Compare(other.File), cmp.Compare(b.Block, other.Block))
 }

@@ -1,5 +1,7 @@
 package proto
 
+import "slices"
+
 //msgp:vartuple Copy LeaseHolder Seal Record NodeAddress
 
 // Role is what the metadata service allows one run of one node to do with its copy (I3).
@@ -19,6 +21,12 @@ const (
 	// RoleRetired deletes its copy.
 	RoleRetired
 )
+
+// IsMember reports whether the role belongs to the write set.
+func (r Role) IsMember() bool { return r == RolePrimary || r == RoleBackup }
+
+// IsServer reports whether the role answers clients.
+func (r Role) IsServer() bool { return r == RolePrimary || r == RoleReader }
 
 // Copy is a node that holds, or is to hold, data of a partition.
 type Copy struct {
@@ -78,7 +86,7 @@ type Record struct {
 	// LostThrough is the last decree of the newest approved loss. New decrees start above it.
 	LostThrough  Decree
 	LeaseHolders []LeaseHolder
-	// AcceptedBlocks lists the lost blocks whose loss an operator approved.
+	// AcceptedBlocks lists the lost blocks whose loss an operator approved, in the order of LostBlock.Compare.
 	AcceptedBlocks []LostBlock
 	// Rebuilt is set for an open record that was taken from a replica, and so may miss the last changes.
 	Rebuilt bool
@@ -102,7 +110,7 @@ func (r *Record) FindCopy(node NodeID) *Copy {
 // FindServer returns the copy of the primary or the lone reader, or nil.
 func (r *Record) FindServer() *Copy {
 	for index := range r.Copies {
-		if role := r.Copies[index].Role; role == RolePrimary || role == RoleReader {
+		if r.Copies[index].Role.IsServer() {
 			return &r.Copies[index]
 		}
 	}
@@ -125,6 +133,12 @@ func (r *Record) GetDecreeBound(ballot Ballot) (Decree, *Seal) {
 func (r *Record) IsVoid(position Position) bool {
 	bound, _ := r.GetDecreeBound(position.Ballot)
 	return position.Decree > bound
+}
+
+// IsAccepted reports whether an operator approved the loss of block.
+func (r *Record) IsAccepted(block LostBlock) bool {
+	_, found := slices.BinarySearchFunc(r.AcceptedBlocks, block, LostBlock.Compare)
+	return found
 }
 
 // NodeAddress tells how to reach a storage node.

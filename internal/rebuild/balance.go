@@ -61,7 +61,8 @@ func (t tally) planMoves(partitions []Partition, listSources func(Partition) []p
 	search:
 		for _, from := range sources {
 			for _, to := range t.deficient {
-				if move := (Move{index, from, to}); t.counts[from] > t.mean && t.counts[to] < t.mean && tryMove(partition, move) {
+				move := Move{index, from, to}
+				if t.counts[from] > t.mean && t.counts[to] < t.mean && tryMove(partition, move) {
 					t.counts[from]--
 					t.counts[to]++
 					moves = append(moves, move)

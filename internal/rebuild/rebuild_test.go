@@ -68,7 +68,10 @@ func runController(controller *Controller, budget proto.Budget, capacity int64) 
 		}
 		if now < modelWarmUp {
 			controller.UpdateRate(now, proto.Budget{}, false)
-		} else if rate = controller.UpdateRate(now, budget, true); now > 30*time.Second {
+			continue
+		}
+		rate = controller.UpdateRate(now, budget, true)
+		if now > 30*time.Second {
 			rates = append(rates, rate)
 		}
 	}

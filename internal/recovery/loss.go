@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -65,24 +64,18 @@ func reportLoss(record *proto.Record, decision *Decision, end bound, readable re
 	return loss
 }
 
-// CompareBlocks orders lost blocks by file and index.
-func CompareBlocks(a, b proto.LostBlock) int {
-	return cmp.Or(cmp.Compare(a.File.Ballot, b.File.Ballot), cmp.Compare(a.File.Sequence, b.File.Sequence),
-		cmp.Compare(a.File.Part, b.File.Part), cmp.Compare(a.Block, b.Block))
-}
-
 // listLostBlocks returns the sorted blocks that a survivor could not repair and that no approval covers.
 func listLostBlocks(record *proto.Record, survivors []Survivor) []proto.LostBlock {
 	var blocks []proto.LostBlock
 	for _, survivor := range survivors {
 		for _, block := range survivor.LostBlocks {
-			if _, accepted := slices.BinarySearchFunc(record.AcceptedBlocks, block, CompareBlocks); !accepted {
+			if !record.IsAccepted(block) {
 				blocks = append(blocks, block)
 			}
 		}
 	}
-	slices.SortStableFunc(blocks, CompareBlocks)
-	return slices.CompactFunc(blocks, func(a, b proto.LostBlock) bool { return CompareBlocks(a, b) == 0 })
+	slices.SortStableFunc(blocks, proto.LostBlock.Compare)
+	return slices.CompactFunc(blocks, func(a, b proto.LostBlock) bool { return a.Compare(b) == 0 })
 }
 
 func listKnownKeys(record *proto.Record, survivors []Survivor, first, last proto.Decree) [][]byte {

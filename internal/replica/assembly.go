@@ -121,7 +121,10 @@ func (r *Replica) HandleEntryRequest(from proto.NodeID, request *proto.EntryRequ
 	var size int64
 	if request.After < r.log.getBase() {
 		reply.Checkpoint = r.log.manifest
-	} else if reply.Entries = r.log.getIntactSlice(request.After, request.Through, maxDonationSize); len(reply.Entries) > 0 {
+	} else {
+		reply.Entries = r.log.getIntactSlice(request.After, request.Through, maxDonationSize)
+	}
+	if len(reply.Entries) > 0 {
 		size = r.log.getSize(request.After, reply.Entries[len(reply.Entries)-1].Decree)
 	}
 	outbox := r.env.GetOutbox(from, size)
@@ -139,9 +142,10 @@ func (r *Replica) HandleEntryReply(from proto.NodeID, reply *proto.EntryReply) {
 		return
 	}
 	entries := reply.Entries
-	if index := slices.IndexFunc(entries, func(entry proto.Entry) bool {
+	isExcluded := func(entry proto.Entry) bool {
 		return entry.Decree > assembly.target.Decree || r.record.IsVoid(entry.Position())
-	}); index >= 0 {
+	}
+	if index := slices.IndexFunc(entries, isExcluded); index >= 0 {
 		entries = entries[:index]
 	}
 	result := r.acceptEntries(entries)
@@ -154,7 +158,7 @@ func (r *Replica) HandleEntryReply(from proto.NodeID, reply *proto.EntryReply) {
 	r.continueAssembly()
 }
 
-// skipDonor asks the next donor. Once every one has been asked in vain, tickAssembly starts over.
+// skipDonor asks the next donor. Once none has had an entry to give, tickAssembly starts over.
 func (r *Replica) skipDonor() {
 	assembly := r.assembly
 	assembly.donors = assembly.donors[1:]

@@ -6,17 +6,12 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/recovery"
 	"github.com/pinecrest-freight/salvor/internal/table"
 	"github.com/pinecrest-freight/salvor/internal/transfer"
 )
 
-const (
-	// sequencesPerJob is the number of file sequences reserved for one flush or compaction.
-	sequencesPerJob = 16
-	// jobRetryInterval is the pause after a failed flush or compaction.
-	jobRetryInterval = time.Second
-)
+// jobRetryInterval is the pause after a failed flush or compaction.
+const jobRetryInterval = time.Second
 
 // tableJob is a flush or a compaction. Its output is offered to the followers, and then installed.
 type tableJob struct {
@@ -28,6 +23,9 @@ type tableJob struct {
 	// compaction is the result of a compaction.
 	compaction table.Compaction
 }
+
+// isOffered reports whether the job has written its tables. The job may be nil.
+func (j *tableJob) isOffered() bool { return j != nil && j.offer.Manifest != nil }
 
 // checkpointState runs at most one flush and one compaction of a primary.
 type checkpointState struct {
@@ -44,7 +42,7 @@ type checkpointState struct {
 
 func (s *checkpointState) listOffers() (offers []proto.Offer) {
 	for _, job := range []*tableJob{s.flush, s.compaction} {
-		if job != nil && job.offer.Manifest != nil {
+		if job.isOffered() {
 			offers = append(offers, job.offer)
 		}
 	}
@@ -54,7 +52,7 @@ func (s *checkpointState) listOffers() (offers []proto.Offer) {
 // isOverdue reports whether follower has lacked an offer for long enough to repeat it.
 func (s *checkpointState) isOverdue(follower *progress, now time.Duration) bool {
 	for _, job := range []*tableJob{s.flush, s.compaction} {
-		if job != nil && job.offer.Manifest != nil && now-job.offeredAt > retryInterval && !slices.Contains(follower.fetched, job.offer.ID) {
+		if job.isOffered() && now-job.offeredAt > retryInterval && !follower.hasFetched(job) {
 			return true
 		}
 	}
@@ -64,7 +62,7 @@ func (s *checkpointState) isOverdue(follower *progress, now time.Duration) bool 
 // isBlocking reports whether follower has lacked the output of the flush for timeout.
 func (s *checkpointState) isBlocking(follower *progress, now, timeout time.Duration) bool {
 	flush := s.flush
-	return flush != nil && flush.offer.Manifest != nil && now-max(flush.offeredAt, follower.awaitedAt) > timeout && !slices.Contains(follower.fetched, flush.offer.ID)
+	return flush.isOffered() && now-max(flush.offeredAt, follower.awaitedAt) > timeout && !follower.hasFetched(flush)
 }
 
 // RequestCheckpoint asks for the committed entries to be flushed to tables. A backup passes the request to
@@ -87,10 +85,7 @@ func (r *Replica) HasUnflushedWrites(through proto.Decree) bool {
 
 // hasAcceptedLoss reports whether the manifest still needs a block whose loss has been approved.
 func (r *Replica) hasAcceptedLoss() bool {
-	return len(r.record.AcceptedBlocks) > 0 && slices.ContainsFunc(r.getLostBlocks(), func(block proto.LostBlock) bool {
-		_, accepted := slices.BinarySearchFunc(r.record.AcceptedBlocks, block, recovery.CompareBlocks)
-		return accepted
-	})
+	return len(r.record.AcceptedBlocks) > 0 && slices.ContainsFunc(r.getLostBlocks(), r.record.IsAccepted)
 }
 
 // advanceCheckpoints installs the output that every awaited follower holds, or else starts a job.
@@ -106,7 +101,8 @@ func (r *Replica) advanceCheckpoints() {
 		}
 	case state.flush != nil:
 	case r.isFetchedByAll(state.compaction):
-		if manifest, applies := state.compaction.compaction.Apply(r.log.manifest); !applies || r.installManifest(manifest) {
+		manifest, applies := state.compaction.compaction.Apply(r.log.manifest)
+		if !applies || r.installManifest(manifest) {
 			state.compaction = nil
 		}
 	case (state.requested || state.mayNeedCompaction || len(r.record.AcceptedBlocks) > 0) && r.env.Now() >= state.retryAt:
@@ -131,8 +127,8 @@ func (r *Replica) withdrawOffers(ids []uint64) {
 }
 
 func (r *Replica) isFetchedByAll(job *tableJob) bool {
-	return job != nil && job.offer.Manifest != nil && !slices.ContainsFunc(r.primary.followers, func(follower *progress) bool {
-		return follower.awaited && !slices.Contains(follower.fetched, job.offer.ID)
+	return job.isOffered() && !slices.ContainsFunc(r.primary.followers, func(follower *progress) bool {
+		return follower.awaited && !follower.hasFetched(job)
 	})
 }
 
@@ -151,7 +147,7 @@ func (r *Replica) installManifest(manifest *proto.Manifest) bool {
 // newJob returns a job and the identifier of its first file.
 func (r *Replica) newJob() (*tableJob, proto.FileID) {
 	state := &r.primary.checkpoints
-	state.lastSequence += sequencesPerJob
+	state.lastSequence += transfer.ReservedSequenceCount
 	return &tableJob{offer: proto.Offer{ID: state.lastSequence}}, proto.FileID{Ballot: r.grantBallot, Sequence: state.lastSequence}
 }
 

@@ -29,7 +29,8 @@ func (r *Replica) GetEvidence(epoch proto.Epoch, member proto.Member) proto.Evid
 			evidence.Spans, last = append(evidence.Spans, proto.Span{First: entry.Decree, Damaged: damaged}), last+1
 		}
 		evidence.Spans[last].Last, evidence.Spans[last].Time = entry.Position(), entry.Time
-		if len(log.damaged) > 0 && entry.Decree >= log.damaged[0] && entry.Kind != proto.EntryInstall && len(evidence.Keys) < maxEvidenceKeys {
+		followsDamage := len(log.damaged) > 0 && entry.Decree >= log.damaged[0]
+		if followsDamage && entry.Kind != proto.EntryInstall && len(evidence.Keys) < maxEvidenceKeys {
 			evidence.Keys = append(evidence.Keys, proto.KnownKey{Ballot: entry.Ballot, Decree: entry.Decree, Key: entry.Key})
 		}
 	}

@@ -41,6 +41,8 @@ type progress struct {
 	awaitedAt time.Duration
 }
 
+func (p *progress) hasFetched(job *tableJob) bool { return slices.Contains(p.fetched, job.offer.ID) }
+
 // primaryState is the state of the primary role.
 type primaryState struct {
 	followers []*progress
@@ -175,7 +177,7 @@ func (r *Replica) HandleAck(from proto.NodeID, run proto.RunID, ack *proto.Ack) 
 			r.sendEntries(follower, ack.DamagedThrough, learnerWindow)
 		}
 	}
-	if !follower.awaited && follower.streaming && follower.prepared >= r.log.getBase() && r.log.getSize(follower.prepared, r.committed) < r.limitWindow(nearlyCurrentSize) {
+	if !follower.awaited && r.isNearlyCurrent(follower) {
 		follower.awaited, follower.offersChanged = true, true
 		follower.advancedAt, follower.awaitedAt = r.env.Now(), r.env.Now()
 	}
@@ -192,6 +194,12 @@ func (r *Replica) HandleAck(from proto.NodeID, run proto.RunID, ack *proto.Ack) 
 	if follower.sent < r.log.getLast().Decree || follower.offersChanged || follower.sentCheck < r.primary.reads.check {
 		r.env.ScheduleFlush(r)
 	}
+}
+
+// isNearlyCurrent reports whether follower lags so little that commits can wait for it.
+func (r *Replica) isNearlyCurrent(follower *progress) bool {
+	return follower.streaming && follower.prepared >= r.log.getBase() &&
+		r.log.getSize(follower.prepared, r.committed) < r.limitWindow(nearlyCurrentSize)
 }
 
 // isPromotable reports whether follower is a learner that holds every committed entry, and will hold

@@ -86,19 +86,19 @@ func (r *Replica) startRead(caller Caller, request *proto.Request) {
 func (r *Replica) finishRead(caller Caller, ballot proto.Ballot, response proto.Response, err error) {
 	switch {
 	case !r.isServing() || r.grantBallot != ballot:
-		r.refuse(caller, proto.StatusWrongNode, "the primary changed")
+		r.refuseRequest(caller, proto.StatusWrongNode, "the primary changed")
 	case errors.Is(err, transfer.ErrDamaged):
 		r.env.ScheduleChanges(r)
-		r.refuse(caller, proto.StatusDamaged, err.Error())
+		r.refuseRequest(caller, proto.StatusDamaged, err.Error())
 	case err != nil:
 		if !errors.Is(err, transfer.ErrOverloaded) {
 			r.env.ReportError(r.partition, err)
 		}
-		r.refuse(caller, proto.StatusTryAgain, err.Error())
+		r.refuseRequest(caller, proto.StatusTryAgain, err.Error())
 	case r.env.HasLease():
 		r.env.Respond(caller, response)
 	case r.primary == nil:
-		r.refuse(caller, proto.StatusTryAgain, "the lone reader has no lease")
+		r.refuseRequest(caller, proto.StatusTryAgain, "the lone reader has no lease")
 	default:
 		reads := &r.primary.reads
 		reads.unconfirmed = append(reads.unconfirmed, unconfirmedRead{caller, response, reads.check + 1, r.env.Now()})
@@ -145,8 +145,10 @@ func mergeKeys(pairs []table.Pair, entries []proto.Entry, start []byte, limit in
 		response.Found, end = true, pairs[limit-1].Key
 	}
 	for index := range entries {
-		switch entry := &entries[index]; {
-		case entry.Kind == proto.EntryInstall || bytes.Compare(entry.Key, start) < 0 || response.Found && bytes.Compare(entry.Key, end) > 0:
+		entry := &entries[index]
+		isOutsidePage := bytes.Compare(entry.Key, start) < 0 || response.Found && bytes.Compare(entry.Key, end) > 0
+		switch {
+		case entry.Kind == proto.EntryInstall || isOutsidePage:
 		case entry.Kind == proto.EntrySet:
 			live[string(entry.Key)] = struct{}{}
 		default:

@@ -177,13 +177,14 @@ func (r *Replica) clipLog() {
 	}
 	keep := r.log.getPrefixPosition(count)
 	// A copy's committed point lags, so any entry beyond an approval may have been acknowledged.
-	if _, seal := r.record.GetDecreeBound(r.log.getLast().Ballot); keep.Decree < r.committed || r.record.IsVoid(keep) || seal.Approved {
+	_, seal := r.record.GetDecreeBound(r.log.getLast().Ballot)
+	if keep.Decree < r.committed || r.record.IsVoid(keep) || seal.Approved {
 		cause := "a recovery that was taken as proven: a fault outside the fault model occurred"
 		if seal.Approved {
 			cause = "an approved loss"
 		}
-		r.env.RaiseAlarm(fmt.Sprintf("partition %d: this copy reached decree %d and had committed %d, beyond decree %d of %s; the excess is in quarantine",
-			r.partition, r.log.getLast().Decree, r.committed, seal.Position.Decree, cause))
+		r.env.RaiseAlarm(fmt.Sprintf("partition %d: this copy reached decree %d and had committed %d, beyond decree %d of %s; "+
+			"the excess is in quarantine", r.partition, r.log.getLast().Decree, r.committed, seal.Position.Decree, cause))
 	}
 	if r.record.IsVoid(keep) {
 		r.discardLog(proto.Truncation{})

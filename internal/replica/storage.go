@@ -67,7 +67,8 @@ func (r *Replica) acceptEntries(entries []proto.Entry) (result acceptResult) {
 			result.diverged = entry.Decree
 			break
 		}
-		if clone := r.log.cloneEntry(entry); isNew {
+		clone := r.log.cloneEntry(entry)
+		if isNew {
 			r.appendEntry(clone)
 		} else {
 			r.log.repairEntry(count, clone, r.appendRecord(r.getEntryHeader(entry), entry.Value))

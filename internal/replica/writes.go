@@ -41,11 +41,11 @@ type orphanedWrites struct {
 func (r *Replica) HandleRequest(caller Caller, request *proto.Request) {
 	switch {
 	case !r.isServing():
-		r.refuse(caller, proto.StatusWrongNode, "the node does not serve the partition")
+		r.refuseRequest(caller, proto.StatusWrongNode, "the node does not serve the partition")
 	case !request.Operation.IsWrite():
 		r.startRead(caller, request)
 	case r.primary == nil:
-		r.refuse(caller, proto.StatusReadOnly, "the partition has one live replica")
+		r.refuseRequest(caller, proto.StatusReadOnly, "the partition has one live replica")
 	default:
 		entry := proto.Entry{Kind: proto.EntryDelete, Key: request.Key}
 		if request.Operation == proto.OperationSet {
@@ -64,7 +64,7 @@ func (r *Replica) isServing() bool {
 	return r.primary != nil || r.grant.Role == proto.RoleReader && r.assembly.complete
 }
 
-func (r *Replica) refuse(caller Caller, status proto.Status, detail string) {
+func (r *Replica) refuseRequest(caller Caller, status proto.Status, detail string) {
 	r.env.Respond(caller, proto.Response{Status: status, Detail: detail})
 }
 
@@ -104,7 +104,7 @@ func (r *Replica) acknowledgeWrites(through proto.Decree) {
 		response := proto.Response{Ballot: r.grantBallot, Decree: write.decree}
 		switch entry := &r.log.entries[r.log.countThrough(write.decree)-1]; {
 		case isolated:
-			r.refuse(write.caller, proto.StatusUnknown, "the primary is isolated from the metadata service")
+			r.refuseRequest(write.caller, proto.StatusUnknown, "the primary is isolated from the metadata service")
 		case entry.Kind == proto.EntryDelete:
 			r.acknowledgeDelete(write.caller, response, entry)
 		default:
@@ -129,10 +129,10 @@ func (r *Replica) orphanWrites() {
 	r.abandonOrphans()
 	r.orphans = orphanedWrites{r.primary.writes.pending, r.grantBallot, r.env.Now()}
 	for _, write := range r.primary.writes.blocked {
-		r.refuse(write.caller, proto.StatusWrongNode, "the primary changed")
+		r.refuseRequest(write.caller, proto.StatusWrongNode, "the primary changed")
 	}
 	for _, read := range r.primary.reads.unconfirmed {
-		r.refuse(read.caller, proto.StatusWrongNode, "the primary changed")
+		r.refuseRequest(read.caller, proto.StatusWrongNode, "the primary changed")
 	}
 }
 
@@ -143,7 +143,7 @@ func (r *Replica) resolveOrphans() {
 			// A lone reader may have served the write before an approval voided it.
 			void := write.decree > bound && !seal.Approved
 			if void {
-				r.refuse(write.caller, proto.StatusWrongNode, "the primary changed before the write was committed")
+				r.refuseRequest(write.caller, proto.StatusWrongNode, "the primary changed before the write was committed")
 			}
 			return void
 		})
@@ -159,7 +159,7 @@ func (r *Replica) expireOrphans(now time.Duration) {
 
 func (r *Replica) abandonOrphans() {
 	for _, write := range r.orphans.writes {
-		r.refuse(write.caller, proto.StatusUnknown, "the primary changed while the write was pending")
+		r.refuseRequest(write.caller, proto.StatusUnknown, "the primary changed while the write was pending")
 	}
 	r.orphans.writes = nil
 }
@@ -168,11 +168,11 @@ func (r *Replica) abandonOrphans() {
 func (r *Replica) expireRequests(now time.Duration) {
 	writes, reads := &r.primary.writes, &r.primary.reads
 	for len(writes.blocked) > 0 && now-writes.blocked[0].since > requestTimeout {
-		r.refuse(writes.blocked[0].caller, proto.StatusTryAgain, "the partition awaits a higher decree limit from the metadata service")
+		r.refuseRequest(writes.blocked[0].caller, proto.StatusTryAgain, "the partition awaits a higher decree limit from the metadata service")
 		writes.blocked = writes.blocked[1:]
 	}
 	for len(reads.unconfirmed) > 0 && now-reads.unconfirmed[0].since > requestTimeout {
-		r.refuse(reads.unconfirmed[0].caller, proto.StatusTryAgain, "the primary has no lease and cannot reach its backups")
+		r.refuseRequest(reads.unconfirmed[0].caller, proto.StatusTryAgain, "the primary has no lease and cannot reach its backups")
 		reads.unconfirmed = reads.unconfirmed[1:]
 	}
 }

@@ -79,7 +79,7 @@ func (p *Process) serveHTTP(listener net.Listener, handler http.Handler, exitOnE
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if status, err := p.checkAccess(request); err != nil {
-				writeJSON(writer, status, admin.Error{Message: err.Error()})
+				admin.WriteJSON(writer, status, admin.Error{Message: err.Error()})
 			} else {
 				handler.ServeHTTP(writer, request)
 			}

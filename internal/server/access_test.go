@@ -84,7 +84,7 @@ func TestApprovalNamesTheCertificatesOperator(t *testing.T) {
 		http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
 			request, _ := decodeAdminRequest(writer, httpRequest)
 			operators <- request.Operator
-			writeJSON(writer, http.StatusOK, admin.Recovery{})
+			admin.WriteJSON(writer, http.StatusOK, admin.Recovery{})
 		}), func(error) {})
 	_, err := c.openAdminClient("ada").Approve(t.Context(), 0, "token", "bob")
 	require.NoError(t, errors.Join(err, stop()))

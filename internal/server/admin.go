@@ -62,9 +62,10 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	handleAdmin(mux, s, admin.PathQuarantineList, func(leader *meta.Leader, _ *admin.Request, done func(admin.QuarantineList, error)) {
 		leader.ListQuarantine(done)
 	})
-	handleAdmin(mux, s, admin.PathQuarantineExport, func(leader *meta.Leader, request *admin.Request, done func(admin.QuarantinePage, error)) {
-		leader.ExportQuarantine(request.Node, request.Name, request.Cursor, done)
-	})
+	handleAdmin(mux, s, admin.PathQuarantineExport,
+		func(leader *meta.Leader, request *admin.Request, done func(admin.QuarantinePage, error)) {
+			leader.ExportQuarantine(request.Node, request.Name, request.Cursor, done)
+		})
 	handleAdmin(mux, s, admin.PathCheckStop, func(leader *meta.Leader, request *admin.Request, done func(admin.StopCheck, error)) {
 		leader.CheckStop(request.Nodes, done)
 	})
@@ -77,9 +78,10 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	handleAdmin(mux, s, admin.PathSetRebuild, func(leader *meta.Leader, request *admin.Request, done func(admin.RebuildStatus, error)) {
 		leader.SetRebuild(request.Rebuild, done)
 	})
-	handleAdmin(mux, s, admin.PathEstimateRebuild, func(leader *meta.Leader, request *admin.Request, done func(admin.RebuildEstimate, error)) {
-		done(leader.EstimateRebuild(request.Nodes))
-	})
+	handleAdmin(mux, s, admin.PathEstimateRebuild,
+		func(leader *meta.Leader, request *admin.Request, done func(admin.RebuildEstimate, error)) {
+			done(leader.EstimateRebuild(request.Nodes))
+		})
 	handleAdmin(mux, s, admin.PathRebuildMeta, func(leader *meta.Leader, request *admin.Request, done func(admin.MetaRebuild, error)) {
 		leader.Rebuild(request.Nodes, done)
 	})
@@ -87,42 +89,52 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	return http.NewCrossOriginProtection().Handler(mux)
 }
 
-func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, operation adminOperation[Result]) {
+// checkLeader returns why leader, which is nil on a follower, cannot serve path now.
+func checkLeader(leader *meta.Leader, path string, partition *proto.PartitionID) error {
 	isReport := path == admin.PathStatus || path == admin.PathPartitions || path == admin.PathDiagnose
+	if leader == nil || isReport && !leader.IsViewCurrent() {
+		return meta.ErrNotLeader
+	}
+	err := leader.CheckReady(partition)
 	worksAfterRollback := path == admin.PathStatus || path == admin.PathRebuildMeta
+	if worksAfterRollback && errors.Is(err, meta.ErrRolledBack) {
+		return nil
+	}
+	return err
+}
+
+func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, operation adminOperation[Result]) {
 	mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, httpRequest *http.Request) {
 		request, err := decodeAdminRequest(writer, httpRequest)
 		if err != nil {
-			writeJSON(writer, http.StatusBadRequest, admin.Error{Message: "malformed request: " + err.Error()})
+			admin.WriteJSON(writer, http.StatusBadRequest, admin.Error{Message: "malformed request: " + err.Error()})
 			return
 		}
 		var result Result
 		finished := make(chan error, 1)
 		s.loop.run(func() {
 			leader := s.service.GetLeader()
-			if leader == nil || isReport && !leader.IsViewCurrent() {
-				finished <- meta.ErrNotLeader
-			} else if err := leader.CheckReady(request.Partition); err != nil && (!worksAfterRollback || !errors.Is(err, meta.ErrRolledBack)) {
+			if err := checkLeader(leader, path, request.Partition); err != nil {
 				finished <- err
-			} else {
-				operation(leader, &request, func(value Result, err error) {
-					result = value
-					finished <- err
-				})
+				return
 			}
+			operation(leader, &request, func(value Result, err error) {
+				result = value
+				finished <- err
+			})
 		})
 		select {
 		case <-httpRequest.Context().Done():
 		case err := <-finished:
 			switch {
 			case err == nil:
-				writeJSON(writer, http.StatusOK, result)
+				admin.WriteJSON(writer, http.StatusOK, result)
 			case errors.Is(err, meta.ErrNotLeader):
-				writeJSON(writer, http.StatusServiceUnavailable, admin.Error{Message: err.Error(), Leader: s.getOtherLeader()})
+				admin.WriteJSON(writer, http.StatusServiceUnavailable, admin.Error{Message: err.Error(), Leader: s.getOtherLeader()})
 			case errors.Is(err, errMalformed):
-				writeJSON(writer, http.StatusBadRequest, admin.Error{Message: err.Error()})
+				admin.WriteJSON(writer, http.StatusBadRequest, admin.Error{Message: err.Error()})
 			default:
-				writeJSON(writer, http.StatusConflict, admin.Error{Message: err.Error()})
+				admin.WriteJSON(writer, http.StatusConflict, admin.Error{Message: err.Error()})
 			}
 		}
 	})
@@ -135,10 +147,4 @@ func decodeAdminRequest(writer http.ResponseWriter, httpRequest *http.Request) (
 		request.Operator = credentials.GetPeerIdentity(httpRequest.TLS).Name
 	}
 	return request, err
-}
-
-func writeJSON(writer http.ResponseWriter, status int, body any) {
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(status)
-	_ = json.NewEncoder(writer).Encode(body) // A failure means that the caller has gone.
 }

@@ -34,9 +34,9 @@ type MetaOptions struct {
 // metaServer implements meta.Driver and consensus.StateMachine. Its loop guards every field after it.
 type metaServer struct {
 	systemClock
+	exitSignal
 	cluster *config.Cluster
 	name    string
-	exit    chan error
 
 	loop    eventLoop
 	member  *consensus.Member
@@ -55,7 +55,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	cluster, endpoint := options.Cluster, options.newEndpoint()
 	debug.SetGCPercent(metaGCPercent)
 	s := &metaServer{
-		systemClock: systemClock{time.Now()}, cluster: cluster, name: options.Name, exit: make(chan error, 1),
+		systemClock: systemClock{time.Now()}, cluster: cluster, name: options.Name, exitSignal: make(exitSignal, 1),
 		nodeConns: make(map[*transport.Conn]struct{}), nodes: make(map[proto.NodeID]*transport.Conn),
 		subscribers: make(map[*transport.Conn]bool),
 	}
@@ -106,20 +106,11 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	}()
 
 	select {
-	case err = <-s.exit:
+	case err = <-s.exitSignal:
 	case <-s.member.Done():
 	case <-ctx.Done():
 	}
 	return cmp.Or(err, s.member.Stop(), stopAdmin(), options.Listener.Close())
-}
-
-func (s *metaServer) exitOnError(err error) {
-	if err != nil {
-		select {
-		case s.exit <- err:
-		default:
-		}
-	}
 }
 
 func (s *metaServer) Apply(revision proto.Revision, command []byte) {

@@ -46,6 +46,7 @@ type peer struct {
 // nodeServer implements node.Driver. Its loop guards node, peers and clients.
 type nodeServer struct {
 	systemClock
+	exitSignal
 	loop     eventLoop
 	node     *node.Node
 	endpoint *transport.Endpoint
@@ -58,7 +59,6 @@ type nodeServer struct {
 	lastClient  uint64
 
 	syncRequests chan struct{}
-	exit         chan error
 	work         sync.WaitGroup
 }
 
@@ -80,7 +80,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	s := &nodeServer{
 		systemClock: systemClock{time.Now()}, endpoint: options.newEndpoint(),
 		peers: make(map[proto.NodeID]*peer), peersByName: make(map[string]proto.NodeID), clients: make(map[uint64]*transport.Conn),
-		syncRequests: make(chan struct{}, 1), exit: make(chan error, 1),
+		syncRequests: make(chan struct{}, 1), exitSignal: make(exitSignal, 1),
 	}
 	for index, other := range cluster.Nodes {
 		s.peersByName[other.Name] = proto.NodeID(index)
@@ -117,11 +117,11 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	go func() { s.exitOnError(respServer.Serve(options.ClientListener)) }()
 
 	select {
-	case err = <-s.exit:
+	case err = <-s.exitSignal:
 	case <-ctx.Done():
 		// RESP stops second, so that peers see the node leave at once, and its own clients are still answered.
 		s.loop.run(s.node.Stop)
-		err = <-s.exit
+		err = <-s.exitSignal
 		respServer.Close()
 	}
 	s.loop.stop()
@@ -148,19 +148,6 @@ func (s *nodeServer) close(listener net.Listener) error {
 		return cmp.Or(err, s.node.Close())
 	case <-time.After(closeTimeout):
 		return err // A compaction is still running. Its output is in no manifest.
-	}
-}
-
-func (s *nodeServer) exitOnError(err error) {
-	if err != nil {
-		s.Exit(err)
-	}
-}
-
-func (s *nodeServer) Exit(err error) {
-	select {
-	case s.exit <- err:
-	default:
 	}
 }
 

@@ -18,7 +18,7 @@ func (s *metaServer) checkNodeClaim(peerName string, message proto.Message) *pro
 	default:
 		return nil
 	}
-	switch owner := s.getNodeName(claim.Node); {
+	switch owner := s.service.GetNodeName(claim.Node); {
 	case claim.Name != peerName:
 		return &proto.Registered{Run: claim.Run, Refusal: fmt.Sprintf("the connection belongs to %s, not %s", peerName, claim.Name)}
 	case owner != "" && owner != peerName:
@@ -26,7 +26,7 @@ func (s *metaServer) checkNodeClaim(peerName string, message proto.Message) *pro
 	case owner == "":
 		// The node was added after this member read its cluster file.
 		for other := range proto.NodeID(max(len(s.cluster.Nodes), len(s.service.GetState().Nodes))) {
-			if s.getNodeName(other) == peerName {
+			if s.service.GetNodeName(other) == peerName {
 				return &proto.Registered{
 					Run: claim.Run, Refusal: fmt.Sprintf("%s is node %d of the cluster, not %d", peerName, other, claim.Node),
 				}
@@ -34,12 +34,4 @@ func (s *metaServer) checkNodeClaim(peerName string, message proto.Message) *pro
 		}
 	}
 	return nil
-}
-
-// getNodeName returns the name that owns an ID, or "" for an unused ID.
-func (s *metaServer) getNodeName(node proto.NodeID) string {
-	if int(node) < len(s.cluster.Nodes) {
-		return s.cluster.Nodes[node].Name
-	}
-	return s.service.GetState().GetNode(node).Address.Name
 }

@@ -32,6 +32,22 @@ func (p *Process) newEndpoint() *transport.Endpoint {
 	return &transport.Endpoint{ClusterID: p.Cluster.ID, Name: p.Name, Credential: p.Credential, WrapConn: p.WrapConn, Logger: p.Logger}
 }
 
+// exitSignal carries the first result that ends a process. Its capacity is 1.
+type exitSignal chan error
+
+func (e exitSignal) Exit(err error) {
+	select {
+	case e <- err:
+	default:
+	}
+}
+
+func (e exitSignal) exitOnError(err error) {
+	if err != nil {
+		e.Exit(err)
+	}
+}
+
 // systemClock is the real time.
 type systemClock struct{ start time.Time }
 

@@ -42,7 +42,8 @@ type checker struct {
 	partitions []partitionTruth
 	samples    []*LossSample
 	err        error
-	// minTermOffset is above the state's from a rollback until the rebuild. Meanwhile the records say nothing about the replicas.
+	// minTermOffset is above the state's from a rollback until the rebuild.
+	// Meanwhile the records say nothing about the replicas.
 	minTermOffset uint64
 }
 
@@ -70,7 +71,10 @@ func (c *Cluster) isLostBy(partition proto.PartitionID, stored decision, receipt
 	}
 	if stored.loss == nil {
 		c.failf("P1: partition %d was sealed at decree %d without approval, and decree %d of ballot %d is acknowledged", partition, stored.point, receipt.Decree, receipt.Ballot)
-	} else if stored.sample.LostCount++; receipt.Decree < stored.loss.First || receipt.Decree > stored.loss.Last {
+		return true
+	}
+	stored.sample.LostCount++
+	if receipt.Decree < stored.loss.First || receipt.Decree > stored.loss.Last {
 		c.failf("P1: partition %d lost acknowledged decree %d outside the reported range %d to %d", partition, receipt.Decree, stored.loss.First, stored.loss.Last)
 	}
 	return true
@@ -80,7 +84,8 @@ func (c *Cluster) checkAcknowledgement(call *Call) {
 	truth := &c.checker.partitions[call.Partition]
 	receipt := proto.Position{Ballot: call.Response.Ballot, Decree: call.Response.Decree}
 	if !slices.ContainsFunc(truth.decisions, func(stored decision) bool { return c.isLostBy(call.Partition, stored, receipt) }) {
-		truth.acknowledged, truth.highestAcknowledged = append(truth.acknowledged, receipt), max(truth.highestAcknowledged, receipt.Decree)
+		truth.acknowledged = append(truth.acknowledged, receipt)
+		truth.highestAcknowledged = max(truth.highestAcknowledged, receipt.Decree)
 	}
 }
 
@@ -155,7 +160,8 @@ func (c *Cluster) checkReplicas() {
 			if isServer && server != nil && server.Run != 0 && server.Run != node.run.id && node.run.node.HasLease() {
 				c.failf("P3: n%d serves partition %d under a lease, and the record names n%d", node.ID, index, server.Node)
 			}
-			if isGranted && !record.Sealed && (grant.Role == proto.RolePrimary || grant.Role == proto.RoleBackup) && r.GetPrepared() < truth.highestAcknowledged {
+			isMember := isGranted && (grant.Role == proto.RolePrimary || grant.Role == proto.RoleBackup)
+			if isMember && !record.Sealed && r.GetPrepared() < truth.highestAcknowledged {
 				c.failf("I2: n%d is in the write set of partition %d with decree %d prepared, and %d is acknowledged", node.ID, index, r.GetPrepared(), truth.highestAcknowledged)
 			}
 			if role == proto.RolePrimary && r.GetRecord().Ballot == record.Ballot && r.GetLastDecree() > record.DecreeLimit {

@@ -60,7 +60,7 @@ func (c *Cluster) Send(node proto.NodeID, operation proto.Operation, key string)
 	}
 	c.clients.calls = append(c.clients.calls, call)
 	if run := c.Nodes[node].run; run != nil {
-		run.after(c.drawLatency(networkLatency), func() { run.node.HandleRequests(0, &proto.RequestBatch{Requests: []proto.Request{request}}) })
+		run.runAfter(c.drawLatency(networkLatency), func() { run.node.HandleRequests(0, &proto.RequestBatch{Requests: []proto.Request{request}}) })
 	} else {
 		c.handleResponse(proto.Response{ID: request.ID, Status: proto.StatusWrongNode, Detail: "connection refused"})
 	}

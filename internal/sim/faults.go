@@ -30,12 +30,13 @@ var faultKinds = []func(*schedule, *Node){
 	(*schedule).killNode, (*schedule).stopNode, (*schedule).cutPower, (*schedule).cutPowerOfMany, (*schedule).cutPowerDuringIO,
 	(*schedule).loseSyncedWrites, (*schedule).wipeNode, (*schedule).restoreImage, (*schedule).pauseNode,
 	(*schedule).isolateNode, (*schedule).cutOneWay, (*schedule).cutFromMeta,
-	(*schedule).damageLog, (*schedule).damageTables, (*schedule).failIO, (*schedule).fillDisk, (*schedule).cutPowerOnSend, (*schedule).dropMessages, (*schedule).stallDisk, (*schedule).drainNode, (*schedule).decommissionNode, (*schedule).shiftWallClock,
+	(*schedule).damageLog, (*schedule).damageTables, (*schedule).failIO, (*schedule).fillDisk, (*schedule).cutPowerOnSend,
+	(*schedule).dropMessages, (*schedule).stallDisk, (*schedule).drainNode, (*schedule).decommissionNode, (*schedule).shiftWallClock,
 	(*schedule).replaceLeader, (*schedule).pauseLeader, (*schedule).approveLoss, (*schedule).runOperatorCommand, (*schedule).changeRebuild,
 }
 
 func (s *schedule) restartLater(node *Node) {
-	s.during(s.drawPause()*time.Duration(1+s.random.IntN(2)), func() {
+	s.runDuringFaults(s.drawPause()*time.Duration(1+s.random.IntN(2)), func() {
 		if node.Start(); !node.IsRunning() {
 			s.restartLater(node)
 		}
@@ -105,7 +106,7 @@ func (s *schedule) cutPowerOnSend(node *Node) {
 		}
 		if from == node.Address() && isPromise {
 			s.Filter = nil
-			s.during(s.drawDuration(0, 2*networkLatency), func() {
+			s.runDuringFaults(s.drawDuration(0, 2*networkLatency), func() {
 				if s.cutPower(node); s.random.IntN(2) == 0 {
 					s.cutPowerOfMany(node)
 				}
@@ -144,7 +145,7 @@ func (s *schedule) restoreImage(node *Node) {
 	truth := &s.machines[node.ID]
 	if truth.image == nil && node.run != nil && s.GetState().GetNode(node.ID).Address.Run == node.run.id {
 		truth.image, truth.imageRun = new(node.Disk.Snapshot()), node.run.id
-		s.during(s.drawPause(), func() { s.restoreImage(node) })
+		s.runDuringFaults(s.drawPause(), func() { s.restoreImage(node) })
 	} else if truth.image != nil && (node == s.liar || s.GetState().GetNode(node.ID).Address.Run != truth.imageRun) {
 		node.Restore(*truth.image)
 		truth.image, truth.hasReplacedDisk = nil, true
@@ -154,14 +155,14 @@ func (s *schedule) restoreImage(node *Node) {
 
 func (s *schedule) pauseNode(node *Node) {
 	node.Pause()
-	s.during(2*s.drawPause(), func() {
+	s.runDuringFaults(2*s.drawPause(), func() {
 		node.Resume()
 		s.sendRequests(2)
 	})
 }
 
 func (s *schedule) healLater() {
-	s.during(3*s.drawPause(), func() {
+	s.runDuringFaults(3*s.drawPause(), func() {
 		if s.random.IntN(2) == 0 {
 			s.BreakStalledLinks()
 		}
@@ -192,9 +193,10 @@ func (s *schedule) cutFromMeta(spared *Node) {
 	s.healLater()
 }
 
-func (s *schedule) corrupt(node *Node, files string, sectorCount int) {
+func (s *schedule) corruptSectors(node *Node, files string, sectorCount int) {
 	mode := fault.Modes[s.random.IntN(len(fault.Modes))]
-	if sectors, err := node.Disk.Corrupt(fault.Corruption{Sectors: sectorCount, Mode: mode, Files: files, Seed: s.random.Uint64()}); err == nil && len(sectors) > 0 {
+	sectors, err := node.Disk.Corrupt(fault.Corruption{Sectors: sectorCount, Mode: mode, Files: files, Seed: s.random.Uint64()})
+	if err == nil && len(sectors) > 0 {
 		s.countFault("bad "+files+" sector "+mode, []any{node.Address(), sectors})
 	}
 }
@@ -203,10 +205,10 @@ func (s *schedule) corrupt(node *Node, files string, sectorCount int) {
 func (s *schedule) damageLog(node *Node) {
 	if truth := &s.machines[node.ID]; node == s.liar {
 		truth.hasDamagedLog, truth.hasReplacedDisk = true, true
-		s.corrupt(node, "log", 1+s.random.IntN(12))
+		s.corruptSectors(node, "log", 1+s.random.IntN(12))
 	} else if !truth.hasDamagedLog {
 		truth.hasDamagedLog = true
-		s.corrupt(node, "log", 1)
+		s.corruptSectors(node, "log", 1)
 	}
 	if s.random.IntN(2) == 0 {
 		s.cutPowerOfMany(nil)
@@ -217,7 +219,7 @@ func (s *schedule) damageTables(*Node) {
 	for _, node := range s.Nodes {
 		if s.random.IntN(4) != 0 {
 			s.machines[node.ID].hasDamagedTables = true
-			s.corrupt(node, "table", 1+s.random.IntN(6))
+			s.corruptSectors(node, "table", 1+s.random.IntN(6))
 		}
 	}
 }
@@ -240,7 +242,7 @@ func (s *schedule) failIO(node *Node) {
 func (s *schedule) fillDisk(node *Node) {
 	s.countFault("full disk", node.Address())
 	node.Disk.SetFreeBytes(new(s.random.Int64N(64 << 10)))
-	s.during(3*s.drawPause(), func() { node.Disk.SetFreeBytes(nil) })
+	s.runDuringFaults(3*s.drawPause(), func() { node.Disk.SetFreeBytes(nil) })
 }
 
 func (s *schedule) stallDisk(node *Node) { node.StallDisk(4 * s.drawPause()) }
@@ -251,7 +253,7 @@ func (s *schedule) drainNode(node *Node) {
 	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.DrainState, error)) {
 		leader.Drain(node.Address().String(), done)
 	}, func(admin.DrainState, error) {})
-	s.during(s.drawPause(), node.Stop)
+	s.runDuringFaults(s.drawPause(), node.Stop)
 }
 
 // decommissionNode declares a node gone, although it may run on or return. Three nodes always remain.
@@ -269,7 +271,9 @@ func (s *schedule) decommissionNode(node *Node) {
 func (s *schedule) changeRebuild(*Node) {
 	change := admin.RebuildChange{Paused: new(s.random.IntN(3) == 0), FixedRate: new(int64(s.random.IntN(2)) << 16)}
 	s.countFault("rebuild change", *change.Paused)
-	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.RebuildStatus, error)) { leader.SetRebuild(change, done) }, func(admin.RebuildStatus, error) {})
+	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.RebuildStatus, error)) {
+		leader.SetRebuild(change, done)
+	}, func(admin.RebuildStatus, error) {})
 }
 
 func (s *schedule) shiftWallClock(node *Node) {
@@ -278,22 +282,24 @@ func (s *schedule) shiftWallClock(node *Node) {
 
 func (s *schedule) replaceLeader(*Node) {
 	s.DeposeLeader(s.drawPause() * time.Duration(s.random.IntN(2)))
-	s.during(s.drawPause(), s.ElectLeader)
+	s.runDuringFaults(s.drawPause(), s.ElectLeader)
 }
 
 func (s *schedule) pauseLeader(*Node) {
 	s.PauseLeader(s.drawPause())
 	if s.random.IntN(2) == 0 {
 		s.DeposeLeader(4 * time.Second)
-		s.during(s.drawPause(), s.ElectLeader)
+		s.runDuringFaults(s.drawPause(), s.ElectLeader)
 	}
 }
 
 // approveLoss is an operator who approves, after a pause, whatever a diagnosis reports.
 func (s *schedule) approveLoss(*Node) {
-	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Diagnosis, error)) { leader.Diagnose(nil, done) }, func(diagnosis admin.Diagnosis, _ error) {
+	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Diagnosis, error)) {
+		leader.Diagnose(nil, done)
+	}, func(diagnosis admin.Diagnosis, _ error) {
 		for _, partition := range slices.DeleteFunc(diagnosis.Partitions, func(p admin.PartitionDiagnosis) bool { return p.Loss == nil }) {
-			s.during(s.drawPause()/4, func() {
+			s.runDuringFaults(s.drawPause()/4, func() {
 				StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Recovery, error)) {
 					leader.Approve(partition.ID, partition.Loss.Token, "operator", done)
 				}, func(admin.Recovery, error) {})
@@ -304,9 +310,13 @@ func (s *schedule) approveLoss(*Node) {
 
 func (s *schedule) runOperatorCommand(*Node) {
 	if choice := s.random.IntN(3); choice == 0 {
-		StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Recovery, error)) { leader.Recover(nil, done) }, func(admin.Recovery, error) {})
+		StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Recovery, error)) {
+			leader.Recover(nil, done)
+		}, func(admin.Recovery, error) {})
 	} else {
 		kind, id := [...]proto.TaskKind{1: proto.TaskCheckpoint, 2: proto.TaskScrub}[choice], s.random.Uint64()
-		StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.TaskState, error)) { leader.PollTask(kind, id, done) }, func(admin.TaskState, error) {})
+		StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.TaskState, error)) {
+			leader.PollTask(kind, id, done)
+		}, func(admin.TaskState, error) {})
 	}
 }

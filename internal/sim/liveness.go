@@ -122,7 +122,8 @@ func (s *schedule) isLossExplained(partition proto.PartitionID, source string) b
 	witnessCount := 0
 	for _, member := range record.WriteSet {
 		truth, r := s.machines[member.Node], s.Nodes[member.Node].GetReplica(partition)
-		if truth.hasReplacedDisk && s.GetState().GetNode(member.Node).Generation != member.Generation || truth.hasReplacedDisk && truth.hasDamagedLog || r != nil && r.CountDamagedEntries() > 0 {
+		isNewGeneration := s.GetState().GetNode(member.Node).Generation != member.Generation
+		if truth.hasReplacedDisk && (isNewGeneration || truth.hasDamagedLog) || r != nil && r.CountDamagedEntries() > 0 {
 			continue
 		}
 		if witnessCount++; !truth.hasLostPower && !truth.hasReplacedDisk {

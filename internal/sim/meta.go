@@ -153,7 +153,7 @@ func (c *Cluster) commitProposals(count int) {
 		c.checkError(c.meta.archive.Apply(entry.revision, entry.command))
 		c.meta.archive.Flush()
 		c.checkRecords()
-		leader.after(c.drawLatency(commitLatency/10), func() {
+		leader.runAfter(c.drawLatency(commitLatency/10), func() {
 			next := c.meta.log[leader.appliedCount]
 			leader.appliedCount++
 			c.checkError(leader.service.Apply(next.revision, next.command))
@@ -174,13 +174,13 @@ func (l *metaLeader) Propose(_ uint64, command []byte) {
 
 func (l *metaLeader) ConfirmLeadership(_ uint64, done func(bool)) {
 	if l.cluster.meta.leader == l {
-		l.after(l.cluster.drawLatency(2*networkLatency), func() { done(true) })
+		l.runAfter(l.cluster.drawLatency(2*networkLatency), func() { done(true) })
 	}
 }
 
 func (l *metaLeader) SendNode(node proto.NodeID, message proto.Message) {
 	if run := l.conns[node]; run != nil {
-		l.cluster.send(l.getLink(run.process, false, func() { run.after(0, run.reconnect) }), message, func(received proto.Message) {
+		l.cluster.send(l.getLink(run.process, false, func() { run.runAfter(0, run.reconnect) }), message, func(received proto.Message) {
 			if run.leader == l {
 				run.node.HandleMetaMessage(received)
 			}

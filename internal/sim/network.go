@@ -30,7 +30,7 @@ type Fate uint8
 // Fates.
 const (
 	Deliver Fate = iota
-	// Drop loses the message, and nobody notices.
+	// Drop loses the message, and neither end is told.
 	Drop
 	// Hold delays the message, and the later ones of its connection, until Release or Heal.
 	Hold
@@ -95,7 +95,7 @@ func (c *Cluster) transmit(l *link, hold bool, delivery func()) {
 		return
 	}
 	l.arrivesAt = max(l.arrivesAt, c.now+c.drawLatency(networkLatency))
-	l.to.after(l.arrivesAt-c.now, delivery)
+	l.to.runAfter(l.arrivesAt-c.now, delivery)
 }
 
 func (c *Cluster) isBlocked(from, to Address) bool {

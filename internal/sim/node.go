@@ -130,7 +130,7 @@ func (n *Node) Kill() {
 func (n *Node) Stop() {
 	if run := n.run; run != nil {
 		n.cluster.countFault("clean stop", n.Address())
-		run.after(0, run.node.Stop)
+		run.runAfter(0, run.node.Stop)
 	}
 }
 
@@ -212,13 +212,13 @@ func (r *nodeRun) Exit(err error) {
 }
 
 func (r *nodeRun) Go(work, done func()) {
-	r.after(max(0, r.stalledUntil-r.cluster.now)+r.cluster.drawLatency(diskLatency), func() {
+	r.runAfter(max(0, r.stalledUntil-r.cluster.now)+r.cluster.drawLatency(diskLatency), func() {
 		work()
-		r.after(r.cluster.drawLatency(diskLatency), done)
+		r.runAfter(r.cluster.drawLatency(diskLatency), done)
 	})
 }
 
-func (r *nodeRun) RunAfter(delay time.Duration, callback func()) { r.after(delay, callback) }
+func (r *nodeRun) RunAfter(delay time.Duration, callback func()) { r.runAfter(delay, callback) }
 
 func (r *nodeRun) RequestSync() {
 	if r.syncRequested = r.syncing; r.syncing {
@@ -244,7 +244,7 @@ func (r *nodeRun) SendBulk(to proto.NodeID, message proto.Message) { r.sendPeer(
 func (r *nodeRun) sendPeer(to proto.NodeID, isBulk bool, message proto.Message) {
 	reportFailure := func() {
 		if !isBulk {
-			r.after(r.cluster.drawLatency(networkLatency), func() { r.node.HandlePeerFailure(to) })
+			r.runAfter(r.cluster.drawLatency(networkLatency), func() { r.node.HandlePeerFailure(to) })
 		}
 	}
 	if machine := r.cluster.Nodes[to]; machine.run != nil {
@@ -268,7 +268,7 @@ func (r *nodeRun) SendMeta(message proto.Message) {
 // reconnect models a broken connection to the metadata leader.
 func (r *nodeRun) reconnect() {
 	if leader := r.leader; leader != nil {
-		leader.after(0, func() { leader.handleDisconnect(r) })
+		leader.runAfter(0, func() { leader.handleDisconnect(r) })
 	}
 	r.leader = nil
 	r.connectToLeader()
@@ -277,12 +277,12 @@ func (r *nodeRun) reconnect() {
 // connectToLeader connects the run to the newest leader, as soon as the two can reach each other.
 func (r *nodeRun) connectToLeader() {
 	c := r.cluster
-	r.after(c.drawLatency(10*networkLatency), func() {
+	r.runAfter(c.drawLatency(10*networkLatency), func() {
 		leader := c.meta.leader
 		switch {
 		case leader == nil || leader == r.leader:
 		case leader.paused || c.isBlocked(r.address, Meta) || c.isBlocked(Meta, r.address):
-			r.after(50*time.Millisecond, r.connectToLeader)
+			r.runAfter(50*time.Millisecond, r.connectToLeader)
 		default:
 			r.leader = leader
 			r.node.HandleMetaConnected()

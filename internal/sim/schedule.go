@@ -99,7 +99,7 @@ func (s *schedule) sendRequests(count int) {
 		s.Send(s.clients.routes[partition].Node, operation, key)
 		// A client with a stale route asks any node that believes that it serves the partition.
 		for _, node := range s.Nodes {
-			if r := node.GetReplica(partition); r != nil && node.ID != s.clients.routes[partition].Node && (r.GetRole() == proto.RolePrimary || r.GetRole() == proto.RoleReader) {
+			if r := node.GetReplica(partition); r != nil && node.ID != s.clients.routes[partition].Node && r.GetRole().IsServer() {
 				s.Send(node.ID, operation, key)
 			}
 		}
@@ -120,17 +120,18 @@ func (s *schedule) injectFault() {
 		return
 	}
 	s.sendRequests(s.random.IntN(4))
-	s.during(s.drawDuration(0, 3*time.Millisecond), func() { s.faults[s.random.IntN(len(s.faults))](s, s.drawNode()) })
+	s.runDuringFaults(s.drawDuration(0, 3*time.Millisecond), func() { s.faults[s.random.IntN(len(s.faults))](s, s.drawNode()) })
 	s.After(s.drawPause(), s.injectFault)
 }
 
 // drawPause returns a duration on the scale of a message, a reconfiguration, a lease or an isolation timeout.
 func (s *schedule) drawPause() time.Duration {
-	return s.drawDuration(0, [...]time.Duration{10 * time.Millisecond, 100 * time.Millisecond, time.Second, 2500 * time.Millisecond}[s.random.IntN(4)])
+	limits := [...]time.Duration{10 * time.Millisecond, 100 * time.Millisecond, time.Second, 2500 * time.Millisecond}
+	return s.drawDuration(0, limits[s.random.IntN(4)])
 }
 
-// during runs action after delay, unless the faults have ended by then.
-func (s *schedule) during(delay time.Duration, action func()) {
+// runDuringFaults runs action after delay, unless the faults have ended by then.
+func (s *schedule) runDuringFaults(delay time.Duration, action func()) {
 	if s.now+delay < s.faultsEnd {
 		s.After(delay, action)
 	}

@@ -97,7 +97,7 @@ func (p *process) Now() time.Duration {
 
 func (p *process) GetWallTime() int64 { return wallClockOrigin + int64(p.cluster.now+p.wallOffset) }
 
-func (p *process) after(delay time.Duration, action func()) { p.cluster.schedule(p, delay, action) }
+func (p *process) runAfter(delay time.Duration, action func()) { p.cluster.schedule(p, delay, action) }
 
 // handle runs an event. Like the real event loop, it sometimes lets more events in before the flush.
 func (p *process) handle(action func()) {
@@ -113,7 +113,7 @@ func (p *process) handle(action func()) {
 	case p.ended || p.flushScheduled:
 	case p.cluster.random.IntN(8) == 0:
 		p.flushScheduled = true
-		p.after(100*time.Microsecond, func() { p.flushScheduled = false })
+		p.runAfter(100*time.Microsecond, func() { p.flushScheduled = false })
 	default:
 		p.flush()
 	}
@@ -122,10 +122,10 @@ func (p *process) handle(action func()) {
 func (p *process) startTicks(interval time.Duration, tick func()) {
 	var repeat func()
 	repeat = func() {
-		p.after(interval, repeat)
+		p.runAfter(interval, repeat)
 		tick()
 	}
-	p.after(interval, repeat)
+	p.runAfter(interval, repeat)
 }
 
 // resume runs the deferred events in their order.

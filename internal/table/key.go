@@ -46,12 +46,7 @@ func (k FileKey) GetPath(complete bool) string {
 
 // Compare orders the keys of one partition.
 func (k FileKey) Compare(other FileKey) int {
-	return cmp.Or(CompareIDs(k.ID, other.ID), cmp.Compare(k.Size, other.Size), cmp.Compare(k.DigestPrefix, other.DigestPrefix))
-}
-
-// CompareIDs orders file identifiers.
-func CompareIDs(a, b proto.FileID) int {
-	return cmp.Or(cmp.Compare(a.Ballot, b.Ballot), cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Part, b.Part))
+	return cmp.Or(k.ID.Compare(other.ID), cmp.Compare(k.Size, other.Size), cmp.Compare(k.DigestPrefix, other.DigestPrefix))
 }
 
 // parseName is the inverse of GetPath, for a name without its directory.

@@ -52,9 +52,7 @@ func replaceLayers(base *proto.Manifest, layers []layer) *proto.Manifest {
 
 // ContainsBlock reports whether blocks names the same file and block as lost.
 func ContainsBlock(blocks []proto.LostBlock, lost proto.LostBlock) bool {
-	return slices.ContainsFunc(blocks, func(other proto.LostBlock) bool {
-		return other.File == lost.File && other.Block == lost.Block
-	})
+	return slices.ContainsFunc(blocks, func(other proto.LostBlock) bool { return other.Compare(lost) == 0 })
 }
 
 // AcceptGaps returns a copy of manifest in which the gaps of the accepted blocks read as absent.

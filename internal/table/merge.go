@@ -64,9 +64,7 @@ func (m *Merge) GetResult() Compaction { return m.result }
 // AddGap makes the merge skip a lost block of an input, and hide the block's keys in older layers. It
 // reports false if that was already so.
 func (m *Merge) AddGap(lost proto.LostBlock, accepted bool) bool {
-	if slices.ContainsFunc(m.result.gaps, func(gap proto.Gap) bool {
-		return gap.Lost.File == lost.File && gap.Lost.Block == lost.Block
-	}) {
+	if slices.ContainsFunc(m.result.gaps, func(gap proto.Gap) bool { return gap.Lost.Compare(lost) == 0 }) {
 		return false
 	}
 	// Where two gaps of one file overlap, the one that is not accepted must come first.

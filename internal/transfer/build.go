@@ -8,6 +8,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/table"
 )
 
+// ReservedSequenceCount is the number of file sequences, from its first identifier on, that a Build or Compact may use.
+const ReservedSequenceCount = 16
+
 // BuildRequest describes a partition's next checkpoint.
 type BuildRequest struct {
 	Base *proto.Manifest
@@ -16,7 +19,7 @@ type BuildRequest struct {
 	// Position and Time become those of the new manifest.
 	Position proto.Position
 	Time     int64
-	// ID and the 15 sequences after it are used by no other request.
+	// ID starts ReservedSequenceCount sequences that no other request uses.
 	ID proto.FileID
 	// Accepted lists the lost blocks whose loss is approved.
 	Accepted []proto.LostBlock

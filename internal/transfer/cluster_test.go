@@ -124,7 +124,7 @@ func (c *testCluster) runCall(start func(finish func())) {
 }
 
 func (c *testCluster) allocateID() proto.FileID {
-	c.sequence += reservedSequenceCount
+	c.sequence += ReservedSequenceCount
 	return proto.FileID{Ballot: 1, Sequence: c.sequence}
 }
 

@@ -127,7 +127,7 @@ func TestPartitionsRunConcurrently(t *testing.T) {
 				entries := generateEntries(100, 100, byte(round))
 				var err error
 				manifest, err = shipCheckpoint(source, partition, BuildRequest{
-					Base: manifest, Entries: entries, ID: proto.FileID{Sequence: uint64(round * reservedSequenceCount)},
+					Base: manifest, Entries: entries, ID: proto.FileID{Sequence: uint64(round * ReservedSequenceCount)},
 				})
 				require.NoError(t, err)
 				values := make(chan []byte, len(entries))
@@ -171,7 +171,7 @@ func BenchmarkSmallCheckpoints(b *testing.B) {
 	source, _ := startThreadedPair(b, 0)
 	request := BuildRequest{Entries: generateEntries(20, 256, 1)}
 	for b.Loop() {
-		request.ID.Sequence += reservedSequenceCount
+		request.ID.Sequence += ReservedSequenceCount
 		results := make(chan error)
 		for partition := range proto.PartitionID(360) {
 			go func() {

@@ -179,10 +179,7 @@ func (m *Manager) startPass(f *fileFetch) {
 		bad, _, err = m.store.VerifyBlocks(f.key.Partition, &f.file, table.Span{Count: f.layout.BlockCount})
 		return err
 	}, func(err error) {
-		missing := map[int64]bool{}
-		for _, entry := range f.missing {
-			missing[entry.block] = true
-		}
+		missing := newBlockSet(f.missing)
 		bad = slices.DeleteFunc(bad, func(block int64) bool { return missing[block] })
 		if f.passCount++; err == nil && f.passCount > maxPassCount {
 			err = fmt.Errorf("table %s has %d bad blocks after %d copies", f.key, len(bad), maxPassCount)

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -44,9 +43,7 @@ func (m *Manager) GetLostBlocks(partition proto.PartitionID, manifest *proto.Man
 			}
 		}
 	}
-	slices.SortFunc(blocks, func(a, b proto.LostBlock) int {
-		return cmp.Or(table.CompareIDs(a.File, b.File), cmp.Compare(a.Block, b.Block))
-	})
+	slices.SortFunc(blocks, proto.LostBlock.Compare)
 	return blocks
 }
 

@@ -64,6 +64,14 @@ type missingBlock struct {
 	mayReturn bool
 }
 
+func newBlockSet(missing []missingBlock) map[int64]bool {
+	blocks := map[int64]bool{}
+	for _, entry := range missing {
+		blocks[entry.block] = true
+	}
+	return blocks
+}
+
 type pullResult struct {
 	// missing lists the blocks that no holder supplied.
 	missing []missingBlock
@@ -178,7 +186,8 @@ func (m *Manager) sendRequest(p *pull, span *pendingSpan, h *holder, now time.Du
 	}
 	m.chargeBytes(&m.budget.inbound, part.Count*p.layout.BlockSize, p.urgency.isRebuild())
 	// Pages are taken from the end, root first. The payload is taken from the start, for sequential I/O.
-	if p.pageInFlight = p.includesPage(span.Span); p.pageInFlight {
+	p.pageInFlight = p.includesPage(span.Span)
+	if p.pageInFlight {
 		part.First = span.GetEnd() - part.Count
 	} else {
 		span.First += part.Count
@@ -193,8 +202,8 @@ func (m *Manager) sendRequest(p *pull, span *pendingSpan, h *holder, now time.Du
 	return true
 }
 
-// handleUnavailableSpan handles a span that no answering holder can supply. If the span is missing for
-// good, it empties the span and reports true.
+// handleUnavailableSpan handles a span that no answering holder can supply. If the span is permanently
+// missing, it empties the span and reports true.
 func (m *Manager) handleUnavailableSpan(p *pull, span *pendingSpan, now time.Duration) bool {
 	mustWait := p.persistent && !span.reportedDamaged
 	m.probeHolders(p, now, mustWait)

@@ -109,10 +109,7 @@ func (m *Manager) repairBlocks(partition proto.PartitionID, file proto.TableFile
 
 func (m *Manager) finishRepair(p *pull, blocks []int64, result pullResult, unpin func()) {
 	key := table.GetKey(p.partition, &p.file)
-	missing := map[int64]bool{}
-	for _, entry := range result.missing {
-		missing[entry.block] = true
-	}
+	missing := newBlockSet(result.missing)
 	if result.err == nil {
 		m.clearLostBlocks(key, func(block int64) bool {
 			_, requested := slices.BinarySearch(blocks, block)

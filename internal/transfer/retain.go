@@ -8,9 +8,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/table"
 )
 
-// reservedSequenceCount is the number of sequences from a BuildRequest's ID that the build may use.
-const reservedSequenceCount = 16
-
 type partitionState struct {
 	id proto.PartitionID
 	// pinCounts counts the running operations that use each manifest's files.
@@ -64,7 +61,7 @@ func (p *partitionState) reserveIDs(id proto.FileID) (release func()) {
 
 func (p *partitionState) isCreating(id proto.FileID) bool {
 	return slices.ContainsFunc(p.creatingIDs, func(first proto.FileID) bool {
-		return id.Ballot == first.Ballot && id.Sequence-first.Sequence < reservedSequenceCount
+		return id.Ballot == first.Ballot && id.Sequence-first.Sequence < ReservedSequenceCount
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"embed"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -72,16 +71,14 @@ func restrictToLoopbackHost(next http.Handler) http.Handler {
 func handleQuery(mux *http.ServeMux, path string, query func(*http.Request) (any, error)) {
 	mux.HandleFunc("GET "+path, func(writer http.ResponseWriter, request *http.Request) {
 		result, err := query(request)
-		writer.Header().Set("Content-Type", "application/json")
-		if err != nil {
-			statusCode := http.StatusBadGateway
-			if errors.Is(err, errInvalidPartition) {
-				statusCode = http.StatusBadRequest
-			}
-			writer.WriteHeader(statusCode)
-			result = admin.Error{Message: err.Error()}
+		switch {
+		case err == nil:
+			admin.WriteJSON(writer, http.StatusOK, result)
+		case errors.Is(err, errInvalidPartition):
+			admin.WriteJSON(writer, http.StatusBadRequest, admin.Error{Message: err.Error()})
+		default:
+			admin.WriteJSON(writer, http.StatusBadGateway, admin.Error{Message: err.Error()})
 		}
-		_ = json.NewEncoder(writer).Encode(result) // A failure means that the browser has gone.
 	})
 }
 
