@@ -72,7 +72,8 @@ func (d *drill) damageSurvivably(names []string, damage *badSectorsStep) error {
 		logSectors := d.chooseLogSectors(survey, periodStart, periodStart+periodLength, damage.Log)
 		tableSectors := d.chooseTableSectors(survey, tableSeed, isDamaged, damage.Table)
 		if len(logSectors) < min(1, damage.Log) || len(tableSectors) < min(1, damage.Table) {
-			return fmt.Errorf("%s has %d log sectors and %d table sectors that can be damaged; it needs a checkpoint, and more load after it",
+			return fmt.Errorf(
+				"%s has %d log sectors and %d table sectors that can be damaged; it needs a checkpoint, and more load after it",
 				survey.name, len(logSectors), len(tableSectors))
 		}
 		for _, sector := range slices.Concat(logSectors, tableSectors) {

@@ -71,14 +71,16 @@ func (p chaosPlanner) pickDuration(low, high time.Duration) time.Duration {
 
 // planDelay makes faults simultaneous, or lets one strike during the recovery from another.
 func (p chaosPlanner) planDelay() []step {
-	return pickOne(p.random, nil, []step{{Sleep: p.pickDuration(0, 50*time.Millisecond)}}, []step{{Sleep: p.pickDuration(0, 500*time.Millisecond)}})
+	return pickOne(p.random, nil, []step{{Sleep: p.pickDuration(0, 50*time.Millisecond)}},
+		[]step{{Sleep: p.pickDuration(0, 500*time.Millisecond)}})
 }
 
 // pickNodes returns one node, some racks or all nodes.
 func (p chaosPlanner) pickNodes() targets {
 	racks := listRacks(p.cluster)
 	p.random.Shuffle(len(racks), func(a, b int) { racks[a], racks[b] = racks[b], racks[a] })
-	return pickOne(p.random, targets{pickOne(p.random, p.cluster.Nodes...).Name}, racks[:1], racks[:len(racks)/2+1], targets{local.TargetNodes})
+	return pickOne(p.random, targets{pickOne(p.random, p.cluster.Nodes...).Name},
+		racks[:1], racks[:len(racks)/2+1], targets{local.TargetNodes})
 }
 
 func (p chaosPlanner) pickProcesses() targets {
@@ -120,7 +122,8 @@ func (p chaosPlanner) planDataLoss(name string, isNode bool) chaosFault {
 	}
 	if isNode {
 		lie := &powerCutStep{Targets: victim, Torn: p.random.IntN(2) == 0, LoseSynced: p.pickDuration(0, time.Second)}
-		choices = append(choices, chaosFault{inject: []step{{PowerCut: lie}}, undo: restart}, chaosFault{inject: []step{corrupt}, verify: scrub})
+		choices = append(choices, chaosFault{inject: []step{{PowerCut: lie}}, undo: restart},
+			chaosFault{inject: []step{corrupt}, verify: scrub})
 	}
 	return pickOne(p.random, choices...)
 }

@@ -43,8 +43,9 @@ func RunDemo(ctx context.Context, options DemoOptions) (*Report, error) {
 	scenario := newScenario("demo")
 	scenario.Cluster = ClusterSpec{Nodes: 10, Racks: 5, Partitions: 120, Recovery: config.RecoveryManual}
 	scenario.Load.Rate, scenario.Load.KeyCount = 2000, 12_000
-	fmt.Fprintf(options.Output, "== 1. Start a cluster\n\n%d storage nodes in %d racks hold %d partitions, three copies each. Every node is a process.\n"+
-		"Recovery is manual, so that each stage can be inspected; by default it is automatic.\n",
+	fmt.Fprintf(options.Output,
+		"== 1. Start a cluster\n\n%d storage nodes in %d racks hold %d partitions, three copies each. Every node is a process.\n"+
+			"Recovery is manual, so that each stage can be inspected; by default it is automatic.\n",
 		scenario.Cluster.Nodes, scenario.Cluster.Racks, scenario.Cluster.Partitions)
 	runOptions := Options{Seed: 1, Executable: options.Executable, Progress: io.Discard}
 	return runOnFreshCluster(ctx, scenario, runOptions, func(ctx context.Context, d *drill) error {
@@ -86,7 +87,8 @@ func (d *demo) loadCluster(ctx context.Context) error {
 	if err := d.runSteps(ctx, []step{{Fill: &struct{}{}}, {Phase: "before"}}); err != nil {
 		return err
 	}
-	d.printLine("Wrote %d parcels in %.1f s. From now on %d operations a second arrive, whatever fails.\nEach one is recorded with its result.",
+	d.printLine(
+		"Wrote %d parcels in %.1f s. From now on %d operations a second arrive, whatever fails.\nEach one is recorded with its result.",
 		d.scenario.Load.KeyCount, time.Since(start).Seconds(), d.scenario.Load.Rate)
 	for _, key := range d.session.ListWrittenKeys() {
 		if proto.PartitionForKey([]byte(key), d.cluster.Config.Partitions) == d.partition {

@@ -80,7 +80,9 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (*Report, err
 	})
 }
 
-func runOnFreshCluster(ctx context.Context, scenario *Scenario, options Options, script func(context.Context, *drill) error) (report *Report, err error) {
+func runOnFreshCluster(
+	ctx context.Context, scenario *Scenario, options Options, script func(context.Context, *drill) error,
+) (report *Report, err error) {
 	d := &drill{
 		scenario: scenario, options: options, beginTime: time.Now(), random: rand.New(rand.NewPCG(options.Seed, 0)),
 		selections: map[string][]string{}, startTimes: map[string]time.Time{},
@@ -105,7 +107,8 @@ func runOnFreshCluster(ctx context.Context, scenario *Scenario, options Options,
 		return nil, err
 	}
 	d.report = d.newReport()
-	d.printProgress("starting %d nodes in %d racks, with %d partitions and seed %d", d.report.Nodes, d.report.Racks, d.report.Partitions, options.Seed)
+	d.printProgress("starting %d nodes in %d racks, with %d partitions and seed %d",
+		d.report.Nodes, d.report.Racks, d.report.Partitions, options.Seed)
 	if err = d.runWithTimeout(ctx, d.cluster.Up); err == nil {
 		err = d.runUnderLoad(ctx, script)
 	}
@@ -119,7 +122,8 @@ func runOnFreshCluster(ctx context.Context, scenario *Scenario, options Options,
 
 // createDirectory sets d.directory, and returns a function that removes what the drill has created.
 func (d *drill) createDirectory() (remove func() error, err error) {
-	if d.directory = d.options.Directory; d.directory == "" {
+	d.directory = d.options.Directory
+	if d.directory == "" {
 		d.directory, err = os.MkdirTemp("", "salvor-drill-")
 		return func() error { return os.RemoveAll(d.directory) }, err
 	}

@@ -55,14 +55,16 @@ func TestDrillsOnRealProcesses(t *testing.T) {
 	output, err := exec.Command("go", "build", "-o", executable, "../../cmd/salvor").CombinedOutput()
 	require.NoError(t, err, string(output))
 	tests := map[string]func(*testing.T, string){
-		"demo": testDemo, "unmet expectation": testUnmetExpectation, "unproven partitions": testUnprovenPartitions, "interrupt": testInterrupt,
+		"demo": testDemo, "unmet expectation": testUnmetExpectation,
+		"unproven partitions": testUnprovenPartitions, "interrupt": testInterrupt,
 	}
 	for _, name := range ListBuiltIns() {
 		tests[name] = func(t *testing.T, executable string) {
 			scenario, err := LoadScenario(name)
 			require.NoError(t, err)
 			for index, current := range scenario.Steps {
-				if scenario.Steps[index].Sleep /= 2; current.Roll != nil {
+				scenario.Steps[index].Sleep /= 2
+				if current.Roll != nil {
 					current.Roll.Gap /= 2
 				} else if current.Rebuild != nil {
 					current.Rebuild.Baseline = 3 * time.Second

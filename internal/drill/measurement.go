@@ -54,7 +54,8 @@ func (d *drill) waitUntilSettled(ctx context.Context) (partitions []admin.Partit
 		partitions = list.Partitions
 		for _, partition := range partitions {
 			if partition.State != stateDead && len(removeNames(partition.Replicas, d.stopped)) < len(partition.Replicas) {
-				return fmt.Errorf("partition %d is %s with a stopped node among its replicas %v", partition.ID, partition.State, partition.Replicas)
+				return fmt.Errorf("partition %d is %s with a stopped node among its replicas %v",
+					partition.ID, partition.State, partition.Replicas)
 			}
 		}
 		if !slices.EqualFunc(previous, partitions, func(a, b admin.Partition) bool { return a.State == b.State }) {
@@ -96,7 +97,8 @@ func (d *drill) beginMeasurement(ctx context.Context) error {
 		}
 	}
 	d.printProgress("partitions: %s", status.Partitions)
-	if m.prober = newProber(d.probeClient, d.cluster.Config.Partitions, unwritable); d.options.Protocol == load.ProtocolRESP {
+	m.prober = newProber(d.probeClient, d.cluster.Config.Partitions, unwritable)
+	if d.options.Protocol == load.ProtocolRESP {
 		m.prober.client = d.session
 	}
 	m.beginTime, d.measurement = time.Now(), m
@@ -173,7 +175,9 @@ func (m *measurement) countMetadataBehind(operations []history.Operation) int {
 // summarizeRecovery requires that the measurement's background work has ended.
 func (d *drill) summarizeRecovery(operations []history.Operation) *Recovery {
 	m := d.measurement
-	summary := &Recovery{MetadataBehindCount: m.countMetadataBehind(operations), ProbeResolution: m.prober.longestSweep.Seconds(), RecoveredShare: 1}
+	summary := &Recovery{
+		MetadataBehindCount: m.countMetadataBehind(operations), ProbeResolution: m.prober.longestSweep.Seconds(), RecoveredShare: 1,
+	}
 	var delays []float64
 	lastReadyTime := m.beginTime
 	for _, current := range m.prober.probes {

@@ -16,7 +16,8 @@ type refusingClient struct{ attemptCounts []int }
 
 func (c refusingClient) Submit(request client.Request, done func(client.Result)) {
 	partition := proto.PartitionForKey(request.Key, len(c.attemptCounts))
-	if c.attemptCounts[partition]++; c.attemptCounts[partition] <= 2 {
+	c.attemptCounts[partition]++
+	if c.attemptCounts[partition] <= 2 {
 		done(client.Result{Err: client.ErrUnavailable})
 	} else {
 		done(client.Result{})

@@ -93,7 +93,8 @@ func (r *Report) FormatSVG() []byte {
 	}
 	for index, current := range curves {
 		top, maximum := panelMargin+index*(panelHeight+panelMargin), current.getMaximum()
-		svg = fmt.Appendf(svg, `<rect x="%d" y="%d" width="%.1f" height="%d" fill="#eee"/>`+"\n", panelMargin, top, getX(0)-panelMargin, panelHeight)
+		svg = fmt.Appendf(svg, `<rect x="%d" y="%d" width="%.1f" height="%d" fill="#eee"/>`+"\n",
+			panelMargin, top, getX(0)-panelMargin, panelHeight)
 		svg = fmt.Appendf(svg, `<path d="M%d %dv%dh%d" fill="none" stroke="#888"/>`+"\n", panelMargin, top, panelHeight, panelWidth)
 		addText(panelMargin, top-10, "start", current.title)
 		addText(panelMargin-5, top+5, "end", fmt.Sprintf("%.0f", maximum))

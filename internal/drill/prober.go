@@ -80,7 +80,8 @@ func (p *prober) probeUntilWritable(ctx context.Context) {
 		start := time.Now()
 		for _, current := range remaining {
 			if current.isPending.CompareAndSwap(false, true) {
-				p.client.Submit(client.Request{Operation: client.OperationSet, Key: current.key, Value: current.key, Timeout: probeTimeout}, current.handleResult)
+				p.client.Submit(client.Request{Operation: client.OperationSet, Key: current.key, Value: current.key, Timeout: probeTimeout},
+					current.handleResult)
 			}
 		}
 		if waitForDuration(ctx, max(minSweepInterval, time.Duration(len(remaining))*probeSpacing)-time.Since(start)) != nil {

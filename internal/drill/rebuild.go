@@ -49,7 +49,8 @@ type rebuildStep struct {
 }
 
 func (s *rebuildStep) validate() error {
-	return cmp.Or(checkAtLeast("bandwidth", s.Bandwidth, 1<<20), checkAtLeast("deadline", s.Deadline, time.Second), checkAtLeast("baseline", s.Baseline, time.Second))
+	return cmp.Or(checkAtLeast("bandwidth", s.Bandwidth, 1<<20),
+		checkAtLeast("deadline", s.Deadline, time.Second), checkAtLeast("baseline", s.Baseline, time.Second))
 }
 
 // Rebuild is the result of a rebuild step.
@@ -117,7 +118,8 @@ func (d *drill) measureRebuild(ctx context.Context, s *rebuildStep) error {
 	}
 	result := &Rebuild{
 		Throttle: cmp.Or(d.options.Throttle, ThrottleController), BytesMissing: before.Rebuild.BytesRemaining,
-		BandwidthFactor: float64(s.Bandwidth) / fullBandwidth, SizeFactor: float64(d.partitionSize) / fullPartitionSize, DeadlineFactor: s.Deadline.Seconds() / fullDeadline.Seconds(),
+		BandwidthFactor: float64(s.Bandwidth) / fullBandwidth, SizeFactor: float64(d.partitionSize) / fullPartitionSize,
+		DeadlineFactor: s.Deadline.Seconds() / fullDeadline.Seconds(),
 	}
 	fixedRates := map[string]int64{ThrottleFixed: int64(fullFixedRate * result.BandwidthFactor), ThrottleNone: admin.MaxFixedRate}
 	rate := fixedRates[result.Throttle]
@@ -128,7 +130,8 @@ func (d *drill) measureRebuild(ctx context.Context, s *rebuildStep) error {
 	}
 	err = d.runWithTimeout(ctx, func(ctx context.Context) error {
 		return d.admin.WaitForStatus(ctx, func(status *admin.Status) bool {
-			if result.Seconds = time.Since(start).Seconds(); result.WritableSeconds == 0 && status.Partitions.ReadOnly == 0 {
+			result.Seconds = time.Since(start).Seconds()
+			if result.WritableSeconds == 0 && status.Partitions.ReadOnly == 0 {
 				result.WritableSeconds = result.Seconds
 			}
 			if result.Seconds >= float64(len(result.Rates))*seriesInterval.Seconds() {

@@ -125,7 +125,8 @@ func (d *drill) completeReport(ctx context.Context, historyPath string) error {
 	}
 	report.addFailure(d.addFinalStatus(ctx))
 	report.addFailure(d.findCrash())
-	if report.Passed = len(report.Failures) == 0; !report.Passed {
+	report.Passed = len(report.Failures) == 0
+	if !report.Passed {
 		report.addFailure(d.describeDeadPartitions(ctx))
 	}
 	return nil
@@ -177,5 +178,6 @@ func (d *drill) describeDeadPartitions(ctx context.Context) error {
 		return err
 	}
 	first := diagnosis.Partitions[0]
-	return fmt.Errorf("%d partitions are dead or damaged; partition %d is %s: %s", len(diagnosis.Partitions), first.ID, first.Verdict, first.Reason)
+	return fmt.Errorf("%d partitions are dead or damaged; partition %d is %s: %s",
+		len(diagnosis.Partitions), first.ID, first.Verdict, first.Reason)
 }

@@ -69,7 +69,9 @@ func (d *drill) runStep(ctx context.Context, s step) error {
 	return d.applyFault(ctx, s)
 }
 
-func (d *drill) runTask(ctx context.Context, task func(context.Context, func(*admin.TaskState)) (*admin.TaskState, error)) (state *admin.TaskState, err error) {
+func (d *drill) runTask(
+	ctx context.Context, task func(context.Context, func(*admin.TaskState)) (*admin.TaskState, error),
+) (state *admin.TaskState, err error) {
 	err = d.runWithTimeout(ctx, func(ctx context.Context) error {
 		state, err = task(ctx, nil)
 		return err
@@ -89,7 +91,8 @@ func (d *drill) runScrub(ctx context.Context, scrub *scrubStep) error {
 	case state.BlocksUnrepairable > 0:
 		return fmt.Errorf("%d blocks cannot be repaired", state.BlocksUnrepairable)
 	case scrub.Clean && (state.BlocksRepaired > 0 || len(state.Unreachable) > 0):
-		return fmt.Errorf("expected a clean scrub, but %d blocks were bad and %d nodes unreachable", state.BlocksRepaired, len(state.Unreachable))
+		return fmt.Errorf("expected a clean scrub, but %d blocks were bad and %d nodes unreachable",
+			state.BlocksRepaired, len(state.Unreachable))
 	}
 	return nil
 }

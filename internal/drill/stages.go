@@ -53,7 +53,9 @@ func (d *drill) summarizeStages() (stages []Stage, floor float64) {
 	}
 	for _, name := range samples.names {
 		sorted := slices.Sorted(slices.Values(samples.durations[name]))
-		stages = append(stages, Stage{name, time.Duration(sorted[len(sorted)/2]).Seconds(), time.Duration(sorted[len(sorted)*99/100]).Seconds()})
+		stages = append(stages, Stage{
+			name, time.Duration(sorted[len(sorted)/2]).Seconds(), time.Duration(sorted[len(sorted)*99/100]).Seconds(),
+		})
 	}
 	return stages, floor
 }

@@ -83,7 +83,8 @@ func (l *Leader) stampCopying(next *proto.Record) {
 	hasSecond := false
 	for index := range next.Copies {
 		holder := &next.Copies[index]
-		holder.Second = !hasSecond && holder.Role == proto.RoleAssembler && l.holdsRole(holder) && !slices.Contains(next.WriteSet, holder.GetMember())
+		holder.Second = !hasSecond && holder.Role == proto.RoleAssembler &&
+			l.holdsRole(holder) && !slices.Contains(next.WriteSet, holder.GetMember())
 		hasSecond = hasSecond || holder.Second
 	}
 	if !slices.ContainsFunc(next.Copies, func(holder proto.Copy) bool {
@@ -142,7 +143,9 @@ func (l *Leader) appendSources(sources []proto.NodeID, record *proto.Record) []p
 
 func (l *Leader) getBudget(node proto.NodeID) proto.Budget {
 	policy, demand := &l.state.Policy, l.copying.demand
-	budget := proto.Budget{Active: demand != nil, Paused: policy.Paused, FixedRate: policy.FixedRate, LatencyFactor: policy.getLatencyFactor()}
+	budget := proto.Budget{
+		Active: demand != nil, Paused: policy.Paused, FixedRate: policy.FixedRate, LatencyFactor: policy.getLatencyFactor(),
+	}
 	if int(node) < len(demand) && policy.FixedRate == 0 {
 		budget.Floor = demand[node].GetFloor()
 	}

@@ -65,8 +65,9 @@ func (l *Leader) describeRebuild(status *admin.Status) {
 		}
 	}
 	if len(result.ConflictNodes) > 0 {
-		status.Alarms = append(status.Alarms, fmt.Sprintf("the rebuild exceeds the latency budget on %d nodes, such as %s, to keep its deadline of %v",
-			len(result.ConflictNodes), result.ConflictNodes[0], policy.getDeadline()))
+		alarm := fmt.Sprintf("the rebuild exceeds the latency budget on %d nodes, such as %s, to keep its deadline of %v",
+			len(result.ConflictNodes), result.ConflictNodes[0], policy.getDeadline())
+		status.Alarms = append(status.Alarms, alarm)
 	}
 	limiting, seconds := l.copying.demand.FindLimitingNode(func(node proto.NodeID) int64 {
 		if session := l.getSession(node); session.report != nil {
@@ -105,7 +106,9 @@ func (l *Leader) EstimateRebuild(names []string) (admin.RebuildEstimate, error) 
 		}
 		holders := slices.DeleteFunc(slices.Clone(sources), func(node proto.NodeID) bool { return l.state.GetNode(node).Decommissioned })
 		for len(holders) < proto.ReplicaCount {
-			target, found := rebuild.PickTarget(nodes, holders, size, func(node proto.NodeID) bool { return slices.Contains(holders, node) })
+			target, found := rebuild.PickTarget(nodes, holders, size, func(node proto.NodeID) bool {
+				return slices.Contains(holders, node)
+			})
 			if !found {
 				estimate.UnplacedCount += proto.ReplicaCount - len(holders)
 				break

@@ -122,7 +122,8 @@ func (l *Leader) describeFinding(found *finding, historyLimit int) admin.Partiti
 func DescribeDecision(record *proto.Record, decision *recovery.Decision, getNodeName func(proto.NodeID) string) admin.PartitionDiagnosis {
 	diagnosis := admin.PartitionDiagnosis{
 		ID: record.Partition, Verdict: decision.GetVerdict(), Rule: string(decision.Rule), Sealed: record.Sealed,
-		Survivors: describeSurvivors(summarizeSurvivors(decision.Survivors), getNodeName), Loss: describeLoss((*StoredLoss)(decision.Loss), decision.Point),
+		Survivors: describeSurvivors(summarizeSurvivors(decision.Survivors), getNodeName),
+		Loss:      describeLoss((*StoredLoss)(decision.Loss), decision.Point),
 	}
 	if decision.Problem == recovery.ProblemNone {
 		diagnosis.RecoveryPoint = new(toPoint(decision.Point))
@@ -140,7 +141,8 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 		name := l.GetNodeName(survivor.Member.Node)
 		switch {
 		case survivor.Witness:
-			if witnesses = append(witnesses, name); survivor.Tail == proto.TailVerified {
+			witnesses = append(witnesses, name)
+			if survivor.Tail == proto.TailVerified {
 				verified = append(verified, name)
 			}
 		case slices.Contains(record.WriteSet, survivor.Member):
@@ -164,14 +166,17 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 		reason = fmt.Sprintf("%s is the only witness, and it lost power, so its disk may have dropped acknowledged writes; "+
 			"a second member of %s would prove it", witnesses[0], join(members))
 	case decision.Problem == recovery.ProblemBelowFloor:
-		reason = fmt.Sprintf("decree %d is known to be committed, but the logs of the witnesses %s end before it", decision.Floor, join(witnesses))
+		reason = fmt.Sprintf("decree %d is known to be committed, but the logs of the witnesses %s end before it",
+			decision.Floor, join(witnesses))
 	case decision.Problem == recovery.ProblemSealNotReached:
 		reason = fmt.Sprintf("the history is sealed at decree %d, and the survivors reach only decree %d", decision.Loss.Last, point)
 		reason = strings.Join(append(others, reason), "; ")
 	case decision.Problem == recovery.ProblemDamagedEntry:
-		reason = fmt.Sprintf("the entry after decree %d is intact on no survivor, and the history reaches decree %d", point, decision.Loss.Last)
+		reason = fmt.Sprintf("the entry after decree %d is intact on no survivor, and the history reaches decree %d",
+			point, decision.Loss.Last)
 	case decision.Loss != nil:
-		return fmt.Sprintf("%d table blocks are intact on no reachable copy; the partition's other keys are complete", len(decision.Loss.Blocks))
+		return fmt.Sprintf("%d table blocks are intact on no reachable copy; the partition's other keys are complete",
+			len(decision.Loss.Blocks))
 	case decision.Rule == recovery.RuleSeal:
 		return fmt.Sprintf("the history is sealed at decree %d, and the survivors hold all of it", point)
 	case decision.Rule == recovery.RuleAllCopies:
@@ -179,7 +184,8 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 	case decision.Rule == recovery.RuleVerifiedTail:
 		return fmt.Sprintf("a witness with a verified tail (%s) holds every committed write, through decree %d", join(verified), point)
 	default:
-		return fmt.Sprintf("at most one of the witnesses %s can have lost writes, and their longest history ends at decree %d", join(witnesses), point)
+		return fmt.Sprintf("at most one of the witnesses %s can have lost writes, and their longest history ends at decree %d",
+			join(witnesses), point)
 	}
 	if decision.Point.Decree == 0 {
 		reason += "; an approval restarts the partition EMPTY"
@@ -225,15 +231,18 @@ func describeLoss(loss *StoredLoss, kept proto.Position) *admin.Loss {
 		return nil
 	}
 	described := &admin.Loss{
-		BestCopy: toPoint(kept), FirstDecree: loss.First, LastDecree: loss.Last, LastDecreeSource: loss.Source, CommittedThrough: loss.CommittedThrough,
-		FromTime: toTime(loss.FromTime), ToTime: toTime(loss.ToTime), Keys: []admin.Text{}, KeyRanges: []admin.KeyRange{}, Token: loss.Token,
+		BestCopy: toPoint(kept), FirstDecree: loss.First, LastDecree: loss.Last,
+		LastDecreeSource: loss.Source, CommittedThrough: loss.CommittedThrough,
+		FromTime: toTime(loss.FromTime), ToTime: toTime(loss.ToTime),
+		Keys: []admin.Text{}, KeyRanges: []admin.KeyRange{}, Token: loss.Token,
 	}
 	for _, key := range loss.Keys {
 		described.Keys = append(described.Keys, key)
 	}
 	for _, block := range loss.Blocks {
 		described.KeyRanges = append(described.KeyRanges, admin.KeyRange{
-			Start: block.Keys.Start, End: block.Keys.End, File: fmt.Sprintf("%d-%d-%d", block.File.Ballot, block.File.Sequence, block.File.Part), Block: block.Block,
+			Start: block.Keys.Start, End: block.Keys.End,
+			File: fmt.Sprintf("%d-%d-%d", block.File.Ballot, block.File.Sequence, block.File.Part), Block: block.Block,
 		})
 	}
 	return described

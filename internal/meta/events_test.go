@@ -23,7 +23,8 @@ func TestEventPagesCountEachRecentEventOnce(t *testing.T) {
 	for {
 		page := leader.ListEvents(query)
 		require.Len(t, page.Groups, 1)
-		if counts = append(counts, page.Groups[0].Count); page.NextPartition == nil {
+		counts = append(counts, page.Groups[0].Count)
+		if page.NextPartition == nil {
 			break
 		}
 		query.FirstPartition = *page.NextPartition

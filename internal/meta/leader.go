@@ -243,7 +243,8 @@ func (l *Leader) planDirty() {
 		state := &l.partitions[partition]
 		wasAdvancing := state.advancing
 		state.dirty = false
-		if l.planPartition(partition); state.advancing && !wasAdvancing {
+		l.planPartition(partition)
+		if state.advancing && !wasAdvancing {
 			l.advancingCount++
 		} else if wasAdvancing && !state.advancing {
 			l.advancingCount--

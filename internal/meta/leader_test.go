@@ -44,7 +44,9 @@ func newTestLeader() (*Leader, *testDriver) {
 	service := NewService(driver, &config.Cluster{Partitions: 1, Settings: config.DefaultSettings()}, slog.New(slog.DiscardHandler))
 	record := proto.Record{Epoch: 1, Ballot: 5, Seals: []proto.Seal{{}}}
 	for node, role := range []proto.Role{proto.RolePrimary, proto.RoleBackup, proto.RoleLearner} {
-		applyNext(service.state, Command{Registrations: []proto.Register{{Address: proto.NodeAddress{Node: proto.NodeID(node), Run: testRun}}}})
+		applyNext(service.state, Command{
+			Registrations: []proto.Register{{Address: proto.NodeAddress{Node: proto.NodeID(node), Run: testRun}}},
+		})
 		record.Copies = append(record.Copies, proto.Copy{Node: proto.NodeID(node), Role: role, Run: testRun, Generation: 1, Since: 1})
 	}
 	setWriteSet(&record)

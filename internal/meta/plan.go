@@ -165,7 +165,9 @@ func (l *Leader) proposeRecord(next *proto.Record, event *Event) {
 	server, nextServer := record.FindServer(), next.FindServer()
 	losesRole := server != nil && server.Run != 0 && (nextServer == nil || nextServer.Run != server.Run)
 	if losesRole && (record.Sealed || !state.round.hasAnswered(server.Run)) {
-		holder := proto.LeaseHolder{Member: server.GetMember(), Run: server.Run, Unfenced: !record.Sealed && !state.round.hasMemberOf(record.WriteSet)}
+		holder := proto.LeaseHolder{
+			Member: server.GetMember(), Run: server.Run, Unfenced: !record.Sealed && !state.round.hasMemberOf(record.WriteSet),
+		}
 		next.LeaseHolders = append(slices.Clip(next.LeaseHolders), holder)
 	}
 	if event != nil {

@@ -113,7 +113,9 @@ func (l *Leader) getSchedulerNodes() []rebuild.Node {
 		state.nodes, state.nodesExpireAt = make([]rebuild.Node, len(l.sessions)), l.now+viewLifetime
 		for index, session := range l.sessions {
 			for _, partition := range session.partitions {
-				isMember := slices.ContainsFunc(l.getRecord(partition).WriteSet, func(member proto.Member) bool { return member.Node == session.node })
+				isMember := slices.ContainsFunc(l.getRecord(partition).WriteSet, func(member proto.Member) bool {
+					return member.Node == session.node
+				})
 				state.nodes[index].AddCopy(l.partitions[partition].size, !isMember)
 			}
 		}

@@ -88,7 +88,9 @@ func (l *Leader) collectEvidence(record *proto.Record, reason string) (decision 
 		index := slices.IndexFunc(round.answers, func(known answer) bool { return known.node == holder.Node })
 		if index < 0 {
 			index = len(round.answers)
-			round.answers = append(round.answers, answer{node: holder.Node, run: l.getRun(holder.Node), firstSentAt: l.now, sentAt: l.now - fenceRetryInterval})
+			round.answers = append(round.answers, answer{
+				node: holder.Node, run: l.getRun(holder.Node), firstSentAt: l.now, sentAt: l.now - fenceRetryInterval,
+			})
 			state.stages.fencedAt = l.now
 		}
 		asked := &round.answers[index]
@@ -121,7 +123,8 @@ func (l *Leader) planRecovery(record *proto.Record, reason string) {
 			hasLiveMember = hasLiveMember || l.getSession(holder.Node).live && l.state.GetNode(holder.Node).Generation == holder.Generation
 		}
 	}
-	if state.advancing = hasLiveRole; !hasLiveMember || !hasLiveRole && !l.mayRecover(record.Partition) {
+	state.advancing = hasLiveRole
+	if !hasLiveMember || !hasLiveRole && !l.mayRecover(record.Partition) {
 		return
 	}
 	decision, waiting, incomplete := l.collectEvidence(record, reason)
@@ -132,7 +135,8 @@ func (l *Leader) planRecovery(record *proto.Record, reason string) {
 	// A further witness may have a longer history, and a live primary knows which writes it never committed.
 	primary := record.FindServer()
 	needsMore := decision.Rule != recovery.RuleVerifiedTail || l.holdsRole(primary) && !state.round.hasAnswered(primary.Run)
-	if state.advancing = true; !waiting || !needsMore {
+	state.advancing = true
+	if !waiting || !needsMore {
 		event := &Event{Kind: EventSeal, Reason: state.round.reason + "; rule " + string(decision.Rule)}
 		l.proposeSeal(record, &decision, state.round.ballot, event)
 	}
@@ -164,7 +168,9 @@ func (l *Leader) markProven(partition proto.PartitionID, decision *recovery.Deci
 	state := &l.partitions[partition]
 	state.proven, state.provenBy = true, nil
 	for _, survivor := range decision.Survivors {
-		state.provenBy = append(state.provenBy, proto.Copy{Node: survivor.Member.Node, Role: proto.RoleAssembler, Run: l.getRun(survivor.Member.Node)})
+		state.provenBy = append(state.provenBy, proto.Copy{
+			Node: survivor.Member.Node, Role: proto.RoleAssembler, Run: l.getRun(survivor.Member.Node),
+		})
 	}
 }
 
@@ -173,7 +179,8 @@ func summarizeSurvivors(survivors []recovery.Survivor) []SurvivorSummary {
 	for index := range survivors {
 		survivor := &survivors[index]
 		summaries[index] = SurvivorSummary{
-			Node: survivor.Member.Node, Ballot: survivor.GetPrepared().Ballot, Committed: survivor.Committed.Decree, Prepared: survivor.GetPrepared().Decree,
+			Node: survivor.Member.Node, Ballot: survivor.GetPrepared().Ballot,
+			Committed: survivor.Committed.Decree, Prepared: survivor.GetPrepared().Decree,
 			Witness: survivor.Witness, TailVerified: survivor.Tail == proto.TailVerified, DamagedEntries: survivor.CountDamagedEntries(),
 		}
 	}

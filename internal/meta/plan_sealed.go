@@ -119,7 +119,8 @@ func (l *Leader) isSealReachable(record *proto.Record) bool {
 		return false
 	}
 	decision, _, incomplete := l.collectEvidence(record, "")
-	if state.advancing = incomplete; decision.Problem != recovery.ProblemNone {
+	state.advancing = incomplete
+	if decision.Problem != recovery.ProblemNone {
 		return false
 	}
 	l.markProven(record.Partition, &decision)
@@ -137,7 +138,8 @@ func (l *Leader) proposeOpen(record *proto.Record, writable []*proto.Copy) {
 		}
 		l.assignRole(next, next.FindCopy(member.Node), role)
 	}
-	if setWriteSet(next); len(next.WriteSet) < proto.ReplicaCount {
+	setWriteSet(next)
+	if len(next.WriteSet) < proto.ReplicaCount {
 		l.grantRole(next, proto.RoleLearner)
 	}
 	next.Sealed, next.Ballot, next.LeaseHolders = false, l.issueBallot(record), nil

@@ -110,8 +110,11 @@ func (l *Leader) mergeDumps(dumps []*proto.RecordDump) (*State, admin.MetaRebuil
 			}
 		}
 		// Any later record would have reached one of this record's copies first.
-		isComplete := !slices.ContainsFunc(partition.Record.Copies, func(holder proto.Copy) bool { return !slices.Contains(holders[index], holder.Node) })
-		if partition.Record = rebuildRecord(partition.Record, isComplete); isComplete {
+		isComplete := !slices.ContainsFunc(partition.Record.Copies, func(holder proto.Copy) bool {
+			return !slices.Contains(holders[index], holder.Node)
+		})
+		partition.Record = rebuildRecord(partition.Record, isComplete)
+		if isComplete {
 			result.Complete++
 		} else {
 			result.Incomplete++
@@ -124,7 +127,9 @@ func (l *Leader) mergeDumps(dumps []*proto.RecordDump) (*State, admin.MetaRebuil
 func rebuildRecord(record *proto.Record, isComplete bool) *proto.Record {
 	next := newEpoch(record)
 	if server := record.FindServer(); server != nil {
-		next.LeaseHolders = append(slices.Clip(record.LeaseHolders), proto.LeaseHolder{Member: server.GetMember(), Run: server.Run, Unfenced: !record.Sealed})
+		next.LeaseHolders = append(slices.Clip(record.LeaseHolders), proto.LeaseHolder{
+			Member: server.GetMember(), Run: server.Run, Unfenced: !record.Sealed,
+		})
 	}
 	for index := range next.Copies {
 		next.Copies[index].Run = 0

@@ -40,7 +40,8 @@ func (l *Leader) Recover(partition *proto.PartitionID, done func(admin.Recovery,
 				if isInProgress(next) {
 					return false
 				}
-				if next++; next == end {
+				next++
+				if next == end {
 					next = first
 				}
 			}
@@ -56,7 +57,9 @@ func (l *Leader) Recover(partition *proto.PartitionID, done func(admin.Recovery,
 					result.Unrecovered = append(result.Unrecovered, id)
 				} else if state.awaited {
 					state.awaited = state.advancing
-					result.Recovered = append(result.Recovered, admin.Recovered{ID: id, RecoveryPoint: toPoint(l.getRecord(id).LastSeal().Position)})
+					result.Recovered = append(result.Recovered, admin.Recovered{
+						ID: id, RecoveryPoint: toPoint(l.getRecord(id).LastSeal().Position),
+					})
 				}
 			}
 			done(result, err)
@@ -110,7 +113,8 @@ func (l *Leader) Approve(partition proto.PartitionID, token, operator string, do
 			refuse(errStaleToken)
 		default:
 			pending := &approval{token: token, operator: operator, surveyed: findings[0]}
-			if state.approval = pending; state.round != nil {
+			state.approval = pending
+			if state.round != nil {
 				state.round.answers = nil // The report must hold for evidence that is no older than the approval.
 			}
 			l.markDirty(partition)
@@ -141,7 +145,8 @@ func (l *Leader) planApproval(record *proto.Record) {
 	sameEpoch := record.Epoch == pending.surveyed.record.Epoch
 	if sameEpoch && decision.Problem != recovery.ProblemNone && l.getActiveServer(record.Partition) == nil {
 		var incomplete bool
-		if decision, _, incomplete = l.collectEvidence(record, "an operator approved a loss"); incomplete {
+		decision, _, incomplete = l.collectEvidence(record, "an operator approved a loss")
+		if incomplete {
 			return
 		}
 	} else if !sameEpoch || decision.Problem != recovery.ProblemNone {
@@ -153,7 +158,8 @@ func (l *Leader) planApproval(record *proto.Record) {
 	}
 	pending.stored = true
 	event := &Event{
-		Kind: EventApproval, Reason: l.explainDecision(record, &decision), Operator: pending.operator, Loss: l.completeLoss(record, decision.Loss),
+		Kind: EventApproval, Reason: l.explainDecision(record, &decision),
+		Operator: pending.operator, Loss: l.completeLoss(record, decision.Loss),
 	}
 	switch {
 	case decision.Problem == recovery.ProblemNone:

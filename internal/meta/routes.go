@@ -42,12 +42,14 @@ func (s *Service) computeRoute(partition proto.PartitionID) proto.Route {
 	record := s.state.Partitions[partition].Record
 	server := record.FindServer()
 	if s.leader != nil {
-		if server = s.leader.getActiveServer(partition); server == nil && !s.leader.isAdvancing(partition) {
+		server = s.leader.getActiveServer(partition)
+		if server == nil && !s.leader.isAdvancing(partition) {
 			route.State = proto.RouteUnavailable
 		}
 	}
 	if server != nil {
-		if route.State, route.Node = proto.RouteWritable, server.Node; record.Sealed {
+		route.State, route.Node = proto.RouteWritable, server.Node
+		if record.Sealed {
 			route.State = proto.RouteReadOnly
 		}
 	}

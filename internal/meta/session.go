@@ -87,7 +87,9 @@ func (s *session) addPartition(partition proto.PartitionID) {
 
 func (l *Leader) getSession(node proto.NodeID) *session {
 	for int(node) >= len(l.sessions) {
-		created := &session{node: proto.NodeID(len(l.sessions)), unavailableSince: l.now, renewedAt: l.startedAt, formerRenewedAt: l.startedAt}
+		created := &session{
+			node: proto.NodeID(len(l.sessions)), unavailableSince: l.now, renewedAt: l.startedAt, formerRenewedAt: l.startedAt,
+		}
 		created.presumed = l.getRun(created.node) != 0
 		created.expiresAt = l.addDrift(l.startedAt, l.cluster.Settings.Lease)
 		l.sessions = append(l.sessions, created)
@@ -149,7 +151,10 @@ func (l *Leader) HandleDisconnect(node proto.NodeID) {
 func (l *Leader) checkRollback(node proto.NodeID, seen proto.Revision) {
 	if !l.halted && !l.state.contains(seen) {
 		l.halted = true
-		l.command = Command{Rollback: fmt.Sprintf("node %s has seen entry %d of term %d, which the metadata log lacks", l.GetNodeName(node), seen.Index, seen.Term)}
+		l.command = Command{
+			Rollback: fmt.Sprintf("node %s has seen entry %d of term %d, which the metadata log lacks",
+				l.GetNodeName(node), seen.Index, seen.Term),
+		}
 		l.logger.Error("the metadata service was rolled back, or this leader is deposed", "evidence", l.command.Rollback)
 	}
 }
@@ -158,7 +163,8 @@ func (l *Leader) handleRegister(session *session, request *proto.Register) {
 	name := l.GetNodeName(session.node)
 	if name != "" && name != request.Address.Name || request.Address.Node != session.node || request.Address.Run == 0 {
 		l.driver.SendNode(session.node, &proto.Registered{
-			Run: request.Address.Run, Refusal: fmt.Sprintf("node %d of the cluster is %s, not %s", session.node, name, request.Address.Name),
+			Run:     request.Address.Run,
+			Refusal: fmt.Sprintf("node %d of the cluster is %s, not %s", session.node, name, request.Address.Name),
 		})
 		return
 	}
@@ -198,7 +204,8 @@ func (l *Leader) answerRegistration(request *proto.Register) {
 }
 
 func (l *Leader) markHeard(session *session) {
-	if session.heardAt = l.now; session.left || session.unreceivedCount > maxUnreceivedRenewals {
+	session.heardAt = l.now
+	if session.left || session.unreceivedCount > maxUnreceivedRenewals {
 		return
 	}
 	session.expiresAt, session.disconnected = l.addDrift(l.now, l.cluster.Settings.Lease), false
@@ -239,14 +246,17 @@ func (l *Leader) expireSessions() {
 }
 
 func (l *Leader) handleHeartbeat(session *session, heartbeat *proto.Heartbeat) {
-	if l.checkRollback(session.node, heartbeat.Applied); l.halted {
+	l.checkRollback(session.node, heartbeat.Applied)
+	if l.halted {
 		return
 	}
 	if node := l.state.GetNode(session.node); heartbeat.Run != node.Address.Run {
 		l.driver.SendNode(session.node, &proto.Registered{Run: heartbeat.Run, Refusal: "another run of the node has registered since"})
 		return
 	} else if heartbeat.Run == node.ExpelledRun {
-		l.driver.SendNode(session.node, &proto.Registered{Run: heartbeat.Run, Refusal: "the node was decommissioned while it was unreachable"})
+		l.driver.SendNode(session.node, &proto.Registered{
+			Run: heartbeat.Run, Refusal: "the node was decommissioned while it was unreachable",
+		})
 		return
 	}
 	if heartbeat.Renewed > session.renewalReceived {
@@ -256,7 +266,8 @@ func (l *Leader) handleHeartbeat(session *session, heartbeat *proto.Heartbeat) {
 	if heartbeat.Applied.Term > l.state.TermOffset {
 		session.applied = max(session.applied, heartbeat.Applied.Index)
 	}
-	if session.sent = max(session.sent, session.applied); heartbeat.Resume {
+	session.sent = max(session.sent, session.applied)
+	if heartbeat.Resume {
 		session.sent, session.isCurrent = session.applied, false
 		l.scheduleAssignment(session)
 	}
@@ -264,7 +275,8 @@ func (l *Leader) handleHeartbeat(session *session, heartbeat *proto.Heartbeat) {
 		session.unavailableSince = l.now
 		l.markNodeDirty(session)
 	}
-	if session.stats = heartbeat.Stats; heartbeat.Rebuild != nil {
+	session.stats = heartbeat.Stats
+	if heartbeat.Rebuild != nil {
 		l.handleRebuildReport(session, heartbeat.Rebuild)
 	}
 	if heartbeat.Leaving {

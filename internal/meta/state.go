@@ -38,7 +38,9 @@ func (s *State) clone() *State {
 
 // contains reports whether revision is an entry of this log, or precedes the last rebuild.
 func (s *State) contains(revision proto.Revision) bool {
-	count, _ := slices.BinarySearchFunc(s.Leaderships, revision.Index+1, func(first proto.Revision, index uint64) int { return cmp.Compare(first.Index, index) })
+	count, _ := slices.BinarySearchFunc(s.Leaderships, revision.Index+1, func(first proto.Revision, index uint64) int {
+		return cmp.Compare(first.Index, index)
+	})
 	return revision.Term <= s.TermOffset || revision.Index <= s.Applied.Index && count > 0 && s.Leaderships[count-1].Stamp == revision.Stamp
 }
 
@@ -63,7 +65,8 @@ func (s *State) apply(revision proto.Revision, command *Command) {
 		*s = *command.Rebuild
 	}
 	revision.Term += s.TermOffset
-	if revision.Stamp = command.Stamp; len(s.Leaderships) == 0 || s.Applied.Stamp != revision.Stamp {
+	revision.Stamp = command.Stamp
+	if len(s.Leaderships) == 0 || s.Applied.Stamp != revision.Stamp {
 		s.Leaderships = append(s.Leaderships, revision)
 	}
 	s.Applied, s.Rollback = revision, cmp.Or(s.Rollback, command.Rollback)
@@ -86,7 +89,8 @@ func (s *State) apply(revision proto.Revision, command *Command) {
 		s.applyChange(change)
 	}
 	for _, change := range command.Limits {
-		if partition := &s.Partitions[change.Partition]; partition.Record.Epoch == change.Epoch && change.Limit > partition.Record.DecreeLimit {
+		partition := &s.Partitions[change.Partition]
+		if partition.Record.Epoch == change.Epoch && change.Limit > partition.Record.DecreeLimit {
 			record := *partition.Record
 			record.DecreeLimit, record.Revision = change.Limit, revision
 			partition.Record = &record

@@ -103,7 +103,10 @@ func (l *Leader) ListPartitions() admin.PartitionList {
 
 // GetHistory returns a partition's stored events.
 func (l *Leader) GetHistory(partition proto.PartitionID) admin.History {
-	history := admin.History{Partition: partition, Events: []admin.Event{}, Seals: []admin.Event{}, Approvals: []admin.Event{}, DropHistory: l.getDropHistory(partition, 0)}
+	history := admin.History{
+		Partition: partition, Events: []admin.Event{}, Seals: []admin.Event{},
+		Approvals: []admin.Event{}, DropHistory: l.getDropHistory(partition, 0),
+	}
 	for index := range l.state.Partitions[partition].History {
 		stored := &l.state.Partitions[partition].History[index]
 		event := l.describeEvent(stored)
@@ -147,7 +150,8 @@ func (l *Leader) describeEvent(stored *Event) admin.Event {
 		return event
 	}
 	event.Rule, event.Evidence = stored.Rule, describeSurvivors(stored.Evidence, l.GetNodeName)
-	if event.Loss = describeLoss(stored.Loss, stored.Point); stored.Loss == nil || stored.Loss.First != 0 {
+	event.Loss = describeLoss(stored.Loss, stored.Point)
+	if stored.Loss == nil || stored.Loss.First != 0 {
 		event.RecoveryPoint = new(toPoint(stored.Point))
 	}
 	return event

@@ -16,7 +16,9 @@ const taskTimeout = 3 * time.Second
 
 // askLiveNodes sends task to every live node. It calls done with the names of the nodes that are down, and of
 // the live ones that did not answer.
-func (l *Leader) askLiveNodes(task *proto.Task, collect func(name string, reply *proto.TaskReply), done func(down, silent []string, err error)) {
+func (l *Leader) askLiveNodes(
+	task *proto.Task, collect func(name string, reply *proto.TaskReply), done func(down, silent []string, err error),
+) {
 	var live, down []proto.NodeID
 	for _, session := range l.sessions {
 		if session.live {
@@ -28,12 +30,15 @@ func (l *Leader) askLiveNodes(task *proto.Task, collect func(name string, reply 
 	l.askForTask(task, live, collect, func(silent []proto.NodeID, err error) { done(l.getNodeNames(down), l.getNodeNames(silent), err) })
 }
 
-func (l *Leader) askForTask(task *proto.Task, nodes []proto.NodeID, collect func(string, *proto.TaskReply), finish func([]proto.NodeID, error)) {
-	l.askNodes(task.ID, nodes, func(proto.NodeID) proto.Message { return task }, taskTimeout, func(node proto.NodeID, message proto.Message) {
+func (l *Leader) askForTask(
+	task *proto.Task, nodes []proto.NodeID, collect func(string, *proto.TaskReply), finish func([]proto.NodeID, error),
+) {
+	collectReply := func(node proto.NodeID, message proto.Message) {
 		if reply, isTaskReply := message.(*proto.TaskReply); isTaskReply {
 			collect(l.GetNodeName(node), reply)
 		}
-	}, finish)
+	}
+	l.askNodes(task.ID, nodes, func(proto.NodeID) proto.Message { return task }, taskTimeout, collectReply, finish)
 }
 
 // PollTask starts the checkpoint or scrub id on every live node that does not know it, and returns its state.
@@ -68,7 +73,8 @@ func (l *Leader) ListQuarantine(done func(admin.QuarantineList, error)) {
 		}
 		for _, item := range reply.Items {
 			list.Items = append(list.Items, admin.QuarantineItem{
-				Node: name, Name: item.Name, Partition: item.Partition, Time: toTime(item.Time), FirstDecree: item.FirstDecree, LastDecree: item.LastDecree,
+				Node: name, Name: item.Name, Partition: item.Partition, Time: toTime(item.Time),
+				FirstDecree: item.FirstDecree, LastDecree: item.LastDecree,
 				Committed: item.Committed, EntryCount: item.EntryCount, TableBytes: item.TableBytes,
 			})
 		}
@@ -92,11 +98,14 @@ func (l *Leader) ExportQuarantine(nodeName, name string, cursor []byte, done fun
 	nodeErr = fmt.Errorf("node %s did not answer", nodeName)
 	task := &proto.Task{ID: l.newReplyID(), Kind: proto.TaskExportQuarantine, Name: name, Cursor: cursor}
 	l.askForTask(task, []proto.NodeID{session.node}, func(_ string, reply *proto.TaskReply) {
-		if page.Cursor, nodeErr = reply.Cursor, nil; reply.Error != "" {
+		page.Cursor, nodeErr = reply.Cursor, nil
+		if reply.Error != "" {
 			nodeErr = errors.New(nodeName + ": " + reply.Error)
 		}
 		for _, entry := range reply.Entries {
-			write := admin.QuarantinedWrite{Ballot: entry.Ballot, Decree: entry.Decree, Time: toTime(entry.Time), Operation: "set", Key: entry.Key, Value: entry.Value}
+			write := admin.QuarantinedWrite{
+				Ballot: entry.Ballot, Decree: entry.Decree, Time: toTime(entry.Time), Operation: "set", Key: entry.Key, Value: entry.Value,
+			}
 			if entry.Kind == proto.EntryDelete {
 				write.Operation = "delete"
 			}

@@ -35,7 +35,8 @@ func (l *Leader) GetTimings() admin.Timings {
 	timings := admin.Timings{Partitions: make([]admin.PartitionTiming, len(l.partitions))}
 	for _, session := range l.sessions {
 		timings.Nodes = append(timings.Nodes, admin.NodeTiming{
-			Name: l.GetNodeName(session.node), Started: session.startup.Started, Replayed: session.startup.Replayed, Registered: toWallTime(session.registeredAt),
+			Name: l.GetNodeName(session.node), Started: session.startup.Started, Replayed: session.startup.Replayed,
+			Registered: toWallTime(session.registeredAt),
 		})
 	}
 	for index := range l.partitions {

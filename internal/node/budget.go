@@ -32,7 +32,8 @@ func (n *Node) tickBudget(now time.Duration) {
 	state := &n.budget
 	state.rate = state.controller.UpdateRate(now, state.assigned, n.env.Tables.TakeLimited())
 	n.env.Tables.SetBudget(state.rate, max(state.assigned.Floor, state.assigned.FixedRate))
-	if n.env.CatchUpWindow = 0; state.assigned.Active && !state.assigned.Paused {
+	n.env.CatchUpWindow = 0
+	if state.assigned.Active && !state.assigned.Paused {
 		n.env.CatchUpWindow = n.env.Tables.GetRequestSize()
 	}
 }

@@ -104,7 +104,8 @@ func (h replicaHost) Respond(caller replica.Caller, response proto.Response) {
 		if clients.indexes == nil {
 			clients.indexes = make(map[uint64]int)
 		}
-		if index = clients.batchCount; index == len(clients.batches) {
+		index = clients.batchCount
+		if index == len(clients.batches) {
 			clients.batches = append(clients.batches, responseBatch{})
 		}
 		clients.batchCount++

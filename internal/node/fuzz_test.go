@@ -40,7 +40,8 @@ func (d *queueDriver) Exit(err error)          { panic(err) }
 func (d *queueDriver) RequestSync() {
 	d.events = append(d.events, func() {
 		prepared, more, err := d.node.SyncLog()
-		if d.node.HandleSynced(prepared, err); more {
+		d.node.HandleSynced(prepared, err)
+		if more {
 			d.RequestSync()
 		}
 	})
@@ -63,7 +64,10 @@ func (d *queueDriver) runUntilIdle() {
 func newTestOptions() Options {
 	settings := config.DefaultSettings()
 	settings.LogSize, settings.CacheSize = 256<<10, 256<<10
-	return Options{PartitionCount: 2, Settings: settings, FS: vfs.NewMemory(), Mark: absentMark{}, NewRun: testRun, Logger: slog.New(slog.DiscardHandler)}
+	return Options{
+		PartitionCount: 2, Settings: settings, FS: vfs.NewMemory(),
+		Mark: absentMark{}, NewRun: testRun, Logger: slog.New(slog.DiscardHandler),
+	}
 }
 
 // newPrimaryRecord makes testRun the primary of partition 0, with no backup to wait for.
@@ -95,7 +99,9 @@ func FuzzHandleRequests(f *testing.F) {
 		for index, operation := range []proto.Operation{
 			proto.OperationGet, proto.OperationScan, proto.OperationDelete, proto.OperationExists, proto.OperationSet,
 		} {
-			batch.Requests = append(batch.Requests, proto.Request{ID: uint64(index), Operation: operation, Key: []byte(key), Value: []byte("value"), Limit: 1})
+			batch.Requests = append(batch.Requests, proto.Request{
+				ID: uint64(index), Operation: operation, Key: []byte(key), Value: []byte("value"), Limit: 1,
+			})
 		}
 		f.Add(proto.Append(nil, batch))
 	}
@@ -158,7 +164,9 @@ func FuzzReplayHeaders(f *testing.F) {
 				if err != nil {
 					rest = nil
 				}
-				record := wal.Record{LSN: replay.LastLSN + 1, Header: headers[:len(headers)-len(rest)], Damaged: damagedMask>>replay.LastLSN&1 == 1}
+				record := wal.Record{
+					LSN: replay.LastLSN + 1, Header: headers[:len(headers)-len(rest)], Damaged: damagedMask>>replay.LastLSN&1 == 1,
+				}
 				if err := visit(record); err != nil {
 					return nil, replay, err
 				}

@@ -41,7 +41,8 @@ func (*steppedDriver) GetWallTime() int64               { return 0 }
 func (d *steppedDriver) finishDiskWork() {
 	for len(d.work) > 0 || d.node.log.HasPending() {
 		prepared, _, err := d.node.SyncLog()
-		if d.node.HandleSynced(prepared, err); len(d.work) > 0 {
+		d.node.HandleSynced(prepared, err)
+		if len(d.work) > 0 {
 			next := d.work[0]
 			d.work = d.work[1:]
 			next()
@@ -54,7 +55,8 @@ func startSteppedNode(t *testing.T, fileSystem vfs.FS) (*Node, *steppedDriver) {
 	settings.LogSize = 512 << 10
 	var err error
 	driver.node, err = Start(driver, Options{
-		PartitionCount: 1, Settings: settings, FS: fileSystem, Mark: &storedMark{}, NewRun: steppedRun, Logger: slog.New(slog.DiscardHandler),
+		PartitionCount: 1, Settings: settings, FS: fileSystem, Mark: &storedMark{}, NewRun: steppedRun,
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, driver.node.Close()) })
@@ -142,7 +144,9 @@ func TestTailIsVerifiedOnlyByAMatchingMarkOrMarker(t *testing.T) {
 		"marker":                {stoppedAt: lastLSN, isVerified: true},
 		"marker beyond the log": {stoppedAt: lastLSN + 1},
 	} {
-		stored := proto.Identity{Version: formatVersion, LastRun: 2, Run: 3, TailEpoch: 1, Stopped: test.stoppedAt != 0, LastLSN: test.stoppedAt}
+		stored := proto.Identity{
+			Version: formatVersion, LastRun: 2, Run: 3, TailEpoch: 1, Stopped: test.stoppedAt != 0, LastLSN: test.stoppedAt,
+		}
 		derived := deriveIdentity(stored, &Options{Mark: &test.mark}, wal.Replay{LastLSN: lastLSN}, stored.TailEpoch)
 		require.Equal(t, test.isVerified, derived.GetTail(stored.TailEpoch) == proto.TailVerified, name)
 	}

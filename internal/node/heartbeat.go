@@ -174,7 +174,10 @@ func (n *Node) sendHeartbeat(now time.Duration) {
 }
 
 func (n *Node) newHeartbeat(replicas []*replica.Replica) *proto.Heartbeat {
-	heartbeat := &proto.Heartbeat{Node: n.env.Node, Run: n.identity.current.Run, Renewed: n.lease.renewed, Applied: n.lease.applied, Resume: n.lease.resume, Stats: n.getStats()}
+	heartbeat := &proto.Heartbeat{
+		Node: n.env.Node, Run: n.identity.current.Run, Renewed: n.lease.renewed,
+		Applied: n.lease.applied, Resume: n.lease.resume, Stats: n.getStats(),
+	}
 	for _, r := range replicas {
 		heartbeat.Changes = r.AppendChanges(heartbeat.Changes)
 	}

@@ -82,7 +82,8 @@ func readIdentity(fileSystem vfs.FS, logger *slog.Logger) (identity proto.Identi
 		return identity, fmt.Errorf("identity file: %w", err)
 	}
 	if identity.Version != formatVersion {
-		return identity, fmt.Errorf("the data directory has format version %d, and this program reads version %d", identity.Version, formatVersion)
+		return identity, fmt.Errorf("the data directory has format version %d, and this program reads version %d",
+			identity.Version, formatVersion)
 	}
 	return identity, nil
 }
@@ -194,7 +195,8 @@ func (n *Node) handleRegistered(reply *proto.Registered) {
 		n.sendRegistration()
 	case state.phase == phaseRegistering:
 		state.phase, state.current.Generation, state.current.Registered = phaseRegistered, reply.Generation, true
-		n.options.Logger.Info("registered", "generation", reply.Generation, "replicas", len(n.replicas), "tail_verified", state.current.TailEpoch == state.stored.TailEpoch)
+		n.options.Logger.Info("registered", "generation", reply.Generation, "replicas", len(n.replicas),
+			"tail_verified", state.current.TailEpoch == state.stored.TailEpoch)
 		if state.unidentifiedLoss {
 			for _, r := range n.replicas {
 				r.DiscardUnchainedEntries()

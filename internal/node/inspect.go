@@ -65,7 +65,9 @@ func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 		return nil, fmt.Errorf("open the shared memory mark: %w", err)
 	}
 	inspection := &Inspection{Identity: identity}
-	nodeOptions := Options{ClusterID: identity.ClusterID, Address: proto.NodeAddress{Name: identity.Name}, FS: fileSystem, Mark: mark, Logger: logger}
+	nodeOptions := Options{
+		ClusterID: identity.ClusterID, Address: proto.NodeAddress{Name: identity.Name}, FS: fileSystem, Mark: mark, Logger: logger,
+	}
 	n, err := loadNode(offlineDriver{}, nodeOptions, func(visit func(wal.Record) error) (_ *wal.Log, _ wal.Replay, err error) {
 		inspection.Log, err = wal.Read(fileSystem, visit)
 		return &wal.Log{}, inspection.Log, err // A Log that is never synced only buffers its appends.

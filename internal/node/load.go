@@ -21,11 +21,13 @@ func loadNode(driver Driver, options Options, openLog func(visit func(wal.Record
 		return nil, fmt.Errorf("the data directory belongs to node %s of cluster %s, not to node %s of cluster %s",
 			stored.Name, stored.ClusterID, options.Address.Name, options.ClusterID)
 	}
-	if n.store, err = table.Open(options.FS, table.Options{CacheSize: int64(options.Settings.CacheSize), BlockSize: options.TableBlockSize}); err != nil {
+	tableOptions := table.Options{CacheSize: int64(options.Settings.CacheSize), BlockSize: options.TableBlockSize}
+	if n.store, err = table.Open(options.FS, tableOptions); err != nil {
 		return nil, err
 	}
 	n.env = replica.Environment{
-		Host: replicaHost{n}, Tables: transfer.NewManager(replicaHost{n}, n.store), Node: options.Address.Node, Identity: &n.identity.current,
+		Host: replicaHost{n}, Tables: transfer.NewManager(replicaHost{n}, n.store),
+		Node: options.Address.Node, Identity: &n.identity.current,
 		StallTimeout: 2 * options.Settings.Lease, IsolationTimeout: options.Settings.IsolationTimeout,
 	}
 	if err := n.loadQuarantine(); err != nil {

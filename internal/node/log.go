@@ -91,7 +91,8 @@ func (n *Node) SyncLog() (prepared wal.LSN, more bool, err error) {
 // HandleSynced takes a result of SyncLog.
 func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 	log := &n.log
-	if log.isOutOfSpace = errors.Is(err, wal.ErrNoSpace); err != nil && !log.isOutOfSpace {
+	log.isOutOfSpace = errors.Is(err, wal.ErrNoSpace)
+	if err != nil && !log.isOutOfSpace {
 		n.exitRun(fmt.Errorf("the log failed, so the disk is out of service: %w", err))
 	}
 	if n.exited || prepared <= log.durable {

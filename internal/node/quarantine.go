@@ -89,7 +89,8 @@ func (n *Node) writeQuarantine() {
 	item := state.queue[0]
 	var err error
 	n.driver.Go(func() { err = quarantine.Write(n.options.FS, item.name, item.data) }, func() {
-		if state.writing = false; err == nil {
+		state.writing = false
+		if err == nil {
 			state.queue = state.queue[1:]
 		}
 		n.delayAfterFailure(&state.retryAt, "store a quarantine item", err)
@@ -149,7 +150,9 @@ func (n *Node) exportTables(truncation *proto.Truncation, start []byte, done fun
 	n.env.Tables.Scan(truncation.Partition, truncation.Manifest, start, exportPageKeyCount, true, func(pairs []table.Pair, err error) {
 		reply := proto.TaskReply{Cursor: []byte{cursorEntries}}
 		for _, pair := range pairs {
-			reply.Entries = append(reply.Entries, proto.Entry{Kind: proto.EntrySet, Time: truncation.Manifest.Time, Key: pair.Key, Value: pair.Value})
+			reply.Entries = append(reply.Entries, proto.Entry{
+				Kind: proto.EntrySet, Time: truncation.Manifest.Time, Key: pair.Key, Value: pair.Value,
+			})
 		}
 		if len(pairs) == exportPageKeyCount {
 			reply.Cursor = slices.Concat([]byte{cursorTables}, pairs[len(pairs)-1].Key, []byte{0})

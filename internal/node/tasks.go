@@ -56,7 +56,8 @@ func (n *Node) startTask(request *proto.Task) *task {
 	started := &task{reply: proto.TaskReply{ID: request.ID}}
 	// A result is sent once and not retained, because it may be large and can be read again.
 	sendResult := func(reply proto.TaskReply, err error) {
-		if reply.ID, reply.Done = request.ID, true; err != nil {
+		reply.ID, reply.Done = request.ID, true
+		if err != nil {
 			reply.Error = err.Error()
 		}
 		n.tasks.tasks = slices.DeleteFunc(n.tasks.tasks, func(other *task) bool { return other == started })
@@ -78,7 +79,8 @@ func (n *Node) startTask(request *proto.Task) *task {
 }
 
 func (t *task) finish(err error) {
-	if t.reply.Done, t.poll = true, nil; err != nil {
+	t.reply.Done, t.poll = true, nil
+	if err != nil {
 		t.reply.Error = err.Error()
 	}
 }
@@ -119,8 +121,11 @@ func (n *Node) tickTasks(now time.Duration) {
 // dumpRecords returns what a rebuild of the metadata service needs from this node.
 func (n *Node) dumpRecords() *proto.RecordDump {
 	identity := &n.identity.current
-	dump := &proto.RecordDump{Address: n.options.Address, Generation: identity.Generation, HighestTerm: max(n.identity.newest.Term, n.lease.applied.Term)}
-	if dump.Address.Run = identity.LastRun; identity.Registered {
+	dump := &proto.RecordDump{
+		Address: n.options.Address, Generation: identity.Generation, HighestTerm: max(n.identity.newest.Term, n.lease.applied.Term),
+	}
+	dump.Address.Run = identity.LastRun
+	if identity.Registered {
 		dump.Address.Run = identity.Run
 	}
 	for _, r := range n.replicas {

@@ -35,7 +35,8 @@ func measureLoads(t *testing.T, racks []string, partitionCount int) nodeLoads {
 	loads := nodeLoads{make([]int, len(racks)), make([]int, len(racks)), make([]int, len(racks))}
 	connected := make(map[[2]proto.NodeID]bool)
 	for _, nodes := range partitions {
-		if countDistinct(nodes[:]) != proto.ReplicaCount || countDistinct([]string{racks[nodes[0]], racks[nodes[1]], racks[nodes[2]]}) != expectedRackCount {
+		if countDistinct(nodes[:]) != proto.ReplicaCount ||
+			countDistinct([]string{racks[nodes[0]], racks[nodes[1]], racks[nodes[2]]}) != expectedRackCount {
 			t.Fatalf("the nodes %v are not distinct, or not in %d racks", nodes, expectedRackCount)
 		}
 		loads.primaries[nodes[0]]++

@@ -55,9 +55,13 @@ func newTally(nodes []Node, partitions []Partition, holderCount int) tally {
 }
 
 // planMoves makes at most one move in each partition, from a node above the mean to a deficient node below it.
-func (t tally) planMoves(partitions []Partition, listSources func(Partition) []proto.NodeID, tryMove func(Partition, Move) bool) (moves []Move) {
+func (t tally) planMoves(
+	partitions []Partition, listSources func(Partition) []proto.NodeID, tryMove func(Partition, Move) bool,
+) (moves []Move) {
 	for index, partition := range partitions {
-		sources := slices.SortedStableFunc(slices.Values(listSources(partition)), func(a, b proto.NodeID) int { return t.counts[b] - t.counts[a] })
+		sources := slices.SortedStableFunc(slices.Values(listSources(partition)), func(a, b proto.NodeID) int {
+			return t.counts[b] - t.counts[a]
+		})
 	search:
 		for _, from := range sources {
 			for _, to := range t.deficient {

@@ -88,7 +88,8 @@ func (c *Controller) UpdateRate(now time.Duration, budget proto.Budget, wasLimit
 		c.rate, c.latency.recentP99s = max(c.rate, min(c.rateBeforeExcess, c.ceiling)*queueBackoff), c.latency.recentP99s[:0]
 	case c.isProbing:
 	case c.latency.isIdle(now):
-		if c.excessTime = 0; wasLimited {
+		c.excessTime = 0
+		if wasLimited {
 			c.rate *= 2
 		}
 	case quartile != 0:
@@ -96,7 +97,8 @@ func (c *Controller) UpdateRate(now time.Duration, budget proto.Budget, wasLimit
 	}
 	floor := float64(max(budget.Floor, minRate))
 	c.isInConflict = c.excessTime >= probeDelay && c.rate <= floor*(1+maxGrowth) && budget.Floor > minRate
-	if c.rate = min(max(c.rate, floor), maxRate); c.isProbing {
+	c.rate = min(max(c.rate, floor), maxRate)
+	if c.isProbing {
 		return minRate
 	}
 	return int64(c.rate)
@@ -106,7 +108,8 @@ func (c *Controller) followLatency(now, quartile time.Duration, budget proto.Bud
 	baseline, elapsed := c.latency.getBaseline(), min(now-c.updatedAt, drainTime)
 	// Other nodes copy during a probe, so its p99 must not widen the allowed queue.
 	allowedRise := time.Duration((budget.LatencyFactor - 1) * float64(cmp.Or(baseline.p99, c.probed.p99)))
-	if c.updatedAt = now; now-c.probedAt < probeLifetime {
+	c.updatedAt = now
+	if now-c.probedAt < probeLifetime {
 		baseline = latencySummary{max(baseline.quartile, c.probed.quartile), max(baseline.p99, c.probed.p99)}
 	}
 	if c.excessTime == 0 {
@@ -117,14 +120,16 @@ func (c *Controller) followLatency(now, quartile time.Duration, budget proto.Bud
 	case baseline.p99 == 0:
 		c.excessTime = probeDelay
 	case quartile-baseline.quartile > max(allowedRise, minQueueDelay):
-		if c.excessTime += elapsed; now-c.backedOffAt >= drainTime {
+		c.excessTime += elapsed
+		if now-c.backedOffAt >= drainTime {
 			c.rate, c.ceiling, c.backedOffAt = c.rate*queueBackoff, max(c.rate, c.ceiling*ceilingDecay), now
 		}
 	case float64(c.GetP99()) > budget.LatencyFactor*float64(baseline.p99):
 		c.excessTime += elapsed / recentWindowCount
 		c.rate *= tailBackoff
 	default:
-		if c.excessTime = max(0, c.excessTime-elapsed); wasLimited {
+		c.excessTime = max(0, c.excessTime-elapsed)
+		if wasLimited {
 			c.rate *= 1 + min(max(growthGain*(math.Abs(c.rate/c.ceiling-1)-slowZone), minGrowth), maxGrowth)
 		}
 	}

@@ -75,8 +75,10 @@ type modelCopy struct {
 // Run returns the prediction, or an error for parameters that are out of range.
 func (m Model) Run() (ModelResult, error) {
 	liveCount := m.NodeCount - m.LostCount
-	if m.NodeCount > maxModelNodeCount || m.LostCount < 0 || liveCount < proto.ReplicaCount || m.RackCount < 1 || m.PartitionCount < 1 || m.PartitionCount > maxModelPartitions {
-		return ModelResult{}, fmt.Errorf("expected at most %d nodes of which at least %d survive, at least one rack, and 1 to %d partitions",
+	if m.NodeCount > maxModelNodeCount || m.LostCount < 0 || liveCount < proto.ReplicaCount ||
+		m.RackCount < 1 || m.PartitionCount < 1 || m.PartitionCount > maxModelPartitions {
+		return ModelResult{}, fmt.Errorf(
+			"expected at most %d nodes of which at least %d survive, at least one rack, and 1 to %d partitions",
 			maxModelNodeCount, proto.ReplicaCount, maxModelPartitions)
 	}
 	// Each write enters three nodes. It leaves its primary twice, which the model rounds up to three times.

@@ -19,7 +19,8 @@ func TestTargetIsAvailableHasRoomAndAvoidsUsedRacks(t *testing.T) {
 		for index := range nodes {
 			nodes[index] = Node{
 				Rack: strconv.Itoa(rapid.IntRange(0, 3).Draw(t, "rack")), Available: rapid.Bool().Draw(t, "available"),
-				StoredBytes: rapid.Int64Range(0, 1<<30).Draw(t, "stored"), FreeBytes: rapid.SampledFrom([]int64{size, 1 << 40}).Draw(t, "free"),
+				StoredBytes: rapid.Int64Range(0, 1<<30).Draw(t, "stored"),
+				FreeBytes:   rapid.SampledFrom([]int64{size, 1 << 40}).Draw(t, "free"),
 			}
 		}
 		holders, before := []proto.NodeID{0, 1}, slices.Clone(nodes)

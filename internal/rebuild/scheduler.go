@@ -31,7 +31,8 @@ type Node struct {
 
 // AddCopy counts a copy of size bytes.
 func (n *Node) AddCopy(size int64, isIncoming bool) {
-	if n.StoredBytes += size + copyOverhead; isIncoming {
+	n.StoredBytes += size + copyOverhead
+	if isIncoming {
 		n.IncomingBytes += size + copyOverhead
 	}
 }

@@ -108,7 +108,8 @@ func (r *Replica) maybeFinishAssembly() {
 	r.tailEpoch = r.env.Identity.TailEpoch
 	r.advanceCommitted(assembly.target.Decree)
 	r.applyInstalls()
-	if r.saveState(); wasVerified {
+	r.saveState()
+	if wasVerified {
 		r.env.ScheduleChanges(r)
 	} else {
 		assembly.reportLSN = r.stateLSN
@@ -162,7 +163,8 @@ func (r *Replica) HandleEntryReply(from proto.NodeID, reply *proto.EntryReply) {
 func (r *Replica) skipDonor() {
 	assembly := r.assembly
 	assembly.donors = assembly.donors[1:]
-	if assembly.failureCount++; assembly.failureCount < len(r.record.Copies) {
+	assembly.failureCount++
+	if assembly.failureCount < len(r.record.Copies) {
 		r.continueAssembly()
 	}
 }

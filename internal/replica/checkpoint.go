@@ -80,7 +80,9 @@ func (r *Replica) RequestCheckpoint() {
 
 // HasUnflushedWrites reports whether a write up to the decree through is in no table.
 func (r *Replica) HasUnflushedWrites(through proto.Decree) bool {
-	return slices.ContainsFunc(r.log.entries[:r.log.countThrough(through)], func(entry proto.Entry) bool { return entry.Kind != proto.EntryInstall })
+	return slices.ContainsFunc(r.log.entries[:r.log.countThrough(through)], func(entry proto.Entry) bool {
+		return entry.Kind != proto.EntryInstall
+	})
 }
 
 // hasAcceptedLoss reports whether the manifest still needs a block whose loss has been approved.

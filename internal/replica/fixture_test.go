@@ -65,7 +65,8 @@ func newTestReplica(t *testing.T, entries ...proto.Entry) testReplica {
 	r := New(&Environment{Host: host, Tables: transfer.NewManager(nil, store), Identity: &proto.Identity{Run: testRun}}, 0)
 	for _, entry := range entries {
 		host.lastLSN++
-		r.Replay(wal.Record{LSN: host.lastLSN, Payload: entry.Value, Damaged: entry.Value == nil}, &proto.LogHeader{Entry: &proto.EntryHeader{Entry: entry}})
+		r.Replay(wal.Record{LSN: host.lastLSN, Payload: entry.Value, Damaged: entry.Value == nil},
+			&proto.LogHeader{Entry: &proto.EntryHeader{Entry: entry}})
 	}
 	r.FinishReplay(host.lastLSN)
 	return testReplica{r, host}
@@ -84,7 +85,9 @@ func (r testReplica) startRequest(operation proto.Operation) {
 
 // receiveAck delivers node's Ack of the entries through prepared, under the record's ballot and grant.
 func (r testReplica) receiveAck(node proto.NodeID, prepared proto.Decree) {
-	r.HandleAck(node, testRun, &proto.Ack{Ballot: r.record.Ballot, Since: r.record.FindCopy(node).Since, Prepared: prepared, Received: prepared, Resend: true})
+	r.HandleAck(node, testRun, &proto.Ack{
+		Ballot: r.record.Ballot, Since: r.record.FindCopy(node).Since, Prepared: prepared, Received: prepared, Resend: true,
+	})
 }
 
 func (r testReplica) listChangeKinds() (kinds []proto.ChangeKind) {
@@ -114,7 +117,9 @@ func newSealedRecord(last proto.Entry) *proto.Record {
 func newHistory(ballots ...proto.Ballot) (entries []proto.Entry) {
 	var previous proto.Digest
 	for index, ballot := range ballots {
-		entry := proto.Entry{Ballot: ballot, Decree: proto.Decree(index + 1), Kind: proto.EntrySet, Key: fmt.Append(nil, index), Value: []byte("value")}
+		entry := proto.Entry{
+			Ballot: ballot, Decree: proto.Decree(index + 1), Kind: proto.EntrySet, Key: fmt.Append(nil, index), Value: []byte("value"),
+		}
 		entry.Digest = entry.ComputeDigest(0, previous)
 		entries, previous = append(entries, entry), entry.Digest
 	}

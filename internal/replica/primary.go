@@ -120,7 +120,8 @@ func (r *Replica) sendEntries(follower *progress, through proto.Decree, maxSize 
 		after := follower.sent
 		follower.sent = entries[len(entries)-1].Decree
 		size := r.log.getSize(after, follower.sent)
-		if r.sendPrepare(follower, proto.Prepare{Entries: entries}, size); !follower.awaited {
+		r.sendPrepare(follower, proto.Prepare{Entries: entries}, size)
+		if !follower.awaited {
 			r.env.Tables.ChargeOutbound(size)
 		}
 	}

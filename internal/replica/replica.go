@@ -204,7 +204,8 @@ func (r *Replica) discardLog(truncation proto.Truncation) {
 
 // resetDivergedLog handles an entry that the seals allow and the digest chain contradicts.
 func (r *Replica) resetDivergedLog(decree proto.Decree) {
-	r.env.RaiseAlarm(fmt.Sprintf("partition %d: this copy's digest differs from the partition's at decree %d; the copy is in quarantine", r.partition, decree))
+	r.env.RaiseAlarm(fmt.Sprintf("partition %d: this copy's digest differs from the partition's at decree %d; the copy is in quarantine",
+		r.partition, decree))
 	r.discardLog(proto.Truncation{})
 }
 

@@ -141,7 +141,9 @@ func TestWriteAboveTheDecreeLimitAwaitsAHigherLimit(t *testing.T) {
 
 func TestManifestIsInstalledOnlyOnceItsEntryIsCommitted(t *testing.T) {
 	r, write := newBackup(t), newHistory(testBallot)[0]
-	install := proto.Entry{Ballot: testBallot, Decree: 2, Kind: proto.EntryInstall, Key: proto.Append(nil, &proto.Manifest{Position: write.Position()})}
+	install := proto.Entry{
+		Ballot: testBallot, Decree: 2, Kind: proto.EntryInstall, Key: proto.Append(nil, &proto.Manifest{Position: write.Position()}),
+	}
 	install.Digest = install.ComputeDigest(0, write.Digest)
 	r.HandlePrepare(1, testRun, &proto.Prepare{Ballot: testBallot, Entries: []proto.Entry{write, install}, Committed: 1})
 	require.Zero(t, r.GetManifest().Position)

@@ -63,7 +63,8 @@ func (r *Replica) acceptEntries(entries []proto.Entry) (result acceptResult) {
 			result.gap = true
 			break
 		}
-		if entry.Digest != entry.ComputeDigest(r.partition, previous.Digest) || !isNew && entry.Position() != r.log.entries[count].Position() {
+		if entry.Digest != entry.ComputeDigest(r.partition, previous.Digest) ||
+			!isNew && entry.Position() != r.log.entries[count].Position() {
 			result.diverged = entry.Decree
 			break
 		}

@@ -41,14 +41,17 @@ type tableState struct {
 }
 
 // startFetch fetches manifest's tables, and calls finished on success or failure unless it is cancelled.
-func (r *Replica) startFetch(manifest *proto.Manifest, source proto.NodeID, urgency transfer.Urgency, finished func(*tableFetch)) *tableFetch {
+func (r *Replica) startFetch(
+	manifest *proto.Manifest, source proto.NodeID, urgency transfer.Urgency, finished func(*tableFetch),
+) *tableFetch {
 	fetch := &tableFetch{manifest: manifest, urgency: urgency}
 	cancelled := false
 	cancel := r.env.Tables.Fetch(r.partition, manifest, source, urgency, func(err error) {
 		if cancelled {
 			return
 		}
-		if fetch.done = err == nil; err != nil {
+		fetch.done = err == nil
+		if err != nil {
 			r.env.ReportError(r.partition, fmt.Errorf("fetch the tables of decree %d: %w", manifest.Position.Decree, err))
 		}
 		finished(fetch)

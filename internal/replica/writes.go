@@ -117,7 +117,8 @@ func (r *Replica) acknowledgeWrites(through proto.Decree) {
 // acknowledgeDelete answers a committed delete with whether its key existed before it.
 func (r *Replica) acknowledgeDelete(caller Caller, response proto.Response, entry *proto.Entry) {
 	r.lookUpKey(entry.Key, entry.PreviousDecree(), func(_ []byte, found bool, err error) {
-		if response.Found = found; err != nil {
+		response.Found = found
+		if err != nil {
 			response.Status, response.Detail = proto.StatusUnknown, "the key is deleted, but its earlier value is unreadable: "+err.Error()
 		}
 		r.env.Respond(caller, response)
@@ -168,7 +169,8 @@ func (r *Replica) abandonOrphans() {
 func (r *Replica) expireRequests(now time.Duration) {
 	writes, reads := &r.primary.writes, &r.primary.reads
 	for len(writes.blocked) > 0 && now-writes.blocked[0].since > requestTimeout {
-		r.refuseRequest(writes.blocked[0].caller, proto.StatusTryAgain, "the partition awaits a higher decree limit from the metadata service")
+		r.refuseRequest(writes.blocked[0].caller, proto.StatusTryAgain,
+			"the partition awaits a higher decree limit from the metadata service")
 		writes.blocked = writes.blocked[1:]
 	}
 	for len(reads.unconfirmed) > 0 && now-reads.unconfirmed[0].since > requestTimeout {

@@ -31,8 +31,8 @@ func (c *testCluster) sendHTTP(credentialName, method, address, path, body strin
 		require.NoError(c.t, err)
 	}
 	if credentialName != "" {
-		roundTripper.TLSClientConfig.Certificates = credentialstest.Load(c.t, c.Cluster, credentialName).NewClientConfig(
-			credentials.Identity{}).Certificates
+		credential := credentialstest.Load(c.t, c.Cluster, credentialName)
+		roundTripper.TLSClientConfig.Certificates = credential.NewClientConfig(credentials.Identity{}).Certificates
 	}
 	request, err := http.NewRequestWithContext(c.t.Context(), method, scheme+address+path, strings.NewReader(body))
 	require.NoError(c.t, err)

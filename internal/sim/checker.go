@@ -70,12 +70,14 @@ func (c *Cluster) isLostBy(partition proto.PartitionID, stored decision, receipt
 		return false
 	}
 	if stored.loss == nil {
-		c.failf("P1: partition %d was sealed at decree %d without approval, and decree %d of ballot %d is acknowledged", partition, stored.point, receipt.Decree, receipt.Ballot)
+		c.failf("P1: partition %d was sealed at decree %d without approval, and decree %d of ballot %d is acknowledged",
+			partition, stored.point, receipt.Decree, receipt.Ballot)
 		return true
 	}
 	stored.sample.LostCount++
 	if receipt.Decree < stored.loss.First || receipt.Decree > stored.loss.Last {
-		c.failf("P1: partition %d lost acknowledged decree %d outside the reported range %d to %d", partition, receipt.Decree, stored.loss.First, stored.loss.Last)
+		c.failf("P1: partition %d lost acknowledged decree %d outside the reported range %d to %d",
+			partition, receipt.Decree, stored.loss.First, stored.loss.Last)
 	}
 	return true
 }
@@ -122,7 +124,8 @@ func (c *Cluster) checkEvent(record *proto.Record, event *meta.Event) {
 	case meta.EventSeal:
 		c.Coverage["rule "+event.Rule]++
 	case meta.EventApproval:
-		if c.Coverage["approval "+event.Loss.Source]++; event.Loss.First == 0 {
+		c.Coverage["approval "+event.Loss.Source]++
+		if event.Loss.First == 0 {
 			return
 		}
 		stored.sample = &LossSample{Source: event.Loss.Source, ReportedCount: int(event.Loss.Last + 1 - event.Loss.First)}
@@ -133,7 +136,9 @@ func (c *Cluster) checkEvent(record *proto.Record, event *meta.Event) {
 	}
 	truth := &c.checker.partitions[record.Partition]
 	truth.decisions = append(truth.decisions, stored)
-	truth.acknowledged = slices.DeleteFunc(truth.acknowledged, func(receipt proto.Position) bool { return c.isLostBy(record.Partition, stored, receipt) })
+	truth.acknowledged = slices.DeleteFunc(truth.acknowledged, func(receipt proto.Position) bool {
+		return c.isLostBy(record.Partition, stored, receipt)
+	})
 	if stored.loss != nil {
 		truth.committed, truth.highestAcknowledged = nil, 0
 		for _, receipt := range truth.acknowledged {
@@ -162,7 +167,8 @@ func (c *Cluster) checkReplicas() {
 			}
 			isMember := isGranted && (grant.Role == proto.RolePrimary || grant.Role == proto.RoleBackup)
 			if isMember && !record.Sealed && r.GetPrepared() < truth.highestAcknowledged {
-				c.failf("I2: n%d is in the write set of partition %d with decree %d prepared, and %d is acknowledged", node.ID, index, r.GetPrepared(), truth.highestAcknowledged)
+				c.failf("I2: n%d is in the write set of partition %d with decree %d prepared, and %d is acknowledged",
+					node.ID, index, r.GetPrepared(), truth.highestAcknowledged)
 			}
 			if role == proto.RolePrimary && r.GetRecord().Ballot == record.Ballot && r.GetLastDecree() > record.DecreeLimit {
 				c.failf("I4: partition %d has decree %d above its limit %d", index, r.GetLastDecree(), record.DecreeLimit)

@@ -60,7 +60,9 @@ func (c *Cluster) Send(node proto.NodeID, operation proto.Operation, key string)
 	}
 	c.clients.calls = append(c.clients.calls, call)
 	if run := c.Nodes[node].run; run != nil {
-		run.runAfter(c.drawLatency(networkLatency), func() { run.node.HandleRequests(0, &proto.RequestBatch{Requests: []proto.Request{request}}) })
+		run.runAfter(c.drawLatency(networkLatency), func() {
+			run.node.HandleRequests(0, &proto.RequestBatch{Requests: []proto.Request{request}})
+		})
 	} else {
 		c.handleResponse(proto.Response{ID: request.ID, Status: proto.StatusWrongNode, Detail: "connection refused"})
 	}
@@ -80,7 +82,8 @@ func (c *Cluster) RouteRequest(operation proto.Operation, key string) *Call {
 	partition := proto.PartitionForKey([]byte(key), c.Config.Partitions)
 	for deadline := c.now + clientTimeout; ; c.Run(20 * time.Millisecond) {
 		call := c.Request(c.clients.routes[partition].Node, operation, key)
-		if status := call.Response.Status; status != proto.StatusWrongNode && status != proto.StatusTryAgain || c.now >= deadline || c.Err() != nil {
+		status := call.Response.Status
+		if status != proto.StatusWrongNode && status != proto.StatusTryAgain || c.now >= deadline || c.Err() != nil {
 			return call
 		}
 	}
@@ -99,7 +102,8 @@ func (c *Cluster) handleResponse(response proto.Response) {
 	}
 	call.Answered, call.Response, call.answeredAt = true, response, c.now+1
 	if call.IsOK() && call.Operation == proto.OperationGet && response.Found {
-		if call.Value = binary.LittleEndian.Uint64(response.Value); !bytes.Equal(response.Value, encodeValue(call.Value, len(response.Value))) {
+		call.Value = binary.LittleEndian.Uint64(response.Value)
+		if !bytes.Equal(response.Value, encodeValue(call.Value, len(response.Value))) {
 			c.failf("a read of %q returned a corrupt value", call.Key)
 		}
 	}
@@ -115,10 +119,14 @@ func (c *Cluster) handleResponse(response proto.Response) {
 
 // listOperations returns the calls in the form of the history checker.
 func (c *Cluster) listOperations() []history.Operation {
-	kinds := map[proto.Operation]history.Kind{proto.OperationGet: history.Get, proto.OperationSet: history.Put, proto.OperationDelete: history.Delete}
+	kinds := map[proto.Operation]history.Kind{
+		proto.OperationGet: history.Get, proto.OperationSet: history.Put, proto.OperationDelete: history.Delete,
+	}
 	operations := make([]history.Operation, len(c.clients.calls))
 	for index, call := range c.clients.calls {
-		operation := history.Operation{Key: call.Key, Kind: kinds[call.Operation], Final: call.final, Call: int64(call.sentAt), Return: int64(call.answeredAt)}
+		operation := history.Operation{
+			Key: call.Key, Kind: kinds[call.Operation], Final: call.final, Call: int64(call.sentAt), Return: int64(call.answeredAt),
+		}
 		if call.Value != 0 {
 			operation.Value = history.ValueID{Writer: 1, Sequence: call.Value}
 		}
@@ -140,8 +148,10 @@ func (c *Cluster) VerifyHistory() (*history.Result, error) {
 		if written.Operation.IsWrite() && !read[written.Key] {
 			read[written.Key] = true
 			call := c.Get(written.Key)
-			if call.final = true; !call.IsOK() && c.Err() == nil {
-				return nil, fmt.Errorf("the final read of %q failed: status %d: %s", written.Key, call.Response.Status, call.Response.Detail)
+			call.final = true
+			if !call.IsOK() && c.Err() == nil {
+				return nil, fmt.Errorf("the final read of %q failed: status %d: %s",
+					written.Key, call.Response.Status, call.Response.Detail)
 			}
 		}
 	}

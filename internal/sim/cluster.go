@@ -62,7 +62,8 @@ func NewCluster(options Options) *Cluster {
 	options.Nodes, options.Partitions = max(options.Nodes, proto.ReplicaCount), max(options.Partitions, 1)
 	c := &Cluster{
 		Config:   &config.Cluster{ID: "sim", Partitions: options.Partitions, Recovery: config.RecoveryAuto, Settings: GetDefaultSettings()},
-		Coverage: make(map[string]int), options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), logger: slog.New(slog.DiscardHandler),
+		Coverage: make(map[string]int), options: options,
+		random: rand.New(rand.NewPCG(options.Seed, 0)), logger: slog.New(slog.DiscardHandler),
 	}
 	if options.Manual {
 		c.Config.Recovery = config.RecoveryManual

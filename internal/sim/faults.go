@@ -37,7 +37,8 @@ var faultKinds = []func(*schedule, *Node){
 
 func (s *schedule) restartLater(node *Node) {
 	s.runDuringFaults(s.drawPause()*time.Duration(1+s.random.IntN(2)), func() {
-		if node.Start(); !node.IsRunning() {
+		node.Start()
+		if !node.IsRunning() {
 			s.restartLater(node)
 		}
 	})
@@ -107,7 +108,8 @@ func (s *schedule) cutPowerOnSend(node *Node) {
 		if from == node.Address() && isPromise {
 			s.Filter = nil
 			s.runDuringFaults(s.drawDuration(0, 2*networkLatency), func() {
-				if s.cutPower(node); s.random.IntN(2) == 0 {
+				s.cutPower(node)
+				if s.random.IntN(2) == 0 {
 					s.cutPowerOfMany(node)
 				}
 			})

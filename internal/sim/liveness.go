@@ -26,7 +26,8 @@ func (s *schedule) checkLiveness() error {
 	}
 	for _, node := range s.Nodes {
 		node.Disk.SetFreeBytes(nil)
-		if node.Resume(); s.machines[node.ID].needsRestart {
+		node.Resume()
+		if s.machines[node.ID].needsRestart {
 			node.Kill() // A failed disk and a drain end with the next start.
 		}
 	}
@@ -34,7 +35,8 @@ func (s *schedule) checkLiveness() error {
 	for round := range settleRoundCount {
 		// A node may still be finishing a clean shutdown.
 		for _, node := range s.Nodes {
-			if node.Start(); !node.IsRunning() && s.machines[node.ID].hasDamagedLog && s.machines[node.ID].hasReplacedDisk {
+			node.Start()
+			if !node.IsRunning() && s.machines[node.ID].hasDamagedLog && s.machines[node.ID].hasReplacedDisk {
 				node.Wipe() // A disk with a mostly unreadable log file is replaced.
 			}
 		}
@@ -44,7 +46,8 @@ func (s *schedule) checkLiveness() error {
 		if s.options.Manual {
 			_, _ = s.Recover()
 		}
-		if err = s.verifyService(round); err == nil || s.Err() != nil {
+		err = s.verifyService(round)
+		if err == nil || s.Err() != nil {
 			break
 		}
 		s.Run(200 * time.Millisecond)
@@ -126,7 +129,8 @@ func (s *schedule) isLossExplained(partition proto.PartitionID, source string) b
 		if truth.hasReplacedDisk && (isNewGeneration || truth.hasDamagedLog) || r != nil && r.CountDamagedEntries() > 0 {
 			continue
 		}
-		if witnessCount++; !truth.hasLostPower && !truth.hasReplacedDisk {
+		witnessCount++
+		if !truth.hasLostPower && !truth.hasReplacedDisk {
 			return false
 		}
 	}

@@ -100,7 +100,9 @@ func (c *Cluster) DeposeLeader(lingerFor time.Duration) {
 func (c *Cluster) ElectLeader() {
 	c.DeposeLeader(0)
 	c.meta.term++
-	leader := &metaLeader{process: c.newProcess(Meta), term: c.meta.term, appliedCount: len(c.meta.log), conns: make(map[proto.NodeID]*nodeRun)}
+	leader := &metaLeader{
+		process: c.newProcess(Meta), term: c.meta.term, appliedCount: len(c.meta.log), conns: make(map[proto.NodeID]*nodeRun),
+	}
 	c.tracef("elect the leader of term %d", leader.term)
 	leader.service = meta.NewService(leader, c.Config, c.logger)
 	c.checkError(leader.service.Restore(c.meta.archive.Snapshot()()))
@@ -125,7 +127,8 @@ func (c *Cluster) PauseLeader(duration time.Duration) {
 
 // HoldCommits stops or resumes the commit of the leader's proposals. Held proposals die with their leader.
 func (c *Cluster) HoldCommits(held bool) {
-	if c.meta.commitsHeld = held; !held && c.meta.leader != nil {
+	c.meta.commitsHeld = held
+	if !held && c.meta.leader != nil {
 		c.commitProposals(len(c.meta.leader.proposals))
 	}
 }

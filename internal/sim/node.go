@@ -85,7 +85,8 @@ func (n *Node) Start() {
 		Address: proto.NodeAddress{Node: n.ID, Name: self.Name, Rack: self.Rack}, NewRun: run.id, TrustFsync: n.TrustFsync,
 		TableBlockSize: tableBlockSize, Logger: c.logger,
 	})
-	if n.poweredOff = false; n.ExitErr != nil {
+	n.poweredOff = false
+	if n.ExitErr != nil {
 		c.tracef("n%d failed to start: %v", n.ID, n.ExitErr)
 		run.ended = true
 		n.Disk.Crash()
@@ -204,7 +205,8 @@ func (r *nodeRun) Exit(err error) {
 	r.cluster.After(0, func() {
 		if machine := r.machine; machine.run == r {
 			machine.ExitErr = err
-			if machine.endRun(true); machine.OnExit != nil {
+			machine.endRun(true)
+			if machine.OnExit != nil {
 				machine.OnExit()
 			}
 		}
@@ -221,7 +223,8 @@ func (r *nodeRun) Go(work, done func()) {
 func (r *nodeRun) RunAfter(delay time.Duration, callback func()) { r.runAfter(delay, callback) }
 
 func (r *nodeRun) RequestSync() {
-	if r.syncRequested = r.syncing; r.syncing {
+	r.syncRequested = r.syncing
+	if r.syncing {
 		return
 	}
 	r.syncing = true
@@ -230,7 +233,8 @@ func (r *nodeRun) RequestSync() {
 	var err error
 	r.Go(func() { prepared, more, err = r.node.SyncLog() }, func() {
 		r.syncing = false
-		if r.node.HandleSynced(prepared, err); more || r.syncRequested {
+		r.node.HandleSynced(prepared, err)
+		if more || r.syncRequested {
 			r.RequestSync()
 		}
 	})

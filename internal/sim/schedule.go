@@ -48,7 +48,8 @@ func RunSchedule(seed uint64, trace func(string)) (result ScheduleResult) {
 	s.After(0, s.sendBurst)
 	s.After(s.drawDuration(0, 300*time.Millisecond), s.injectFault)
 	s.Run(s.faultsEnd)
-	if result.Err = s.checkLiveness(); result.Err == nil {
+	result.Err = s.checkLiveness()
+	if result.Err == nil {
 		_, result.Err = s.VerifyHistory()
 	}
 	return result
@@ -92,7 +93,8 @@ func (s *schedule) sendRequests(count int) {
 		// The square favours the first keys.
 		key := fmt.Sprintf("key%d", int(float64(s.keyCount)*s.random.Float64()*s.random.Float64()))
 		operation := [...]proto.Operation{
-			proto.OperationSet, proto.OperationSet, proto.OperationSet, proto.OperationSet, proto.OperationGet, proto.OperationGet, proto.OperationGet, proto.OperationDelete,
+			proto.OperationSet, proto.OperationSet, proto.OperationSet, proto.OperationSet,
+			proto.OperationGet, proto.OperationGet, proto.OperationGet, proto.OperationDelete,
 		}[s.random.IntN(8)]
 		partition := proto.PartitionForKey([]byte(key), s.Config.Partitions)
 		s.SetValueSize(8 << s.random.IntN(11))

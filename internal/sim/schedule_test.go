@@ -45,7 +45,8 @@ func TestRandomSchedules(t *testing.T) {
 	coverage := make(map[string]int)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for index := started.Add(1) - 1; index < *scheduleCount && failureCount.Load() < maxReportedFailures; index = started.Add(1) - 1 {
+			for index := started.Add(1) - 1; index < *scheduleCount &&
+				failureCount.Load() < maxReportedFailures; index = started.Add(1) - 1 {
 				result := RunSchedule(*firstSeed+index, getTrace())
 				if result.Err != nil {
 					failureCount.Add(1)

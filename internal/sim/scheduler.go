@@ -58,7 +58,8 @@ func (s *scheduler) step(deadline time.Duration) bool {
 		return false
 	}
 	next := heap.Pop(&s.events).(*event)
-	if s.now = next.time; next.owner == nil {
+	s.now = next.time
+	if next.owner == nil {
 		next.action()
 	} else {
 		next.owner.handle(next.action)

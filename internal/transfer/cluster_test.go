@@ -186,7 +186,9 @@ func (n *testNode) GetHolders(proto.PartitionID) []proto.NodeID {
 	return holders
 }
 
-func (n *testNode) tryBuild(base *proto.Manifest, entries []proto.Entry, accepted ...proto.LostBlock) (manifest *proto.Manifest, err error) {
+func (n *testNode) tryBuild(
+	base *proto.Manifest, entries []proto.Entry, accepted ...proto.LostBlock,
+) (manifest *proto.Manifest, err error) {
 	request := BuildRequest{Base: base, Entries: entries, ID: n.cluster.allocateID(), Accepted: accepted}
 	n.cluster.runCall(func(finish func()) {
 		n.Build(testPartition, request, func(result *proto.Manifest, buildError error) {

@@ -23,7 +23,9 @@ func NeedsCompaction(manifest *proto.Manifest) bool {
 // Compact merges the files of manifest that are due. Builds leave those files alone until the partition's
 // next Compact. A lost block becomes a gap only if it is accepted or every holder has answered. If nothing
 // can be merged now, the result is the zero Compaction, after a delay.
-func (m *Manager) Compact(partition proto.PartitionID, manifest *proto.Manifest, id proto.FileID, accepted []proto.LostBlock, done func(table.Compaction, error)) {
+func (m *Manager) Compact(
+	partition proto.PartitionID, manifest *proto.Manifest, id proto.FileID, accepted []proto.LostBlock, done func(table.Compaction, error),
+) {
 	p := m.getPartition(partition)
 	inputs := table.PickCompaction(replaceNil(manifest), func(file *proto.TableFile) bool {
 		return slices.Contains(p.flushInputs, *file) || m.lostFiles[table.GetKey(partition, file)].mayReturn(accepted)

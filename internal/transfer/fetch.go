@@ -84,7 +84,9 @@ type fileFetch struct {
 // retries until it is done or cancelled, and fails only if the local disk does. It leaves a block missing
 // only if a holder of the complete file reports that block as damaged and no reachable holder supplies it;
 // GetLostBlocks then lists the block. After cancel, done is not called.
-func (m *Manager) Fetch(partition proto.PartitionID, manifest *proto.Manifest, source proto.NodeID, urgency Urgency, done func(error)) (cancel func()) {
+func (m *Manager) Fetch(
+	partition proto.PartitionID, manifest *proto.Manifest, source proto.NodeID, urgency Urgency, done func(error),
+) (cancel func()) {
 	manifest = replaceNil(manifest)
 	p := m.getPartition(partition)
 	call := &fetch{unpin: m.pinManifest(partition, manifest)}
@@ -181,7 +183,8 @@ func (m *Manager) startPass(f *fileFetch) {
 	}, func(err error) {
 		missing := newBlockSet(f.missing)
 		bad = slices.DeleteFunc(bad, func(block int64) bool { return missing[block] })
-		if f.passCount++; err == nil && f.passCount > maxPassCount {
+		f.passCount++
+		if err == nil && f.passCount > maxPassCount {
 			err = fmt.Errorf("table %s has %d bad blocks after %d copies", f.key, len(bad), maxPassCount)
 		}
 		if err != nil || len(f.waiters) == 0 {

@@ -80,7 +80,9 @@ func (m *Manager) isLost(key blockKey) bool {
 
 // recordMissingBlocks records blocks as lost, each with its keys. A block that affects all keys is recorded
 // before it returns. The caller pins the file until done, which runs later.
-func (m *Manager) recordMissingBlocks(partition proto.PartitionID, file proto.TableFile, layout table.Layout, missing []missingBlock, done func()) {
+func (m *Manager) recordMissingBlocks(
+	partition proto.PartitionID, file proto.TableFile, layout table.Layout, missing []missingBlock, done func(),
+) {
 	record := func(entry missingBlock, keys proto.KeyRange) {
 		m.getLostFile(partition, file, layout).blocks[entry.block] = lostBlock{keys, entry.mayReturn}
 	}

@@ -27,7 +27,8 @@ func TestOneOutageCountsAsOneTimeoutOfAHolder(t *testing.T) {
 		return !isRequest || to != 2 || request.Count == 0
 	}
 	finished := false
-	scrub := c.nodes[0].Scrub(func(proto.PartitionID) *proto.Manifest { return manifest }, []proto.PartitionID{testPartition}, false, func() { finished = true })
+	scrub := c.nodes[0].Scrub(func(proto.PartitionID) *proto.Manifest { return manifest },
+		[]proto.PartitionID{testPartition}, false, func() { finished = true })
 	c.runFor(3 * tickInterval)
 	c.nodes[0].HandleMessage(1, delayed)
 	c.runFor(0)

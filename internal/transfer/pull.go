@@ -194,7 +194,9 @@ func (m *Manager) sendRequest(p *pull, span *pendingSpan, h *holder, now time.Du
 	}
 	span.Count -= part.Count
 	p.inFlightCount++
-	p.requests = append(p.requests, &request{span: part, holder: h, admission: admission, sendTime: now, timeout: h.peer.timeout, timeoutCount: h.timeoutCount})
+	p.requests = append(p.requests, &request{
+		span: part, holder: h, admission: admission, sendTime: now, timeout: h.peer.timeout, timeoutCount: h.timeoutCount,
+	})
 	m.host.SendBulk(h.node, &proto.BlockRequest{
 		ID: p.id, Partition: p.partition, File: p.file, First: part.First, Count: part.Count, Urgent: p.urgency == Recovery,
 		Priority: p.urgency.getPriority(),

@@ -19,7 +19,10 @@ func (m *Manager) Get(partition proto.PartitionID, manifest *proto.Manifest, key
 
 // Scan returns the live keys from start on, in order. It returns fewer than limit only at the end, and
 // fails like Get.
-func (m *Manager) Scan(partition proto.PartitionID, manifest *proto.Manifest, start []byte, limit int, withValues bool, done func(pairs []table.Pair, err error)) {
+func (m *Manager) Scan(
+	partition proto.PartitionID, manifest *proto.Manifest, start []byte,
+	limit int, withValues bool, done func(pairs []table.Pair, err error),
+) {
 	manifest = replaceNil(manifest)
 	var pairs []table.Pair
 	m.runRead(partition, manifest, func() (err error) {

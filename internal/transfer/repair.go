@@ -87,7 +87,8 @@ func (m *Manager) repairBlocks(partition proto.PartitionID, file proto.TableFile
 	remainingCount := len(blocks)
 	waiter := func(blockError error) {
 		err = cmp.Or(err, blockError)
-		if remainingCount--; remainingCount == 0 {
+		remainingCount--
+		if remainingCount == 0 {
 			done(err)
 		}
 	}
@@ -152,7 +153,9 @@ type verification struct {
 
 // verifyAndRepair reads spans from the disk and repairs their bad blocks, whether or not those are known to
 // be lost. It skips spans outside the file. The caller pins the file.
-func (m *Manager) verifyAndRepair(pool *workerPool, partition proto.PartitionID, file proto.TableFile, spans []table.Span, done func(verification, error)) {
+func (m *Manager) verifyAndRepair(
+	pool *workerPool, partition proto.PartitionID, file proto.TableFile, spans []table.Span, done func(verification, error),
+) {
 	var result verification
 	pool.submit(func() error {
 		layout, err := table.NewLayout(&file)

@@ -39,7 +39,8 @@ func (m *Manager) pinManifest(partition proto.PartitionID, manifest *proto.Manif
 	p := m.getPartition(partition)
 	p.pinCounts[manifest]++
 	return func() {
-		if p.pinCounts[manifest]--; p.pinCounts[manifest] == 0 {
+		p.pinCounts[manifest]--
+		if p.pinCounts[manifest] == 0 {
 			delete(p.pinCounts, manifest)
 			m.deleteObsoleteFiles(p)
 		}

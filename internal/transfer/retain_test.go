@@ -46,7 +46,9 @@ func TestRetainSparesRunningBuild(t *testing.T) {
 	c := newMemoryCluster(t, testBlockSize, 1)
 	defer c.close()
 	n, older, newer := c.nodes[0], generateEntries(200, 50, 1), generateEntries(5, 50, 2)
-	request := BuildRequest{Base: n.buildManifest(nil, older), Entries: newer, ID: c.allocateID(), Time: 9, Position: proto.Position{Decree: 5}}
+	request := BuildRequest{
+		Base: n.buildManifest(nil, older), Entries: newer, ID: c.allocateID(), Time: 9, Position: proto.Position{Decree: 5},
+	}
 	var manifest *proto.Manifest
 	n.Build(testPartition, request, func(result *proto.Manifest, err error) {
 		require.NoError(t, err)

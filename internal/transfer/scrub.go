@@ -52,7 +52,9 @@ type scrubWorker struct {
 // Scrub starts a pass over partitions. getManifest returns a partition's current manifest, or nil. The pass
 // covers the files that a partition has when its turn comes, for as long as they stay current. A gap that
 // is not accepted counts as one unrepairable block.
-func (m *Manager) Scrub(getManifest func(proto.PartitionID) *proto.Manifest, partitions []proto.PartitionID, throttled bool, done func()) *Scrub {
+func (m *Manager) Scrub(
+	getManifest func(proto.PartitionID) *proto.Manifest, partitions []proto.PartitionID, throttled bool, done func(),
+) *Scrub {
 	s := &Scrub{manager: m, getManifest: getManifest, throttled: throttled, workerCount: unthrottledWorkerCount, done: done}
 	if throttled {
 		s.workerCount = 1
@@ -103,7 +105,8 @@ func (w *scrubWorker) advance() {
 		case len(w.queue) > 0:
 			w.startPartition()
 		default:
-			if w.workerCount--; w.workerCount == 0 {
+			w.workerCount--
+			if w.workerCount == 0 {
 				w.done()
 			}
 			return
@@ -154,7 +157,8 @@ func (w *scrubWorker) checkChunk() {
 			unpin()
 			w.advance()
 		}
-		if w.passCount++; w.countResult(layout, span, result, err) && w.passCount < maxPassCount {
+		w.passCount++
+		if w.countResult(layout, span, result, err) && w.passCount < maxPassCount {
 			next()
 			return
 		}

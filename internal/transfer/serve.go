@@ -36,7 +36,8 @@ func (m *Manager) serveRequest(from proto.NodeID, request *proto.BlockRequest) {
 	if err != nil || !layout.ContainsSpan(span) || span.Count > maxRequestSize/file.BlockSize || pool.isFull() {
 		return
 	}
-	if m.chargeBytes(&m.budget.outbound, span.Count*file.BlockSize, request.Priority > 0); request.Priority > 0 {
+	m.chargeBytes(&m.budget.outbound, span.Count*file.BlockSize, request.Priority > 0)
+	if request.Priority > 0 {
 		m.stats.RebuildBytesSent += span.Count * file.BlockSize
 	}
 	var bad []int64

@@ -146,7 +146,8 @@ func (m *Memory) Stat(name string) (FileInfo, error) {
 
 // MakeDirectory implements FS.
 func (m *Memory) MakeDirectory(name string) error {
-	if name = path.Clean(name); !fs.ValidPath(name) {
+	name = path.Clean(name)
+	if !fs.ValidPath(name) {
 		return &fs.PathError{Op: "mkdir", Path: name, Err: fs.ErrInvalid}
 	}
 	m.mutex.Lock()

@@ -133,7 +133,7 @@
   simulation: missed
 - name: rollback_in_heartbeat
   file: meta/session.go
-  text: 'l.checkRollback(session.node, heartbeat.Applied); '
+  text: 'l.checkRollback(session.node, heartbeat.Applied)'
   replacement: ''
   package: incident
   test: TestIncident27RolledBackMetadataDecidesNothing
