@@ -42,7 +42,7 @@ func (i *instance) watchLeader() {
 
 // mayVoteFor reports whether a log that ends at last holds every entry that this member may have lost.
 func (i *instance) mayVoteFor(last position) bool {
-	state := i.state.get()
+	state := i.state.getSaved()
 	return !i.isBelowFloor() || !state.IsCatchingUp && comparePositions(last, state.Floor) >= 0
 }
 
@@ -91,7 +91,7 @@ func (m *Member) handOver() {
 	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 	defer cancel()
 	current := m.pollPeers(ctx, handoverTimeout/4)
-	if current.count(hasJoined) < m.quorumSize {
+	if current.countAnswers(hasJoined) < m.quorumSize {
 		return
 	}
 	successor := slices.MaxFunc(m.peers, func(a, b string) int {

@@ -43,8 +43,8 @@ type handshake struct {
 	haveAllJoined bool
 }
 
-// greet runs the handshake of a stream that was dialed to peer.
-func (m *Member) greet(stream net.Conn, peer string) (handshake, error) {
+// sendGreeting runs the handshake of a stream that was dialed to peer.
+func (m *Member) sendGreeting(stream net.Conn, peer string) (handshake, error) {
 	sent := m.createGreeting(peer)
 	var received greeting
 	if err := exchangeMessages(stream, sent, &received); err != nil {
@@ -88,7 +88,7 @@ func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
 func (m *Member) createGreeting(peer string) greeting {
 	return greeting{
 		Version: protocolVersion, ClusterID: m.config.ClusterID, Name: m.config.Name,
-		Members: m.config.Members, RecordedRun: m.state.get().PeerRuns[peer],
+		Members: m.config.Members, RecordedRun: m.state.getSaved().PeerRuns[peer],
 	}
 }
 
@@ -123,7 +123,7 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 			"peer", received.Name, "run", recorded.Sequence)
 	}
 	hasJoined := m.hasJoined.Load()
-	state := m.state.get()
+	state := m.state.getSaved()
 	if hasJoined && state.Disk != diskValid {
 		err := fmt.Errorf("member %q took part with an old data directory: member %q knows its run %d, which the directory lacks; "+
 			"restart the member to catch up", m.config.Name, received.Name, recorded.Sequence)
@@ -152,8 +152,8 @@ func (m *Member) recordRun(peer string, checked run, status peerStatus) error {
 	return errors.Join(err, conflict)
 }
 
-// dial returns a stream to peer after its handshake. The stream is closed when ctx ends.
-func (m *Member) dial(ctx context.Context, peer string) (net.Conn, handshake, error) {
+// dialPeer returns a stream to peer after its handshake. The stream is closed when ctx ends.
+func (m *Member) dialPeer(ctx context.Context, peer string) (net.Conn, handshake, error) {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	connection, err := m.config.Dial(dialContext, peer)
@@ -163,7 +163,7 @@ func (m *Member) dial(ctx context.Context, peer string) (net.Conn, handshake, er
 	stream := closeWithContext(ctx, connection)
 	var result handshake
 	if err = stream.SetDeadline(time.Now().Add(rpcTimeout)); err == nil {
-		result, err = m.greet(stream, peer)
+		result, err = m.sendGreeting(stream, peer)
 	}
 	if err != nil {
 		stream.Close()

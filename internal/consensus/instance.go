@@ -95,7 +95,7 @@ func (i *instance) maintainStorage() {
 
 // checkFloor clears a floor that the log has reached, and reports one that blocks an election.
 func (i *instance) checkFloor() {
-	floor := i.state.get().Floor
+	floor := i.state.getSaved().Floor
 	switch {
 	case floor.Index == 0:
 	case !i.isBelowFloor():

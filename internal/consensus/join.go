@@ -22,7 +22,7 @@ type poll struct {
 	failures map[string]error
 }
 
-func (p poll) count(matches func(handshake) bool) int {
+func (p poll) countAnswers(matches func(handshake) bool) int {
 	count := 0
 	for _, answer := range p.answers {
 		if matches(answer) {
@@ -47,7 +47,7 @@ func (m *Member) pollPeers(ctx context.Context, majorityTimeout time.Duration) p
 	for _, peer := range m.peers {
 		group.Go(func() {
 			retryUntil(ctx, urgentRetryDelay, func() bool {
-				stream, answer, err := m.dial(ctx, peer)
+				stream, answer, err := m.dialPeer(ctx, peer)
 				mutex.Lock()
 				defer mutex.Unlock()
 				if err != nil {
@@ -56,7 +56,7 @@ func (m *Member) pollPeers(ctx context.Context, majorityTimeout time.Duration) p
 				}
 				stream.Close()
 				result.answers[peer] = answer
-				if result.count(isDiskValid)+1 >= m.quorumSize {
+				if result.countAnswers(isDiskValid)+1 >= m.quorumSize {
 					time.AfterFunc(majorityTimeout, cancel)
 				}
 				return true
@@ -72,7 +72,7 @@ func (m *Member) join() bool {
 	if len(m.peers) == 0 && m.isBelowFloor() {
 		// The library would elect a sole member without any RPC that this package could refuse.
 		m.config.Logger.Error("no metadata leader: the only member has lost committed entries; rebuild the metadata",
-			"last_index", m.log.getLast().Index, "required_index", m.state.get().Floor.Index)
+			"last_index", m.log.getLast().Index, "required_index", m.state.getSaved().Floor.Index)
 		<-m.ctx.Done()
 		return false
 	}
@@ -81,22 +81,22 @@ func (m *Member) join() bool {
 	return retryUntil(m.ctx, urgentRetryDelay, func() bool {
 		var current poll
 		var reason string
-		if m.state.get().Disk != diskValid {
+		if m.state.getSaved().Disk != diskValid {
 			current = m.pollPeers(m.ctx, pollTimeout)
 			reason = m.validateDisk(previous, current)
 			previous = current
 		}
-		if m.state.get().Disk == diskValid {
+		if m.state.getSaved().Disk == diskValid {
 			current = m.pollPeers(m.ctx, contradictionTimeout)
 			reason = "a majority of members with valid disks is not reachable"
-			if current.count(isDiskValid)+1 >= m.quorumSize && m.markJoined() {
+			if current.countAnswers(isDiskValid)+1 >= m.quorumSize && m.markJoined() {
 				return true
 			}
 		}
 		if time.Since(start) > pollTimeout/2 && m.ctx.Err() == nil {
 			m.warnings.Do(func() {
 				m.config.Logger.Warn("cannot join the metadata group: "+reason,
-					"disk", m.state.get().Disk, "peers", m.describePoll(current))
+					"disk", m.state.getSaved().Disk, "peers", m.describePoll(current))
 			})
 		}
 		return false
@@ -111,7 +111,7 @@ func (m *Member) markJoined() bool {
 	}
 	m.state.writeMutex.Lock()
 	defer m.state.writeMutex.Unlock()
-	m.hasJoined.Store(m.ctx.Err() == nil && m.state.get().Disk == diskValid)
+	m.hasJoined.Store(m.ctx.Err() == nil && m.state.getSaved().Disk == diskValid)
 	return m.hasJoined.Load()
 }
 
@@ -126,9 +126,9 @@ func (m *Member) validateDisk(previous, current poll) string {
 	if len(current.answers) < len(m.peers) {
 		return "this member's disk is empty or stale, so every other member must be reachable"
 	}
-	isGroupEmpty := current.count(func(answer handshake) bool { return answer.Disk == diskEmpty }) == len(m.peers)
+	isGroupEmpty := current.countAnswers(func(answer handshake) bool { return answer.Disk == diskEmpty }) == len(m.peers)
 	isRepeated := maps.EqualFunc(previous.answers, current.answers, func(a, b handshake) bool { return a.Run == b.Run })
-	isRecoverable := isRepeated && current.count(hasJoined) >= m.quorumSize
+	isRecoverable := isRepeated && current.countAnswers(hasJoined) >= m.quorumSize
 	err := m.state.update(func(state *memberState) {
 		switch {
 		case state.Disk == diskEmpty && isGroupEmpty:

@@ -13,7 +13,7 @@ var errProposalOverflow = errors.New("the proposal queue is full")
 // leadership is one term in which this member leads.
 //
 // The library's VerifyLeader counts replies to heartbeats that were sent before the call, so a leader
-// that was paused can pass it after its successor's election. confirm sends its own heartbeats.
+// that was paused can pass it after its successor's election. confirmTerm sends its own heartbeats.
 type leadership struct {
 	term      uint64
 	ctx       context.Context
@@ -22,7 +22,7 @@ type leadership struct {
 
 	mutex   sync.Mutex
 	changed *sync.Cond
-	// requestCount counts the calls of confirm.
+	// requestCount counts the calls of confirmTerm.
 	requestCount uint64
 	// acknowledged holds, for each peer, requestCount as it was before the peer's last accepted
 	// heartbeat was sent.
@@ -92,8 +92,8 @@ func (l *leadership) propose(command []byte) {
 	}
 }
 
-// confirm blocks until peerCount peers have accepted a heartbeat sent after the call, or the term ends.
-func (l *leadership) confirm(peerCount int) bool {
+// confirmTerm blocks until peerCount peers have accepted a heartbeat sent after the call, or the term ends.
+func (l *leadership) confirmTerm(peerCount int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.requestCount++
@@ -113,7 +113,7 @@ func (l *leadership) confirm(peerCount int) bool {
 	return false
 }
 
-// confirmWithPeer keeps at most one heartbeat in flight, however many calls of confirm wait.
+// confirmWithPeer keeps at most one heartbeat in flight, however many calls of confirmTerm wait.
 func (i *instance) confirmWithPeer(l *leadership, peerIndex int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -134,7 +134,7 @@ func (m *Member) Propose(term uint64, command []byte) {
 // to requests sent after the call began. It returns false only if that leadership has ended.
 func (m *Member) ConfirmLeadership(term uint64) bool {
 	active := m.machine.active.Load()
-	return active != nil && active.term == term && active.confirm(m.quorumSize-1) && m.state.term.Load() == term
+	return active != nil && active.term == term && active.confirmTerm(m.quorumSize-1) && m.state.term.Load() == term
 }
 
 // GetLeader returns the name of the member that this one believes to lead, or "".

@@ -101,7 +101,7 @@ func (l streamLayer) Close() error { return nil }
 func (l streamLayer) Addr() net.Addr { return memberAddress(l.member.config.Name) }
 
 func (l streamLayer) Dial(peer raft.ServerAddress, _ time.Duration) (net.Conn, error) {
-	stream, result, err := l.member.dial(l.ctx, string(peer))
+	stream, result, err := l.member.dialPeer(l.ctx, string(peer))
 	if err == nil && !result.haveAllJoined {
 		stream.Close()
 		return nil, fmt.Errorf("member %q has not joined the group", peer)

@@ -114,7 +114,7 @@ func TestRestoredDiskIsDetectedByAPeer(t *testing.T) {
 	g.commit("second")
 	g.waitForConvergence()
 	waitUntil(t, "m2 has recorded the run of m0", func() bool {
-		return g.getProcess("m2").state.get().PeerRuns["m0"] == g.getProcess("m0").state.get().getRun()
+		return g.getProcess("m2").state.getSaved().PeerRuns["m0"] == g.getProcess("m0").state.getSaved().getRun()
 	})
 	g.kill("m2")
 	g.commit(onlyOnTwoMembers)
@@ -122,7 +122,7 @@ func TestRestoredDiskIsDetectedByAPeer(t *testing.T) {
 	g.disks["m0"].Restore(image)
 	for range 3 { // the restored disk's sequence passes the recorded one
 		g.start("m0")
-		waitUntil(t, "m0 has started a run", func() bool { return len(g.getProcess("m0").state.get().Runs) > 0 })
+		waitUntil(t, "m0 has started a run", func() bool { return len(g.getProcess("m0").state.getSaved().Runs) > 0 })
 		g.kill("m0")
 	}
 	g.start("m0", "m2")
@@ -166,7 +166,7 @@ func TestLateContradictionStopsTheMember(t *testing.T) {
 	g.start("m1")
 	<-g.getProcess("m0").Done()
 	require.ErrorContains(t, g.getProcess("m0").Err(), "took part with an old data directory")
-	require.Equal(t, diskStale, g.getProcess("m0").state.get().Disk)
+	require.Equal(t, diskStale, g.getProcess("m0").state.getSaved().Disk)
 }
 
 func TestTwoWipedMembersNeverFormAGroup(t *testing.T) {

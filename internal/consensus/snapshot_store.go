@@ -70,7 +70,7 @@ func (s *snapshotStore) getPosition() position {
 	return initialPosition
 }
 
-func (s *snapshotStore) describe(value snapshot) *raft.SnapshotMeta {
+func (s *snapshotStore) describeSnapshot(value snapshot) *raft.SnapshotMeta {
 	return &raft.SnapshotMeta{
 		Version: raft.SnapshotVersionMax, ID: snapshotFileName, Size: int64(len(value.data)),
 		Term: value.position.Term, Index: value.position.Index,
@@ -82,7 +82,7 @@ func (s *snapshotStore) List() ([]*raft.SnapshotMeta, error) {
 	if s.position.Load() == nil {
 		return nil, nil
 	}
-	return []*raft.SnapshotMeta{s.describe(snapshot{position: s.getPosition()})}, nil
+	return []*raft.SnapshotMeta{s.describeSnapshot(snapshot{position: s.getPosition()})}, nil
 }
 
 func (s *snapshotStore) Open(string) (*raft.SnapshotMeta, io.ReadCloser, error) {
@@ -91,7 +91,7 @@ func (s *snapshotStore) Open(string) (*raft.SnapshotMeta, io.ReadCloser, error) 
 		s.isUnreadable.Store(true)
 		return nil, nil, err
 	}
-	return s.describe(value), io.NopCloser(bytes.NewReader(value.data)), nil
+	return s.describeSnapshot(value), io.NopCloser(bytes.NewReader(value.data)), nil
 }
 
 func (s *snapshotStore) Create(

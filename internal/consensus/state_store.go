@@ -135,16 +135,16 @@ func canAdoptMembers(stored, configured []string) bool {
 	return !slices.ContainsFunc(stored, isRemoved) && len(stored) > len(configured)/2
 }
 
-func (s *stateStore) get() memberState { return *s.saved.Load() }
+func (s *stateStore) getSaved() memberState { return *s.saved.Load() }
 
 // update durably applies change, and stops the member if that fails. It writes nothing if change has no effect.
 func (s *stateStore) update(change func(*memberState)) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	state := s.get()
+	state := s.getSaved()
 	state.Runs, state.PeerRuns = slices.Clone(state.Runs), maps.Clone(state.PeerRuns)
 	change(&state)
-	if reflect.DeepEqual(state, s.get()) {
+	if reflect.DeepEqual(state, s.getSaved()) {
 		return nil
 	}
 	data, err := json.Marshal(state)
@@ -161,7 +161,7 @@ func (s *stateStore) update(change func(*memberState)) error {
 }
 
 func (s *stateStore) saveTerm() error {
-	if s.get().Term == s.term.Load() {
+	if s.getSaved().Term == s.term.Load() {
 		return nil
 	}
 	return s.update(func(state *memberState) { state.Term = s.term.Load() })
@@ -171,7 +171,7 @@ func (s *stateStore) GetUint64(key []byte) (uint64, error) {
 	if string(key) == currentTermKey {
 		return s.term.Load(), nil
 	}
-	return s.get().VoteTerm, nil
+	return s.getSaved().VoteTerm, nil
 }
 
 func (s *stateStore) SetUint64(key []byte, term uint64) error {
@@ -184,7 +184,7 @@ func (s *stateStore) SetUint64(key []byte, term uint64) error {
 }
 
 // Get returns the candidate that received the last vote. The library reads nil as no vote.
-func (s *stateStore) Get([]byte) ([]byte, error) { return []byte(s.get().Vote), nil }
+func (s *stateStore) Get([]byte) ([]byte, error) { return []byte(s.getSaved().Vote), nil }
 
 // Set saves a vote.
 func (s *stateStore) Set(_, candidate []byte) error {

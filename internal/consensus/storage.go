@@ -78,7 +78,7 @@ func (s storage) loadLog(logger *slog.Logger) (loss, error) {
 	base := s.snapshots.getPosition()
 	scan, err := scanFrameFile(s.log.fileSystem, logFileName)
 	switch {
-	case errors.Is(err, fs.ErrNotExist) && s.state.get().Disk == diskEmpty:
+	case errors.Is(err, fs.ErrNotExist) && s.state.getSaved().Disk == diskEmpty:
 		// The log is created before the state file, so that a missing log is always detected.
 		s.log.reset(base)
 		return loss{}, s.log.write(s.log.rewriteFile)
@@ -111,5 +111,5 @@ func (s storage) loadLog(logger *slog.Logger) (loss, error) {
 
 // isBelowFloor reports whether the log may lack an entry that this member has acknowledged.
 func (s storage) isBelowFloor() bool {
-	return comparePositions(s.log.getLast(), s.state.get().Floor) < 0
+	return comparePositions(s.log.getLast(), s.state.getSaved().Floor) < 0
 }

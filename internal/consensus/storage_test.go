@@ -97,8 +97,8 @@ func (m *storageModel) holds(expected []*raft.Log) bool {
 }
 
 func (m *storageModel) requireNoLoss(t *rapid.T) {
-	require.Equal(t, diskValid, m.state.get().Disk)
-	require.Zero(t, m.state.get().Floor)
+	require.Equal(t, diskValid, m.state.getSaved().Disk)
+	require.Zero(t, m.state.getSaved().Floor)
 }
 
 func (m *storageModel) cutPower(t *rapid.T) {
@@ -155,7 +155,7 @@ func TestDamageIsNeverTakenForTheEndOfTheLog(t *testing.T) {
 		model.disk.Crash()
 		model.corrupt(t, rapid.IntRange(2, 12).Draw(t, "sectorCount"))
 		model.reload(t)
-		state := model.state.get()
+		state := model.state.getSaved()
 		require.True(t, model.holds(model.entries) || state.Disk == diskStale || state.Floor == getLastPosition(model.entries),
 			"log ends at %v with floor %v, expected %v", model.log.getLast(), state.Floor, getLastPosition(model.entries))
 	})
@@ -174,7 +174,7 @@ func TestTermAndVoteAreDurableOnceUsed(t *testing.T) {
 	require.NoError(t, s.state.SetUint64([]byte("LastVoteTerm"), 5))
 	require.NoError(t, s.state.Set([]byte("LastVoteCand"), []byte("m1")))
 	s = restart()
-	require.Equal(t, []any{uint64(5), uint64(5), "m1"}, []any{s.state.term.Load(), s.state.get().VoteTerm, s.state.get().Vote})
+	require.Equal(t, []any{uint64(5), uint64(5), "m1"}, []any{s.state.term.Load(), s.state.getSaved().VoteTerm, s.state.getSaved().Vote})
 	require.NoError(t, s.state.SetUint64([]byte(currentTermKey), 7))
 	require.NoError(t, s.log.StoreLog(&raft.Log{Term: 6, Index: 2}))
 	require.Equal(t, uint64(7), restart().state.term.Load())

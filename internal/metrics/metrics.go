@@ -15,7 +15,7 @@ type Metric struct {
 // All lists every metric besides those of the Prometheus client's process collector.
 var All []*Metric
 
-func define(name, help string, labels ...string) *Metric {
+func defineMetric(name, help string, labels ...string) *Metric {
 	metric := &Metric{"salvor_" + name, help, labels}
 	All = append(All, metric)
 	return metric
@@ -23,34 +23,34 @@ func define(name, help string, labels ...string) *Metric {
 
 // Metrics of every process.
 var (
-	ProcessState      = define("process_state", "1 for the current state of the process.", "state")
-	CertificateExpiry = define("certificate_expiry_timestamp_seconds", "When the certificate of the process expires.")
+	ProcessState      = defineMetric("process_state", "1 for the current state of the process.", "state")
+	CertificateExpiry = defineMetric("certificate_expiry_timestamp_seconds", "When the certificate of the process expires.")
 )
 
 // Metrics of a node.
 var (
-	Lease           = define("node_lease", "1 while the node holds a lease.")
-	DiskUnusable    = define("node_disk_unusable", "1 while the disk is full or stalled.")
-	Replicas        = define("node_replicas", "Replicas that the node holds.")
-	Requests        = define("node_requests_total", "Requests answered, by status.", "status")
-	LogSyncs        = define("node_log_syncs_total", "Group commits of the log.")
-	LogSyncTime     = define("node_log_sync_seconds_total", "Time spent in group commits.")
-	NodeBytesCopied = define("node_copied_bytes_total", "Bytes received to assemble, catch up or repair replicas.")
-	TableBytes      = define("node_table_bytes", "Size of the node's tables.")
-	NodeAlarms      = define("node_alarms", "Alarms that this run of the node has raised.")
+	Lease           = defineMetric("node_lease", "1 while the node holds a lease.")
+	DiskUnusable    = defineMetric("node_disk_unusable", "1 while the disk is full or stalled.")
+	Replicas        = defineMetric("node_replicas", "Replicas that the node holds.")
+	Requests        = defineMetric("node_requests_total", "Requests answered, by status.", "status")
+	LogSyncs        = defineMetric("node_log_syncs_total", "Group commits of the log.")
+	LogSyncTime     = defineMetric("node_log_sync_seconds_total", "Time spent in group commits.")
+	NodeBytesCopied = defineMetric("node_copied_bytes_total", "Bytes received to assemble, catch up or repair replicas.")
+	TableBytes      = defineMetric("node_table_bytes", "Size of the node's tables.")
+	NodeAlarms      = defineMetric("node_alarms", "Alarms that this run of the node has raised.")
 )
 
 // Metrics of a metadata member. All but the first two come from the leader only.
 var (
-	Leader               = define("meta_leader", "1 while the member leads.")
-	AppliedIndex         = define("meta_applied_index", "Index of the last Raft entry that the member has applied.")
-	Partitions           = define("partitions", "Partitions, by state.", "state")
-	LostBlockPartitions  = define("partitions_with_lost_blocks", "Partitions that need a block that no reachable copy supplies.")
-	RecoveringPartitions = define("partitions_recovering", "Partitions that lack a primary and can progress with the live nodes.")
-	RecoveredPartitions  = define("partitions_recovered", "Partitions that this leader has reopened after a seal.")
-	Nodes                = define("nodes", "Storage nodes, by state.", "state")
-	BytesRemaining       = define("rebuild_remaining_bytes", "Table bytes that running transfers have yet to fetch.")
-	BytesCopied          = define("rebuild_copied_bytes_total", "Bytes copied by all runs that this leader has heard from.")
-	WriteLatency         = define("write_latency_p99_seconds", "Highest recent write p99 that a primary has measured.")
-	Alarms               = define("alarms", "Alarms that 'salvor status' lists.")
+	Leader               = defineMetric("meta_leader", "1 while the member leads.")
+	AppliedIndex         = defineMetric("meta_applied_index", "Index of the last Raft entry that the member has applied.")
+	Partitions           = defineMetric("partitions", "Partitions, by state.", "state")
+	LostBlockPartitions  = defineMetric("partitions_with_lost_blocks", "Partitions that need a block that no reachable copy supplies.")
+	RecoveringPartitions = defineMetric("partitions_recovering", "Partitions that lack a primary and can progress with the live nodes.")
+	RecoveredPartitions  = defineMetric("partitions_recovered", "Partitions that this leader has reopened after a seal.")
+	Nodes                = defineMetric("nodes", "Storage nodes, by state.", "state")
+	BytesRemaining       = defineMetric("rebuild_remaining_bytes", "Table bytes that running transfers have yet to fetch.")
+	BytesCopied          = defineMetric("rebuild_copied_bytes_total", "Bytes copied by all runs that this leader has heard from.")
+	WriteLatency         = defineMetric("write_latency_p99_seconds", "Highest recent write p99 that a primary has measured.")
+	Alarms               = defineMetric("alarms", "Alarms that 'salvor status' lists.")
 )

@@ -12,17 +12,17 @@ import (
 // about twice that, and with them its connections and the triples whose loss kills a partition.
 const copysetsPerNode = 12
 
-// Candidate is a node that can take a copy.
-type Candidate struct {
+// candidateNode is a node that can take a copy.
+type candidateNode struct {
 	Node proto.NodeID
 	Rack string
 	// Load is the number of copies that the node holds.
 	Load int
 }
 
-// PickTarget returns the index of the first candidate with the lowest load, among those whose rack holds
+// pickTarget returns the index of the first candidate with the lowest load, among those whose rack holds
 // the fewest of holders. It returns -1 when every candidate is a holder.
-func PickTarget(candidates []Candidate, holders []Candidate) int {
+func pickTarget(candidates []candidateNode, holders []candidateNode) int {
 	best, bestRackCount := -1, 0
 	for index, candidate := range candidates {
 		if best >= 0 && bestRackCount == 0 && candidate.Load >= candidates[best].Load {
@@ -45,17 +45,17 @@ func PickTarget(candidates []Candidate, holders []Candidate) int {
 // Place returns the nodes of each partition, the preferred primary first. racks has each node's rack, and
 // at least proto.ReplicaCount elements. The result depends on nothing else.
 func Place(racks []string, partitionCount int) [][proto.ReplicaCount]proto.NodeID {
-	candidates := make([]Candidate, len(racks))
+	candidates := make([]candidateNode, len(racks))
 	for index, rack := range racks {
-		candidates[index] = Candidate{Node: proto.NodeID(index), Rack: rack}
+		candidates[index] = candidateNode{Node: proto.NodeID(index), Rack: rack}
 	}
 	random := rand.New(rand.NewPCG(uint64(len(racks)), uint64(partitionCount)))
 	copysets := make([][proto.ReplicaCount]proto.NodeID, min(partitionCount, len(racks)*copysetsPerNode/proto.ReplicaCount))
 	for index := range copysets {
 		random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
-		var members []Candidate
+		var members []candidateNode
 		for slot := range copysets[index] {
-			target := &candidates[PickTarget(candidates, members)]
+			target := &candidates[pickTarget(candidates, members)]
 			target.Load++
 			copysets[index][slot], members = target.Node, append(members, *target)
 		}

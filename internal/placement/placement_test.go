@@ -95,20 +95,20 @@ func TestPlaceIsDeterministic(t *testing.T) {
 }
 
 func TestPickTarget(t *testing.T) {
-	holders := []Candidate{{Node: 0, Rack: "a"}, {Node: 1, Rack: "a"}, {Node: 2, Rack: "b"}}
+	holders := []candidateNode{{Node: 0, Rack: "a"}, {Node: 1, Rack: "a"}, {Node: 2, Rack: "b"}}
 	for name, test := range map[string]struct {
-		candidates    []Candidate
+		candidates    []candidateNode
 		expectedIndex int
 	}{
 		"no candidate":                  {nil, -1},
 		"only holders":                  {holders, -1},
-		"holder with a lower load":      {[]Candidate{{2, "b", 0}, {3, "a", 9}}, 1},
-		"unused rack before load":       {[]Candidate{{3, "b", 0}, {4, "c", 9}, {5, "a", 0}}, 1},
-		"least used rack before load":   {[]Candidate{{3, "a", 0}, {4, "b", 9}}, 1},
-		"lowest load in an unused rack": {[]Candidate{{3, "c", 5}, {4, "d", 4}, {5, "c", 6}}, 1},
-		"lowest load in a used rack":    {[]Candidate{{3, "b", 5}, {4, "b", 4}}, 1},
-		"first of equal candidates":     {[]Candidate{{3, "c", 5}, {4, "d", 5}}, 0},
+		"holder with a lower load":      {[]candidateNode{{2, "b", 0}, {3, "a", 9}}, 1},
+		"unused rack before load":       {[]candidateNode{{3, "b", 0}, {4, "c", 9}, {5, "a", 0}}, 1},
+		"least used rack before load":   {[]candidateNode{{3, "a", 0}, {4, "b", 9}}, 1},
+		"lowest load in an unused rack": {[]candidateNode{{3, "c", 5}, {4, "d", 4}, {5, "c", 6}}, 1},
+		"lowest load in a used rack":    {[]candidateNode{{3, "b", 5}, {4, "b", 4}}, 1},
+		"first of equal candidates":     {[]candidateNode{{3, "c", 5}, {4, "d", 5}}, 0},
 	} {
-		require.Equal(t, test.expectedIndex, PickTarget(test.candidates, holders), name)
+		require.Equal(t, test.expectedIndex, pickTarget(test.candidates, holders), name)
 	}
 }
