@@ -1,0 +1,37 @@
+# Runs on separate machines
+
+Virtual machines with real power loss (unsynced writes dropped), the fault layer off, and shared memory cleared before
+each restart. Their traffic passes through user-space tunnels that use the machines' own cores, and processors differ
+by up to a factor of two, so latencies are far above a real network's. Each is one run.
+
+## Power loss and network cuts, 15 nodes (10985b8)
+
+Three members and 15 one-core nodes, 1,800 partitions, 20,000 operations/s for 90 s. Nine nodes and the leader were cut
+off and lost power (180 partitions dead); then came a two-way cut, a one-way cut, and a power loss of every machine,
+members included, which returned in two waves. Everything recovered without an approval. The history of 1,881,009
+operations passed, with no unverified key.
+
+The median write took 33 to 45 ms. That led to pacing the group commits: unpaced, a node syncs as fast as it can at any
+load. On these machines pacing did not lower it, because the tunnels' cost is per packet.
+
+## The power event, 40 and 400 nodes (c9cade7, TLS on)
+
+Twenty-one of 40 racks lost power under skewed writes, and restarted together with a cold page cache. A separate client
+wrote to every partition each 20 ms. The figures are in `docs/performance.md`.
+
+At 40 two-core nodes the busiest were at 100% CPU, so the 400 got three cores each. There the nodes had registered
+between 0.9 and 2.3 s after their start, and the 99th percentile of partitions was writable at 2.5 s. So the time is
+mostly the start of the nodes, and not the leader. The stages were not recorded on these machines.
+
+Before the outage about 4,000 of 900,000 writes a second timed out, through a few of the 30 clients. After the recovery
+none did. The cause was not found.
+
+## Rebuild, 40 nodes (4757d2b, TLS on)
+
+Links capped at 100 Mbit/s, 44 GB of tables, 8,000 operations/s, deadline 4 min. Ten nodes lost power for good (11.2 GB
+missing, 510 partitions with one copy), and an eleventh 95 s into the rebuild. Every partition was writable after 94 s
+and healthy after 208 s; 12.7 GB moved. The history passed, and a scrub of 12.3 million blocks was clean.
+
+The controller stayed near its floor: about 75 MB/s in all, a fifth of the links. The median of the per-second write
+p99 was 32 ms paused, 54 ms until the second failure and 36 ms after it. `rebuild model` predicts 43 s for the first
+failure alone. The deadline held; the latency budget, the use of spare bandwidth and the model did not.

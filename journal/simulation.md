@@ -1,0 +1,28 @@
+# The simulation
+
+**Problem.** The interleavings that matter (a power cut between two syncs of one recovery, a deposed leader with a
+proposal in flight) are too rare on real processes, which run about four chaos drills a minute each.
+
+**Choice.** `hashicorp/raft` has its own goroutines and timers, so a seed cannot replay it. The simulation models
+consensus as one log that only the newest leader extends, and runs everything else as shipped. The Raft wiring is tested
+on real sockets, and in the chaos drills. Each schedule draws a random third of the fault kinds, so that some schedules
+are dense in one fault. A schedule costs about 25 ms of CPU.
+
+The liveness check does not call the decision under test. It excuses a dead partition only from what really happened to
+the machines, approves that loss, and then requires health, a write and a linearizable history.
+
+**What it found.**
+
+| Schedules | Fault |
+| --- | --- |
+| In the first 4,000 | An approval compared its token with evidence from before an assembler had advanced, and was refused for ever |
+| In the first 4,000 | A backup whose table writes failed never fetched a checkpoint. The primary then refused writes for lack of memory, so no log write ever exposed the failed disk. A wrong edit to the harness exposed this |
+| 2 in 480,000 | A crash between the identity write and the shared-memory mark left an intact tail unverified |
+| 1 in 480,000 | After the loss of both copies of a truncation, a damaged entry, whose digest cannot be checked, followed a void one |
+
+**What it missed.** The Spin model, the scripted incidents, the damage sweeps and the outside promise check each found
+faults that 500,000 schedules had not: a decommissioned primary that regained a lease, a primary that could not hear
+the leader, a rollback that a restarted node forgot, and full disks that stopped reads. The schedules had no
+decommission, no stalled disk, no lasting cut and no value larger than the log's reserve. The first two were added, with
+single lost messages and power cuts at the moment of an acknowledgement. `mutations.md` lists the guards whose removal
+random schedules still do not notice.
