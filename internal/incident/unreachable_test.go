@@ -85,3 +85,12 @@ func TestLateRegistrationOfADeadRunEndsNoLaterRun(t *testing.T) {
 		require.True(s.t, s.c.IsRunning())
 	})
 }
+
+func TestStopEndsDespiteAStalledDisk(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.c.StallDisk(time.Hour)
+		s.c.Stop()
+		s.waitUntil("the node has exited", func() bool { return !s.c.IsRunning() })
+		require.ErrorContains(s.t, s.c.ExitErr, "without a clean-shutdown marker")
+	})
+}

@@ -111,6 +111,11 @@ func (l *Leader) describeFinding(found *finding, historyLimit int) admin.Partiti
 		return stored.Decommissioned || decision.GetVerdict() == recovery.VerdictUnproven && !record.Sealed &&
 			!slices.Contains(record.WriteSet, proto.Member{Node: node, Generation: stored.Generation})
 	})
+	if decision.Loss == nil && len(decision.Survivors) == 0 {
+		for _, holder := range record.Copies {
+			waitingFor = append(waitingFor, holder.Node) // The partition is empty, so any of them can serve it.
+		}
+	}
 	diagnosis := DescribeDecision(record, decision, l.GetNodeName)
 	diagnosis.State, diagnosis.Reason = l.GetPartitionState(record.Partition).String(), l.explainDecision(record, decision)
 	diagnosis.WaitingFor, diagnosis.DropHistory = l.getNodeNames(waitingFor), l.getDropHistory(record.Partition, historyLimit)
@@ -177,6 +182,8 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 	case decision.Loss != nil:
 		return fmt.Sprintf("%d table blocks are intact on no reachable copy; the partition's other keys are complete",
 			len(decision.Loss.Blocks))
+	case len(decision.Survivors) == 0:
+		return "the partition is sealed empty, and none of its nodes is up"
 	case decision.Rule == recovery.RuleSeal:
 		return fmt.Sprintf("the history is sealed at decree %d, and the survivors hold all of it", point)
 	case decision.Rule == recovery.RuleAllCopies:

@@ -10,7 +10,7 @@ import (
 )
 
 // ErrNotLeader ends an operation whose leadership has ended. The operation may be repeated on the next leader.
-var ErrNotLeader = errors.New("the metadata member is not the leader")
+var ErrNotLeader = errors.New("the metadata member is not the leader, or is not ready")
 
 // ErrRolledBack refuses an operation of a service that has lost entries.
 var ErrRolledBack = errors.New("the metadata service was rolled back or lost, and decides nothing")
@@ -105,6 +105,8 @@ func (l *Leader) CheckReady(partition *proto.PartitionID) error {
 		return fmt.Errorf("%w: %s; run `salvor meta rebuild`", ErrRolledBack, l.state.Rollback)
 	case partition != nil && int(*partition) >= l.cluster.Partitions:
 		return fmt.Errorf("partition %d does not exist: the cluster has partitions 0 to %d", *partition, l.cluster.Partitions-1)
+	case !l.halted && !l.bootstrapped:
+		return fmt.Errorf("the new cluster waits up to %v for all its nodes to start: %w", bootstrapTimeout, ErrNotLeader)
 	case l.halted || !l.settled || len(l.partitions) == 0:
 		return ErrNotLeader
 	default:

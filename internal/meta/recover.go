@@ -16,6 +16,8 @@ const (
 	recoverTimeout = time.Second
 	// storeTimeout bounds how long an operator's change waits to be stored.
 	storeTimeout = 5 * time.Second
+	// maxAcceptedBlockCount keeps a record within one record of a node's log.
+	maxAcceptedBlockCount = 65536
 )
 
 // Recover permits the proven recovery of partition, or of all if that is nil, for as long as the request runs.
@@ -77,7 +79,7 @@ type approval struct {
 	refusal error
 }
 
-var errStaleToken = errors.New("the token does not match the partition's present loss report; run `salvor diagnose` again")
+var errStaleToken = errors.New("the token does not match the partition's present loss report")
 
 // findApproval returns the stored approval of token, or nil.
 func (l *Leader) findApproval(partition proto.PartitionID, token string) *Event {
@@ -111,6 +113,8 @@ func (l *Leader) Approve(partition proto.PartitionID, token, operator string, do
 			refuse(fmt.Errorf("the nodes %v sent no evidence: %w", l.getNodeNames(silent), ErrNotLeader))
 		case loss.Token != token:
 			refuse(errStaleToken)
+		case len(findings[0].record.AcceptedBlocks)+len(loss.Blocks) > maxAcceptedBlockCount:
+			refuse(fmt.Errorf("a partition can have at most %d approved lost blocks", maxAcceptedBlockCount))
 		default:
 			pending := &approval{token: token, operator: operator, surveyed: findings[0]}
 			state.approval = pending
@@ -177,6 +181,9 @@ func (l *Leader) planApproval(record *proto.Record) {
 // acceptBlocks returns record's accepted blocks and blocks, sorted.
 func acceptBlocks(record *proto.Record, blocks []proto.LostBlock) []proto.LostBlock {
 	accepted := slices.Concat(record.AcceptedBlocks, blocks)
+	for index := range accepted {
+		accepted[index].Keys = proto.KeyRange{} // The history keeps them. The record must fit in a log record.
+	}
 	slices.SortFunc(accepted, proto.LostBlock.Compare)
 	return accepted
 }

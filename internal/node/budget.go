@@ -53,9 +53,13 @@ func (n *Node) shareLatency(partition proto.PartitionID, latency time.Duration) 
 
 func (n *Node) newRebuildReport(now time.Duration) *proto.RebuildReport {
 	state, tables := &n.budget, n.env.Tables.GetStats()
+	rate := state.rate
+	if rate > 0 && state.assigned.FixedRate == 0 {
+		rate = max(rate, state.assigned.Floor) // A probe's pause would otherwise multiply the estimated time.
+	}
 	report := &proto.RebuildReport{
 		Copies: n.env.Tables.ListCopies(), BytesReceived: tables.RebuildBytesReceived, BytesSent: tables.RebuildBytesSent,
-		Rate: state.rate, LiveP99: int64(state.controller.GetP99()), InConflict: state.controller.IsInConflict(),
+		Rate: rate, LiveP99: int64(state.controller.GetP99()), InConflict: state.controller.IsInConflict(),
 	}
 	if now >= state.measureAt {
 		state.measureAt, report.Sizes = now+measureInterval, n.collectSizes()

@@ -1,9 +1,16 @@
 package node
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
-// drainTimeout bounds how long a stopping node waits for its pending requests.
-const drainTimeout = 250 * time.Millisecond
+const (
+	// drainTimeout bounds how long a stopping node waits for its pending requests.
+	drainTimeout = 250 * time.Millisecond
+	// markerTimeout bounds how long it then waits for its disk.
+	markerTimeout = 10 * time.Second
+)
 
 // Stop begins a clean shutdown, which ends with Driver.Exit. The node refuses new requests, answers the
 // pending ones, gives up its lease, and stores a marker that verifies the end of its log.
@@ -16,6 +23,9 @@ func (n *Node) Stop() {
 func (n *Node) advanceStop() {
 	state := &n.identity
 	switch {
+	case n.stopDeadline != 0 && n.driver.Now() > n.stopDeadline+markerTimeout:
+		n.exitRun(errors.New("the disk is full or stalled, so the node stops without a clean-shutdown marker"))
+		return
 	case n.stopDeadline == 0 || state.phase == phaseLeft || state.writing:
 		return
 	case state.phase < phaseRegistering:

@@ -8,10 +8,15 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/table"
 	"github.com/pinecrest-freight/salvor/internal/transfer"
+	"github.com/pinecrest-freight/salvor/internal/wal"
 )
 
-// jobRetryInterval is the pause after a failed flush or compaction.
-const jobRetryInterval = time.Second
+const (
+	// jobRetryInterval is the pause after a failed flush or compaction.
+	jobRetryInterval = time.Second
+	// maxManifestSize leaves room in a log record for the rest of a state or an entry.
+	maxManifestSize = wal.MaxRecordLength * 3 / 4
+)
 
 // tableJob is a flush or a compaction. Its output is offered to the followers, and then installed.
 type tableJob struct {
@@ -134,14 +139,21 @@ func (r *Replica) isFetchedByAll(job *tableJob) bool {
 	})
 }
 
-// installManifest appends the install entry of manifest, unless the decree limit is reached.
+// installManifest appends the install entry of manifest, or refuses one that no log record can hold. It
+// returns false if the caller must try again, because the decree limit is reached.
 func (r *Replica) installManifest(manifest *proto.Manifest) bool {
 	defer r.maybeRequestLimit()
 	if !r.canAssignDecree() {
 		return false
 	}
 	state := &r.primary.checkpoints
-	state.installDecree = r.assignDecree(proto.Entry{Kind: proto.EntryInstall, Key: proto.Append(nil, manifest)})
+	encoded := proto.Append(nil, manifest)
+	if len(encoded) > maxManifestSize {
+		r.env.ReportError(r.partition, fmt.Errorf("a manifest of %d bytes exceeds the limit of %d", len(encoded), maxManifestSize))
+		state.retryAt = r.env.Now() + jobRetryInterval
+		return true
+	}
+	state.installDecree = r.assignDecree(proto.Entry{Kind: proto.EntryInstall, Key: encoded})
 	state.mayNeedCompaction = true
 	return true
 }

@@ -34,6 +34,18 @@ type readQueue struct {
 	// check is the newest check number that has been sent.
 	check       uint64
 	unconfirmed []unconfirmedRead
+	// valueSize is the size of the values in unconfirmed.
+	valueSize int
+}
+
+// maxUnconfirmedSize is the valueSize at which a primary refuses further reads.
+const maxUnconfirmedSize = 2 << 20
+
+func (q *readQueue) takeFirst() unconfirmedRead {
+	first := q.unconfirmed[0]
+	q.unconfirmed[0] = unconfirmedRead{}
+	q.unconfirmed, q.valueSize = q.unconfirmed[1:], q.valueSize-len(first.response.Value)
+	return first
 }
 
 // startCheck takes a new check number if a read needs one.
@@ -99,8 +111,11 @@ func (r *Replica) finishRead(caller Caller, ballot proto.Ballot, response proto.
 		r.env.Respond(caller, response)
 	case r.primary == nil:
 		r.refuseRequest(caller, proto.StatusTryAgain, "the lone reader has no lease")
+	case r.primary.reads.valueSize >= maxUnconfirmedSize:
+		r.refuseRequest(caller, proto.StatusTryAgain, "the primary has no lease, and too many reads await its backups")
 	default:
 		reads := &r.primary.reads
+		reads.valueSize += len(response.Value)
 		reads.unconfirmed = append(reads.unconfirmed, unconfirmedRead{caller, response, reads.check + 1, r.env.Now()})
 		r.env.ScheduleFlush(r)
 	}
@@ -119,8 +134,8 @@ func (r *Replica) releaseReads() {
 		}
 	}
 	for len(reads.unconfirmed) > 0 && reads.unconfirmed[0].check <= confirmed {
-		r.env.Respond(reads.unconfirmed[0].caller, reads.unconfirmed[0].response)
-		reads.unconfirmed = reads.unconfirmed[1:]
+		read := reads.takeFirst()
+		r.env.Respond(read.caller, read.response)
 	}
 }
 

@@ -174,7 +174,6 @@ func (r *Replica) expireRequests(now time.Duration) {
 		writes.blocked = writes.blocked[1:]
 	}
 	for len(reads.unconfirmed) > 0 && now-reads.unconfirmed[0].since > requestTimeout {
-		r.refuseRequest(reads.unconfirmed[0].caller, proto.StatusTryAgain, "the primary has no lease and cannot reach its backups")
-		reads.unconfirmed = reads.unconfirmed[1:]
+		r.refuseRequest(reads.takeFirst().caller, proto.StatusTryAgain, "the primary has no lease and cannot reach its backups")
 	}
 }

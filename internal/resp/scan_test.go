@@ -35,6 +35,21 @@ func TestScanReturnsEachMatchingKeyOnce(t *testing.T) {
 	}
 }
 
+func TestScanResumesAfterAKeyOfTheMaximumSize(t *testing.T) {
+	client, ctx := startServer(t, routertest.Start(t, 1), defaultLimits).newRedisClient(), t.Context()
+	var expected, actual []string
+	for index := range 20 {
+		expected = append(expected, fmt.Sprintf("%04096d", index))
+		require.NoError(t, client.Set(ctx, expected[index], "", 0).Err())
+	}
+	for cursor, isFirst := uint64(0), true; isFirst || cursor != 0; isFirst = false {
+		keys, next, err := client.Scan(ctx, cursor, "", 1).Result()
+		require.NoError(t, err)
+		actual, cursor = append(actual, keys...), next
+	}
+	require.Equal(t, expected, actual)
+}
+
 func TestScanSeesEarlierWritesAndCrossesEmptyPartitions(t *testing.T) {
 	client := startServer(t, routertest.Start(t, 2000), defaultLimits).dialServer()
 	client.sendInput("SET key value\nSCAN 0\nDEL key\nSCAN 0\n")

@@ -102,11 +102,11 @@ func (r *Router) WaitForRoutes(ctx context.Context) error {
 // Submit starts request, and never blocks. It either returns an error, or calls callback exactly once
 // from another goroutine. Pending requests have no order among them.
 func (r *Router) Submit(request Request, callback Callback) (*Call, error) {
-	if err := CheckSizes(request.Key, request.Value); err != nil {
-		return nil, err
-	}
 	partition := request.scanPartition
-	if request.Operation != proto.OperationScan {
+	if request.Operation != proto.OperationScan { // A scan resumes at a key that may be one byte over the limit.
+		if err := CheckSizes(request.Key, request.Value); err != nil {
+			return nil, err
+		}
 		partition = proto.PartitionForKey(request.Key, r.cluster.Partitions)
 	}
 	now := r.readClock()

@@ -22,6 +22,7 @@ var (
 	causeNoWitness     = Cause{"no_witness", recovery.VerdictUnproven, "only stale or wiped copies are reachable"}
 	causeLoneWitness   = Cause{"lone_witness", recovery.VerdictUnproven, "one current copy is up, and it lost power; a second proves it"}
 	causeNoCopy        = Cause{"no_copy", recovery.VerdictUnproven, "no copy is reachable"}
+	causeEmptyNoCopy   = Cause{"empty_no_copy", recovery.VerdictProven, "the partition is empty, and none of its nodes is up"}
 	causeAwaitsRecover = Cause{"awaits_recover", recovery.VerdictProven, "nothing is lost; `salvor recover` returns them to service"}
 	causeFailingOver   = Cause{"failing_over", recovery.VerdictProven, "nothing is lost; failing over, which needs no action"}
 )
@@ -29,7 +30,7 @@ var (
 // causesBySeverity is the order of a summary's causes.
 var causesBySeverity = []Cause{
 	causeLostBlock, causeDamagedEntry, causeShortLog, causeMissingCopy, causeNoWitness, causeLoneWitness, causeNoCopy,
-	causeAwaitsRecover, causeFailingOver,
+	causeEmptyNoCopy, causeAwaitsRecover, causeFailingOver,
 }
 
 // classifyPartition returns a partition's cause, and how many nodes of its WaitingFor must return to remove
@@ -43,6 +44,8 @@ func classifyPartition(partition *admin.PartitionDiagnosis, isRecoveryManual boo
 	}
 	hasVerifiedWitness := slices.ContainsFunc(partition.Survivors, func(s admin.Survivor) bool { return s.Witness && s.TailVerified })
 	switch {
+	case partition.Loss == nil && len(partition.Survivors) == 0 && len(partition.WaitingFor) > 0:
+		return causeEmptyNoCopy, 1
 	case partition.Loss == nil && isRecoveryManual:
 		return causeAwaitsRecover, 0
 	case partition.Loss == nil:
