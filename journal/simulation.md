@@ -26,3 +26,8 @@ the leader, a rollback that a restarted node forgot, and full disks that stopped
 decommission, no stalled disk, no lasting cut and no value larger than the log's reserve. The first two were added, with
 single lost messages and power cuts at the moment of an acknowledgement. `mutations.md` lists the guards whose removal
 random schedules still do not notice.
+
+**The first million.** Three of 1,000,000 schedules, on the otherwise finished code, ended with a `DAMAGED` read that no
+diagnosis had announced. A table had the same bad block on both members of the write set. The third replica returned
+with those writes intact in its log, fetched the table without the block, switched to it, and dropped the only whole
+copy. A replica now keeps its own checkpoint in that case, asks for the primary role, and builds the next one.

@@ -90,6 +90,8 @@ type partitionState struct {
 	proven   bool
 	// avoidPrimary is the run that asked to drop all its backups, so the fault may be its own.
 	avoidPrimary proto.RunID
+	// preferPrimary is the run that has the only copy without a lost block.
+	preferPrimary proto.RunID
 	// lostBlocksUntil is when the last report of lost blocks expires.
 	lostBlocksUntil time.Duration
 	approval        *approval

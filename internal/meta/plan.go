@@ -29,7 +29,7 @@ func (l *Leader) handleChangeRequest(session *session, request proto.ChangeReque
 	case proto.ChangeLostBlocks:
 		state.lostBlocksUntil = l.now + l.cluster.Settings.Lease
 		return
-	case proto.ChangeAssembled, proto.ChangeDeleted:
+	case proto.ChangeAssembled, proto.ChangeDeleted, proto.ChangeWholeCopy:
 		request.Node = session.node
 	case proto.ChangeNoRole, proto.ChangeLimit:
 		request.Node, request.Since = session.node, sender.Since

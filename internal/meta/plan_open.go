@@ -33,6 +33,7 @@ func (l *Leader) planOpen(record *proto.Record) {
 			healthy = append(healthy, holder)
 		}
 	}
+	wholeIndex := slices.IndexFunc(healthy, func(backup *proto.Copy) bool { return state.findRequest(proto.ChangeWholeCopy, backup) != nil })
 	cause, _ := l.findFailure(state, primary)
 	switch {
 	case cause != "":
@@ -50,6 +51,9 @@ func (l *Leader) planOpen(record *proto.Record) {
 		if l.haveOutlived(record.Partition, append(healthy, primary), failedAt) {
 			l.dropBackups(record, failed, "the backup "+reason)
 		}
+	case wholeIndex >= 0:
+		state.preferPrimary = healthy[wholeIndex].Run
+		l.planRecovery(record, "a backup holds the writes of a lost table block")
 	default:
 		l.planMaintenance(record, primary)
 	}

@@ -88,6 +88,8 @@ func (l *Leader) planSealed(record *proto.Record) {
 func (l *Leader) rankPrimary(state *partitionState, holder *proto.Copy) int {
 	isSuspected := holder.Run == state.avoidPrimary && holder.Role != proto.RoleReader
 	switch {
+	case holder.Run == state.preferPrimary:
+		return -1
 	case isSuspected || l.state.GetNode(holder.Node).Decommissioned || l.isDraining(holder.Node):
 		return 2
 	case holder.Role == proto.RoleReader:
@@ -144,6 +146,7 @@ func (l *Leader) proposeOpen(record *proto.Record, writable []*proto.Copy) {
 	}
 	next.Sealed, next.Ballot, next.LeaseHolders = false, l.issueBallot(record), nil
 	next.DecreeLimit = max(record.LastSeal().Position.Decree, record.LostThrough) + proto.MinDecreeLead
-	state.proven, state.provenBy, state.avoidPrimary, state.stages.assembledAt = false, nil, 0, l.now
+	state.proven, state.provenBy, state.stages.assembledAt = false, nil, l.now
+	state.avoidPrimary, state.preferPrimary = 0, 0
 	l.proposeRecord(next, &Event{Kind: EventOpen, Reason: "the write set holds the sealed position"})
 }

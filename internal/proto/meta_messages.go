@@ -112,6 +112,8 @@ const (
 	ChangeDeleted
 	// ChangeLostBlocks reports that the sender needs a table block that no reachable copy supplies.
 	ChangeLostBlocks
+	// ChangeWholeCopy asks for the primary role, because the sender can rebuild tables that have a lost block.
+	ChangeWholeCopy
 )
 
 // ChangeRequest is a replica's request about its record. It is repeated until the record reflects it.

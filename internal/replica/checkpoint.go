@@ -112,6 +112,8 @@ func (r *Replica) advanceCheckpoints() {
 		if !applies || r.installManifest(manifest) {
 			state.compaction = nil
 		}
+	case r.tables.isHoldingBack && r.env.Now() >= state.retryAt:
+		r.startFlush()
 	case (state.requested || state.mayNeedCompaction || len(r.record.AcceptedBlocks) > 0) && r.env.Now() >= state.retryAt:
 		if state.mayNeedCompaction && state.compaction == nil && transfer.NeedsCompaction(r.log.manifest) {
 			r.startCompaction()

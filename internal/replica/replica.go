@@ -294,6 +294,8 @@ func (r *Replica) AppendChanges(changes []proto.ChangeRequest) []proto.ChangeReq
 		r.listPrimaryChanges(add)
 	case r.assembly != nil && r.assembly.complete && r.assembly.reportLSN == 0 && r.grant.Role == proto.RoleAssembler:
 		add(proto.ChangeRequest{Kind: proto.ChangeAssembled, Since: r.grant.Since})
+	case r.grant.Role == proto.RoleBackup && r.tables.isHoldingBack:
+		add(proto.ChangeRequest{Kind: proto.ChangeWholeCopy, Since: r.grant.Since})
 	case r.grant.Role == proto.RoleRetired:
 		add(proto.ChangeRequest{Kind: proto.ChangeDeleted, Since: r.grant.Since})
 	case r.grant.Role == proto.RoleNone && r.getRecordedGrant().Role != proto.RoleNone:

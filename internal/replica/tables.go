@@ -35,6 +35,9 @@ type tableState struct {
 	installs []install
 	// installing fetches the tables of the newest committed install.
 	installing *tableFetch
+	// isHoldingBack is set while those tables have a lost block and the replica's own data has none. It then has
+	// the only whole copy, and must build the next checkpoint.
+	isHoldingBack bool
 	// checkpoint fetches another copy's checkpoint, to replace entries that no copy has any more.
 	checkpoint *tableFetch
 	offers     []*tableFetch
@@ -158,6 +161,7 @@ func (r *Replica) dropInstallsAfter(keep proto.Decree) {
 // applyInstalls switches to the manifest of the newest committed install entry, once its tables are here.
 func (r *Replica) applyInstalls() {
 	state := &r.tables
+	state.isHoldingBack = false
 	count := 0
 	for count < len(state.installs) && state.installs[count].decree <= r.committed {
 		count++
@@ -174,6 +178,8 @@ func (r *Replica) applyInstalls() {
 	switch {
 	case manifest.Position.Decree < r.log.getBase() || isSameManifest(manifest, r.log.manifest):
 		state.installs = state.installs[1:]
+	case r.env.Tables.HasFiles(r.partition, manifest) && r.addsLostBlocks(manifest) && len(r.getLostBlocks()) == 0:
+		state.isHoldingBack = true
 	case r.env.Tables.HasFiles(r.partition, manifest):
 		state.installs = state.installs[1:]
 		r.switchManifest(manifest)
