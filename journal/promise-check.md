@@ -31,13 +31,16 @@ go test ./test/promises -duration 2m -run 'TestPromises/auto/lost_blocks' -seed 
 | Bad sectors, failed and full disks | Service returns without an approval, `scrub` exits with 0, and full disks still serve reads |
 | `SCAN` | On the idle cluster it returns exactly the keys that `GET` finds |
 | `--json`, state names | Each command prints one JSON document, and the states follow the faults |
+| Unreadable quarantine item | `scrub` exits with 3 and names it, and with 0 after its file is removed |
+| `drain` | In a rolling restart of all nodes, only requests through the stopped node fail |
+| `decommission` | Not every partition is healthy while the node is a replica. A rebuild at 20 kB/s survives a power cut, and the node's disk is then wiped without a loss |
 
-Not checked: P7, `ok-to-stop`, `drain`, `rebuild`, TLS, the Go client, `--trust-fsync`, `--restored`, clock jumps, and
-the memory and connection limits of RESP.
+Not checked: P7, `ok-to-stop`, the rebuild's rate and deadline, TLS, the Go client, `--trust-fsync`, `--restored`, clock
+jumps, and the memory and connection limits of RESP.
 
 ## Method
 
-Each of 21 scenarios runs in auto and in manual mode, on a fresh cluster of 8 nodes, 4 racks and 24 partitions, with a
+Each of 24 scenarios runs in auto and in manual mode, on a fresh cluster of 8 nodes, 4 racks and 24 partitions, with a
 6 s isolation timeout and a 512 KiB memory table. Ten connections per node send pipelines of one to five commands on
 Zipf-distributed keys, at most about 3,400 operations per second in all. The load is closed-loop; half of the
 connections time out after 1 s, so that requests keep arriving at a blocked node. The seed selects the faults, but not
@@ -45,7 +48,7 @@ their timing.
 
 Porcupine's search is exponential in the concurrent writes of one key, and a failover blocks dozens on the hottest
 key. Those keys therefore use the zone test of Gibbons and Korach. A unit test compares it with Porcupine on 5,000
-random histories, and 22 doctored records each have to produce their violation.
+random histories, and 27 doctored records each have to produce their violation.
 
 ## Counts
 
@@ -68,3 +71,31 @@ Three runs failed because the test was wrong:
 - `lone_reader`, once: it required two returning witnesses to reopen a partition whose lone reader is cut off. The
   seal ended with an entry that only the reader held, so the refusal was correct. The scenario now accepts exactly
   that diagnosis.
+
+## Second check
+
+One pass of the first 21 scenarios on commit 61179cf, with seed 331483677, ran 42 clusters and recorded 1,769,450
+operations: 1,636,963 successes, 113,166 refusals, 367 `UNKNOWN` and 18,954 without a reply. It covered 164
+approvals, 7,119 observations of seals, and 2,437 operations in intervals that forbid success. It found no
+lost write and no wrong answer. The scenarios of the first two defects passed in both modes. The third defect did not
+occur at random, so `unreadable_quarantine` now causes it, and passes. New and changed scenarios ran another 24
+clusters and 950,780 operations on the same commit.
+
+One run of the pass failed, because the checker was wrong. In `random_destruction`, a key lost its block with an
+approval, was written at decree 925, and lost that write with a second approval of decrees 919 to 1853. It correctly
+read as absent again, but the checker excused absence only until the next acknowledged write. It now excuses it again
+once an approval has discarded every such write. The same record passes, and five doctored records, such as an absent
+key between the write and its loss, do not.
+
+The new `paced_decommission` found one defect, in 4 of 4 runs. The deployment guide said to stop a decommissioned node
+once `status` shows every partition healthy. A live decommissioned node still counts as a replica, so `status` showed
+24 of 24 healthy before any copy had moved. By hand, with the three replicas of one partition decommissioned, that
+procedure left 1 partition dead, 2 read-only and 15 degraded.
+
+Review of earlier corrections:
+
+| Correction | Result |
+| --- | --- |
+| `lost_blocks`: field names | As strict. A renamed field would have decoded as an unbounded range, so the scenario now requires a bounded one. These small tables often have one block, whose range covers almost all keys of the partition |
+| `lone_reader`: a seal that needs the reader | Weaker: it also accepted two witnesses that had lost an acknowledged write. Their best copy must now reach the last receipt |
+| Incident 22: one lease of idle time before the fault | As strict; no assertion changed. Without it, seed 44 fails the precondition that the frame is written. With it, 100 seeds pass |

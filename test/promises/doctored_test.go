@@ -112,3 +112,41 @@ func TestZonesAgreeWithPorcupine(t *testing.T) {
 	}
 	require.Greater(t, min(verdictCounts[0], verdictCounts[1]), 500)
 }
+
+// TestCheckerBoundsBlockLoss approves the loss of the block of a key, and then the loss of the key's next write.
+func TestCheckerBoundsBlockLoss(t *testing.T) {
+	for _, test := range []struct {
+		name    string
+		isValid bool
+		modify  func(approvals []approval, operations []operation)
+	}{
+		{"absent after each approval", true, func([]approval, []operation) {}},
+		{"absent before the approval", false, func(a []approval, _ []operation) { a[0].Call, a[0].Return = 17, 19 }},
+		{"key below the range", false, func(a []approval, _ []operation) { a[0].Loss.KeyRanges[0].Start = "l" }},
+		{"key above the range", false, func(a []approval, _ []operation) { a[0].Loss.KeyRanges[0].End = "j" }},
+		{"absent between the write and its loss", false, func(_ []approval, o []operation) { o[3].Value = "" }},
+		{"write outside the second loss", false, func(a []approval, _ []operation) { a[1].Loss.FirstDecree = 3 }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			operations := []operation{
+				{Command: "PUT", Value: "a", Receipt: &receipt{0, 1, 1}},
+				{Command: "GET"},
+				{Command: "PUT", Value: "b", Receipt: &receipt{0, 1, 2}},
+				{Command: "GET", Value: "b"},
+				{Command: "GET"},
+			}
+			for index := range operations {
+				op := &operations[index]
+				op.Key, op.Pipeline, op.Outcome = "key", int64(index), succeeded
+				op.Call, op.Return = time.Duration(10*index+1), time.Duration(10*index+5)
+			}
+			approvals := []approval{
+				{Call: 7, Return: 9, Loss: lossReport{KeyRanges: []keyRange{{"a", "z"}}}},
+				{Call: 37, Return: 39, Loss: lossReport{FirstDecree: 2, LastDecree: 100}},
+			}
+			test.modify(approvals, operations)
+			violations := checkKey(operations, approvals)
+			require.Equal(t, test.isValid, len(violations) == 0, "%+v", violations)
+		})
+	}
+}

@@ -37,23 +37,24 @@ func checkKey(operations []operation, approvals []approval) []violation {
 				return append(violations, newViolation("discarded_write_served", approved, writes[read.Value], read))
 			}
 		}
-		operations = removeApprovedLoss(operations, approved)
+		operations = removeApprovedLoss(operations, approved, approvals)
 	}
 	return slices.Concat(violations, checkRegister(operations), checkPipelines(operations), checkDecreeOrder(operations))
 }
 
-func removeApprovedLoss(operations []operation, approved approval) []operation {
-	writes, readAfterApproval, rewriteTime := indexWrites(operations), map[string]bool{}, infiniteTime
+func removeApprovedLoss(operations []operation, approved approval, approvals []approval) []operation {
+	writes, readAfterApproval := indexWrites(operations), map[string]bool{}
+	var rewrites []operation
 	for _, op := range operations {
 		if op.isRead() && op.Return > approved.Call {
 			readAfterApproval[op.Value] = true
 		} else if !op.isRead() && op.Outcome == succeeded && op.Call > approved.Return {
-			rewriteTime = min(rewriteTime, op.Return)
+			rewrites = append(rewrites, op)
 		}
 	}
 	return filterOperations(operations, func(op operation) bool {
 		if op.isRead() && op.Value == "" { // A key of a lost block reads as absent until it is written again.
-			return op.Return < approved.Call || op.Call > rewriteTime ||
+			return op.Return < approved.Call || followsRetainedWrite(op, rewrites, approvals) ||
 				!slices.ContainsFunc(approved.Loss.KeyRanges, func(keys keyRange) bool {
 					return keys.Start <= op.Key && (keys.End == "" || op.Key <= keys.End)
 				})
@@ -61,6 +62,14 @@ func removeApprovedLoss(operations []operation, approved approval) []operation {
 		write := writes[op.Value] // A write with an unknown outcome has no receipt, so it may be in the range.
 		possiblyLost := write.Outcome == unknown && write.Call < approved.Return && !readAfterApproval[op.Value]
 		return !approved.coversWrite(write) && !possiblyLost
+	})
+}
+
+// followsRetainedWrite reports whether one of writes returned before read, and no approval had discarded it by then.
+func followsRetainedWrite(read operation, writes []operation, approvals []approval) bool {
+	return slices.ContainsFunc(writes, func(write operation) bool {
+		return write.Return < read.Call &&
+			!slices.ContainsFunc(approvals, func(a approval) bool { return a.Call <= read.Return && a.coversWrite(write) })
 	})
 }
 

@@ -54,6 +54,9 @@ var scenarios = []scenario{
 	{name: "false_witnesses", run: runFalseWitnesses},
 	{name: "lone_reader", run: runLoneReader},
 	{name: "isolation_timeout", run: runIsolationTimeout},
+	{name: "unreadable_quarantine", run: runUnreadableQuarantine, receiptsOnly: true},
+	{name: "rolling_restart", run: runRollingRestart},
+	{name: "paced_decommission", run: runPacedDecommission},
 }
 
 func TestPromises(t *testing.T) {

@@ -129,9 +129,21 @@ func runLoneReader(c *cluster) {
 		}
 		diagnosed := c.getPartitions("diagnose", "--partition", fmt.Sprint(id))
 		return len(diagnosed) == 1 && diagnosed[0].Loss != nil && diagnosed[0].Loss.LastDecreeSource == "seal" &&
-			len(diagnosed[0].Survivors) == 2 && slices.Equal(diagnosed[0].WaitingFor, replicas[:1]), diagnosed
+			len(diagnosed[0].Survivors) == 2 && slices.Equal(diagnosed[0].WaitingFor, replicas[:1]) &&
+			diagnosed[0].Loss.BestCopy.Decree >= c.getLastAcknowledgedDecree(id), diagnosed
 	})
 	c.executeOnKeys(replicas[0], "GET", c.getKeys(id)[:20])
+}
+
+func (c *cluster) getLastAcknowledgedDecree(id uint64) (decree uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, op := range c.record.Operations {
+		if op.Receipt != nil && op.Receipt.Partition == id {
+			decree = max(decree, op.Receipt.Decree)
+		}
+	}
+	return decree
 }
 
 func runApprovedLoss(c *cluster) {
@@ -222,4 +234,8 @@ func runLostBlocks(c *cluster) {
 	c.executeOnKeys(c.chooseNode(), "GET", c.getKeys())
 	c.requireExitCode(3, nil, "scrub", "--wait", "1m")
 	c.approveAllLosses()
+	// With other JSON field names, each range would decode as unbounded, and would excuse any absent key.
+	assert.True(c.t, slices.ContainsFunc(c.record.Approvals, func(approved approval) bool {
+		return slices.ContainsFunc(approved.Loss.KeyRanges, func(keys keyRange) bool { return keys.Start != "" && keys.End != "" })
+	}), "no approved key range has both start and end")
 }

@@ -1,0 +1,62 @@
+package promises
+
+import (
+	"slices"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// runRollingRestart drains and restarts every node without waiting for its catch-up. Only drain keeps the partitions
+// writable, so no request through another node may be refused or fail.
+func runRollingRestart(c *cluster) {
+	start := c.getTime()
+	outages := map[string]refusalWindow{}
+	for _, index := range c.random.Perm(nodeCount) {
+		node := c.nodes[index]
+		c.requireExitCode(0, nil, "drain", node, "--wait", "1m")
+		stopTime := c.getTime()
+		c.runLocal(c.chooseOne("stop", "kill"), node)
+		c.runLoadFor(100, 600)
+		c.runLocal("start", node)
+		outages[node] = refusalWindow{From: stopTime, To: c.getTime()}
+	}
+	c.waitUntilHealthy()
+	c.runLoadFor(1000, 1000)
+	c.stopLoad()
+	failures := filterOperations(c.record.Operations, func(op operation) bool {
+		outage := outages[op.Node]
+		overlapsOutage := op.Return > outage.From && op.Call < outage.To
+		return op.Call > start && op.Outcome != succeeded && !overlapsOutage
+	})
+	assert.Empty(c.t, failures[:min(len(failures), 4)], "of %d failures outside the outage of the client's node", len(failures))
+}
+
+// runPacedDecommission decommissions a node, and interrupts the paced rebuild with a power cut. Afterwards, the
+// remaining nodes must hold three copies of every partition without the disk of the decommissioned node.
+func runPacedDecommission(c *cluster) {
+	c.requireExitCode(0, nil, "checkpoint")
+	c.requireExitCode(0, nil, "rebuild", "set", "--rate", "20KB/s")
+	_, replicas := c.choosePartition()
+	node := replicas[0]
+	remainingNodes := c.getOtherNodes(node)
+	c.requireExitCode(0, nil, "rebuild", "pause")
+	c.requireExitCode(0, nil, "decommission", node)
+	c.runLoadFor(1000, 1000)
+	c.requireSuccess("PUT", c.getKeys(), remainingNodes...)
+	// The documented procedure stops the node as soon as every partition is healthy.
+	assert.Less(c.t, c.getStatus().Partitions["healthy"], partitionCount, "healthy partitions while %s is still a replica", node)
+	c.requireExitCode(0, nil, "rebuild", "resume")
+	c.runLoadFor(300, 800)
+	c.runCommand(nil, "rebuild", "status")
+	c.runLocal("power-cut --torn", c.chooseOne(remainingNodes...), c.getStatus().Leader)
+	c.runLocal("start all")
+	c.waitUntilHealthy()
+	for id := range uint64(partitionCount) {
+		c.waitForPartition(id, "is healthy without "+node, func(partition partitionOutput) bool {
+			return partition.State == "healthy" && !slices.Contains(partition.Replicas, node)
+		})
+	}
+	c.runLocal("kill", node)
+	c.runLocal("wipe", node)
+	c.nodes = remainingNodes
+}
