@@ -30,4 +30,5 @@ random schedules still do not notice.
 **The first million.** Three of 1,000,000 schedules, on the otherwise finished code, ended with a `DAMAGED` read that no
 diagnosis had announced. A table had the same bad block on both members of the write set. The third replica returned
 with those writes intact in its log, fetched the table without the block, switched to it, and dropped the only whole
-copy. A replica now keeps its own checkpoint in that case, asks for the primary role, and builds the next one.
+copy. A replica now keeps its own checkpoint in that case, asks for the primary role, and builds the next one. The
+first fix failed 6 of the same million: a primary that then found a lost block of its own gave way to the damaged table.

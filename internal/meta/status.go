@@ -18,7 +18,8 @@ func (l *Leader) GetPartitionState(partition proto.PartitionID) proto.PartitionS
 	}
 	memberCount := 0
 	for index := range record.Copies {
-		if holder := &record.Copies[index]; holder.Role.IsMember() && l.holdsRole(holder) {
+		// A decommissioned node may be stopped at any time, so it does not count even while it serves.
+		if holder := &record.Copies[index]; holder.Role.IsMember() && l.holdsRole(holder) && !l.state.GetNode(holder.Node).Decommissioned {
 			memberCount++
 		}
 	}

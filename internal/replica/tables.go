@@ -35,8 +35,8 @@ type tableState struct {
 	installs []install
 	// installing fetches the tables of the newest committed install.
 	installing *tableFetch
-	// isHoldingBack is set while those tables have a lost block and the replica's own data has none. It then has
-	// the only whole copy, and must build the next checkpoint.
+	// isHoldingBack is set while those tables have a lost block that the replica's own data covers. It then
+	// builds the next checkpoint. A backup with lost blocks of its own does not hold back, so two never take turns.
 	isHoldingBack bool
 	// checkpoint fetches another copy's checkpoint, to replace entries that no copy has any more.
 	checkpoint *tableFetch
@@ -178,7 +178,7 @@ func (r *Replica) applyInstalls() {
 	switch {
 	case manifest.Position.Decree < r.log.getBase() || isSameManifest(manifest, r.log.manifest):
 		state.installs = state.installs[1:]
-	case r.env.Tables.HasFiles(r.partition, manifest) && r.addsLostBlocks(manifest) && len(r.getLostBlocks()) == 0:
+	case r.env.Tables.HasFiles(r.partition, manifest) && r.addsLostBlocks(manifest) && (r.primary != nil || len(r.getLostBlocks()) == 0):
 		state.isHoldingBack = true
 	case r.env.Tables.HasFiles(r.partition, manifest):
 		state.installs = state.installs[1:]
