@@ -1,0 +1,20 @@
+# Bounded peer sets against random placement
+
+Each node belongs to 12 triples. The alternative, tag `random-placement` (3dc0e42), gives each partition its own.
+The first five rows are computed from `placement.Place` for 400 nodes, 8 racks and 48,000 partitions. The rest
+are one run each of `bench/throughput.sh 100 12000 2 25000 6`.
+
+| | Bounded | Random |
+| --- | --- | --- |
+| Distinct triples | 1,600 | 47,838 |
+| Chance that three random failed nodes kill a partition | 0.015% | 0.45% |
+| Dead partitions when they do | 30 | 1 |
+| Dead partitions for four racks in eight, median (range) | 3,420 (2,850-3,870) | 3,428 (3,321-3,564) |
+| Peers of a node, which are its rebuild sources | 20-24 | 288-321 |
+| TCP sockets on the machine | 5,235 | 14,553 |
+| Writes per CPU-second | 2,278 | 2,221 |
+| p99 | 72 ms | 138 ms |
+
+Placement does not change the expected number of dead partitions, and at this load it barely changed CPU time.
+Bounded sets stay for 30 times rarer outages from three failures, and fewer connections. They give up rebuild
+sources. Rebuild speed and batch sizes were not measured.
