@@ -1,6 +1,6 @@
 # Mass recovery
 
-The first whole version (tag `baseline`) needed about 10 s for 400 local nodes, against a floor of 0.5 s.
+The first whole version (tag `baseline`, 9eb5feb) needed about 10 s for 400 local nodes, against a floor of 0.5 s.
 `bench/outage.yaml`, alternately on 32 idle cores:
 
 | Version | Time to writable, s |

@@ -99,3 +99,9 @@ Review of earlier corrections:
 | `lost_blocks`: field names | As strict. A renamed field would have decoded as an unbounded range, so the scenario now requires a bounded one. These small tables often have one block, whose range covers almost all keys of the partition |
 | `lone_reader`: a seal that needs the reader | Weaker: it also accepted two witnesses that had lost an acknowledged write. Their best copy must now reach the last receipt |
 | Incident 22: one lease of idle time before the fault | As strict; no assertion changed. Without it, seed 44 fails the precondition that the frame is written. With it, 100 seeds pass |
+
+## Third check
+
+The decommission defect is fixed, and `paced_decommission` passes. The second check's change to the checker
+(`followsRetainedWrite`) was reviewed independently of its author. One pass of all 24 scenarios on commit 6592d77 ran
+48 clusters and recorded 1,788,820 operations and 163 approvals, without a violation.

@@ -37,6 +37,8 @@ type measurement struct {
 	healthyTime time.Time
 	// timings is taken when every partition is healthy.
 	timings *admin.Timings
+	// healthObserved is closed once healthyTime and timings have their final values.
+	healthObserved chan struct{}
 }
 
 // waitUntilSettled returns the partitions once the metadata service has acted on every stopped node.
@@ -84,7 +86,10 @@ func (d *drill) beginMeasurement(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m := &measurement{partitions: partitions, bytesCopied: status.Rebuild.BytesCopied, savedDecrees: map[proto.PartitionID]proto.Decree{}}
+	m := &measurement{
+		partitions: partitions, bytesCopied: status.Rebuild.BytesCopied,
+		savedDecrees: map[proto.PartitionID]proto.Decree{}, healthObserved: make(chan struct{}),
+	}
 	for _, partition := range diagnosis.Partitions {
 		if partition.Loss != nil && len(partition.Survivors) == 0 {
 			m.savedDecrees[partition.ID] = partition.Loss.CommittedThrough
@@ -104,6 +109,7 @@ func (d *drill) beginMeasurement(ctx context.Context) error {
 	m.beginTime, d.measurement = time.Now(), m
 	m.background.Go(func() { m.prober.probeUntilWritable(ctx) })
 	m.background.Go(func() {
+		defer close(m.healthObserved)
 		if d.admin.WaitUntilHealthy(ctx) == nil {
 			m.healthyTime = time.Now()
 			m.timings, _ = d.admin.GetTimings(ctx) // Without them the report has no stages.

@@ -106,7 +106,16 @@ func (d *drill) waitUntilHealthy(ctx context.Context) error {
 		if err := describeUnwritable(prober.probes); err != nil {
 			return fmt.Errorf("after %v: %w", d.scenario.Timeout, err)
 		}
-		return d.admin.WaitUntilHealthy(ctx)
+		if err := d.admin.WaitUntilHealthy(ctx); err != nil || d.measurement == nil {
+			return err
+		}
+		// The end of the script cancels the measurement's own poll.
+		select {
+		case <-d.measurement.healthObserved:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	})
 }
 
