@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // Text is a binary-safe key or value that prints as text. Printable UTF-8 stands for itself. A backslash,
@@ -19,12 +20,24 @@ func (t Text) String() string {
 // MarshalText returns the escaped form.
 func (t Text) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 
-// UnmarshalText is the inverse of MarshalText.
+// UnmarshalText is the inverse of MarshalText. Every byte outside an escape sequence stands for itself.
 func (t *Text) UnmarshalText(escaped []byte) error {
-	text, err := strconv.Unquote(`"` + strings.ReplaceAll(string(escaped), `"`, `\"`) + `"`)
-	if err != nil {
-		return fmt.Errorf("invalid escape sequence in %q", escaped)
+	text := make(Text, 0, len(escaped))
+	for rest := string(escaped); ; {
+		index := strings.IndexByte(rest, '\\')
+		if index < 0 {
+			*t = append(text, rest...)
+			return nil
+		}
+		value, isRune, tail, err := strconv.UnquoteChar(rest[index:], '"')
+		if err != nil {
+			return fmt.Errorf("invalid escape sequence in %q", escaped)
+		}
+		text, rest = append(text, rest[:index]...), tail
+		if isRune {
+			text = utf8.AppendRune(text, value)
+		} else {
+			text = append(text, byte(value))
+		}
 	}
-	*t = Text(text)
-	return nil
 }
