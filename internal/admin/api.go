@@ -70,6 +70,8 @@ type NodeStatus struct {
 	Generation     proto.Generation `json:"generation"`
 	Decommissioned bool             `json:"decommissioned"`
 	TableBytes     int64            `json:"table_bytes"`
+	// Draining is set from a drain until the node restarts.
+	Draining bool `json:"draining"`
 	// RebuildBytesReceived and RebuildBytesSent count the blocks of new copies in the current run.
 	RebuildBytesReceived int64 `json:"rebuild_bytes_received"`
 	RebuildBytesSent     int64 `json:"rebuild_bytes_sent"`

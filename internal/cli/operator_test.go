@@ -171,6 +171,7 @@ func TestStatusPartitionsAndHistoryPrintTheirFacts(t *testing.T) {
 	for index := range 400 {
 		status.Nodes = append(status.Nodes, admin.NodeStatus{
 			Name: fmt.Sprintf("n%d", index), Rack: fmt.Sprintf("r%d", index%4), Alive: index%4 > 1, Decommissioned: index == 0,
+			Draining: index == 2,
 		})
 	}
 	startFakeLeader(t, map[string]any{
@@ -184,7 +185,7 @@ func TestStatusPartitionsAndHistoryPrintTheirFacts(t *testing.T) {
 		}},
 	})
 	requireOutput(t, runCommandLine(t, "status"), exitDone, "60 healthy", "200 of 399 alive", "whole racks down r1 r0", "and 187 more",
-		"ALARM: n3 contradicts a seal", "Next: salvor diagnose")
+		"draining until restart n2", "ALARM: n3 contradicts a seal", "Next: salvor diagnose")
 	requireOutput(t, runCommandLine(t, "partitions"), exitDone, "0 degraded n1 n1 n2 - 1 dead - - -")
 	requireOutput(t, runCommandLine(t, "partitions", "--json"), exitDone, `"primary":null,"replicas":[]`)
 	requireOutput(t, runCommandLine(t, "history", "--partition", "17"), exitDone, "sealed at decree 1234 (ballot 6), approved by ada@host", "1235 to 3400")

@@ -38,11 +38,14 @@ func printStatus(output io.Writer, status *admin.Status, clusterFile string) {
 }
 
 func printClusterSummary(output io.Writer, status *admin.Status) {
-	var alive, down, decommissioned, racks, downRacks []string
+	var alive, down, draining, decommissioned, racks, downRacks []string
 	var tableBytes int64
 	hasLiveNode := map[string]bool{}
 	for _, node := range status.Nodes {
 		tableBytes += node.TableBytes
+		if node.Draining && !node.Decommissioned {
+			draining = append(draining, node.Name)
+		}
 		switch {
 		case node.Decommissioned:
 			decommissioned = append(decommissioned, node.Name)
@@ -73,6 +76,7 @@ func printClusterSummary(output io.Writer, status *admin.Status) {
 	fmt.Fprintf(table, "Nodes\t%d of %d alive, %s of tables\n", len(alive), len(alive)+len(down), formatBytes(tableBytes))
 	printNames("  down", down)
 	printNames("  whole racks down", downRacks)
+	printNames("  draining until restart", draining)
 	printNames("  decommissioned", decommissioned)
 	fmt.Fprintf(table, "Rebuild\t%s remaining, %s copied", formatBytes(status.Rebuild.BytesRemaining), formatBytes(status.Rebuild.BytesCopied))
 	if status.Rebuild.Paused {

@@ -71,6 +71,7 @@ func TestOnlyOneOfTwoConcurrentDrainsTakesTheSpareReplica(t *testing.T) {
 		s.ElectLeader()
 		for _, node := range []*sim.Node{s.a, s.b} {
 			require.Equal(s.t, node == granted[0], s.pollDrain(node).Done)
+			require.Equal(s.t, node == granted[0], s.GetLeader().GetStatus().Nodes[node.ID].Draining)
 		}
 	})
 }

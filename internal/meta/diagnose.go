@@ -169,7 +169,8 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 		reason = "the record was rebuilt from the replicas, and a copy that may hold later writes is absent or was wiped"
 	case decision.Problem == recovery.ProblemLoneWitness:
 		reason = fmt.Sprintf("%s is the only witness, and it lost power, so its disk may have dropped acknowledged writes; "+
-			"a second member of %s would prove it", witnesses[0], join(members))
+			"a proof needs a second witness from %s", witnesses[0], join(members))
+		reason = strings.Join(append([]string{reason}, others...), "; ")
 	case decision.Problem == recovery.ProblemBelowFloor:
 		reason = fmt.Sprintf("decree %d is known to be committed, but the logs of the witnesses %s end before it",
 			decision.Floor, join(witnesses))
@@ -180,7 +181,7 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 		reason = fmt.Sprintf("the entry after decree %d is intact on no survivor, and the history reaches decree %d",
 			point, decision.Loss.Last)
 	case decision.Loss != nil:
-		return fmt.Sprintf("%d table blocks are intact on no reachable copy; the partition's other keys are complete",
+		return fmt.Sprintf("no reachable copy can supply %d of the table blocks; the partition's other keys are complete",
 			len(decision.Loss.Blocks))
 	case len(decision.Survivors) == 0:
 		return "the partition is sealed empty, and none of its nodes is up"

@@ -57,6 +57,7 @@ func (l *Leader) GetStatus() admin.Status {
 		status.Nodes = append(status.Nodes, admin.NodeStatus{
 			Name: name, Rack: l.getRack(session.node), Alive: session.live, ClientAddress: address,
 			Generation: node.Generation, Decommissioned: node.Decommissioned, TableBytes: session.stats.TableBytes,
+			Draining: l.isDraining(session.node),
 		})
 		if report := session.report; report != nil {
 			added := &status.Nodes[len(status.Nodes)-1]
