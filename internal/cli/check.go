@@ -136,7 +136,7 @@ func printCheckResult(output io.Writer, result *history.Result) {
 	for _, write := range result.Resend {
 		receipt := "-"
 		if write.Receipt != nil {
-			receipt = fmt.Sprintf("[%d %d %d]", write.Receipt.Partition, write.Receipt.Ballot, write.Receipt.Decree)
+			receipt = write.Receipt.String()
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", write.Operation, formatKey(write.Key), receipt, write.Value)
 	}

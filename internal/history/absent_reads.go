@@ -27,7 +27,7 @@ type event struct {
 // assignAbsentReads adds each read that found the key absent to the delete that it observed.
 //
 // Deletes all write the same value, so the history does not name that delete. A sweep applies every write
-// as late as possible, and spends the called delete with the earliest deadline when a read is due while
+// as late as possible, and applies the called delete with the earliest deadline when a read is due while
 // the key is present. This finds a linearizable assignment whenever there is one.
 func assignAbsentReads(reads []*Operation, initial *version, puts, deletes []*version) {
 	const stillAbsent = math.MaxInt64

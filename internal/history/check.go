@@ -5,9 +5,9 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
@@ -46,17 +46,23 @@ func Check(operations []Operation, options Options) *Result {
 	losses := indexLosses(operations, options.Losses)
 	keys := slices.Sorted(maps.Keys(operationsByKey))
 	keyResults := make([]keyResult, len(keys))
-	runInParallel(len(keys), func(index int) {
-		check := keyCheck{key: keys[index], operations: operationsByKey[keys[index]], writers: writers}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, key := range keys {
+		check := keyCheck{key: key, operations: operationsByKey[key], writers: writers}
 		if options.Timeout != 0 && time.Now().After(deadline) {
 			keyResults[index].finding = newFinding(CheckTimeout, check.operations[0])
-			return
+			continue
 		}
 		if len(losses) > 0 {
-			check.losses = losses[proto.PartitionForKey([]byte(check.key), options.PartitionCount)]
+			check.losses = losses[proto.PartitionForKey([]byte(key), options.PartitionCount)]
 		}
-		keyResults[index] = check.checkKey()
-	})
+		group.Go(func() error {
+			keyResults[index] = check.checkKey()
+			return nil
+		})
+	}
+	_ = group.Wait() // No task returns an error.
 	for index := range keyResults {
 		result.addKeyResult(&keyResults[index])
 	}
@@ -72,35 +78,6 @@ func Check(operations []Operation, options Options) *Result {
 		result.Verdict = VerdictPassed
 	}
 	return result
-}
-
-func (r *Result) addKeyResult(key *keyResult) {
-	r.KeyCount++
-	r.LostWriteCount += key.lostWriteCount
-	r.ToleratedLossCount += key.toleratedLossCount
-	if key.isUnverified {
-		r.UnverifiedKeyCount++
-	}
-	if key.finding != nil {
-		r.addFinding(key.finding)
-	}
-	if key.resend != nil {
-		r.Resend = append(r.Resend, newResend(key.resend))
-	}
-}
-
-// runInParallel calls task once for each index below count.
-func runInParallel(count int, task func(index int)) {
-	var next atomic.Int64
-	var group sync.WaitGroup
-	for range min(count, runtime.GOMAXPROCS(0)) {
-		group.Go(func() {
-			for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
-				task(index)
-			}
-		})
-	}
-	group.Wait()
 }
 
 // findDuplicateReceipts ignores ballots: a partition commits one write per decree, under any primary.
@@ -122,17 +99,4 @@ func findDuplicateReceipts(operations []Operation) []*Finding {
 		}
 	}
 	return findings
-}
-
-// ListWrittenKeys returns the sorted keys that have an acknowledged or unknown write.
-func ListWrittenKeys(files []*File) []string {
-	keys := map[string]bool{}
-	for _, file := range files {
-		for index := range file.Operations {
-			if write := &file.Operations[index]; write.Kind != Get && write.Outcome != Failed {
-				keys[write.Key] = true
-			}
-		}
-	}
-	return slices.Sorted(maps.Keys(keys))
 }

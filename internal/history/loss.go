@@ -46,7 +46,7 @@ func ParseLossReport(document []byte) ([]Loss, error) {
 	return losses, nil
 }
 
-// lossBounds is a loss report, and the times that place a write without a receipt outside its decrees.
+// lossBounds is a loss report, and the times that put a write without a receipt outside its decrees.
 type lossBounds struct {
 	admin.Loss
 	// start is the last call of an acknowledged write at or below FirstDecree. A write that took effect

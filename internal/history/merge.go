@@ -2,6 +2,8 @@ package history
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 )
 
@@ -59,4 +61,17 @@ func findKeysWithSeveralClocks(files []*File) map[string]bool {
 		}
 	}
 	return sharedKeys
+}
+
+// ListWrittenKeys returns the sorted keys that have an acknowledged or unknown write.
+func ListWrittenKeys(files []*File) []string {
+	keys := map[string]bool{}
+	for _, file := range files {
+		for index := range file.Operations {
+			if write := &file.Operations[index]; write.Kind != Get && write.Outcome != Failed {
+				keys[write.Key] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(keys))
 }

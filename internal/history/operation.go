@@ -79,6 +79,9 @@ func NewReceipt(partition, ballot, decree uint64) Receipt {
 	return Receipt{proto.PartitionID(partition), proto.Ballot(ballot), proto.Decree(decree)}
 }
 
+// String returns the receipt as a PUT's reply lists it.
+func (r Receipt) String() string { return fmt.Sprintf("[%d %d %d]", r.Partition, r.Ballot, r.Decree) }
+
 // Operation is one client request and its result. Every key is absent before its first operation.
 type Operation struct {
 	Key     string
@@ -104,7 +107,7 @@ func (o *Operation) String() string {
 		text += fmt.Sprintf(", return %d", o.Return)
 	}
 	if o.hasReceipt() {
-		text += fmt.Sprintf(", receipt [%d %d %d]", o.Receipt.Partition, o.Receipt.Ballot, o.Receipt.Decree)
+		text += ", receipt " + o.Receipt.String()
 	}
 	return text + ")"
 }

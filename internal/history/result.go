@@ -127,3 +127,18 @@ func (r *Result) addFinding(finding *Finding) {
 		*findings = append(*findings, *finding)
 	}
 }
+
+func (r *Result) addKeyResult(key *keyResult) {
+	r.KeyCount++
+	r.LostWriteCount += key.lostWriteCount
+	r.ToleratedLossCount += key.toleratedLossCount
+	if key.isUnverified {
+		r.UnverifiedKeyCount++
+	}
+	if key.finding != nil {
+		r.addFinding(key.finding)
+	}
+	if key.resend != nil {
+		r.Resend = append(r.Resend, newResend(key.resend))
+	}
+}

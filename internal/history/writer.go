@@ -125,14 +125,12 @@ func (b *Buffer) Flush() error {
 	lines, checksum := b.lines, b.checksum
 	b.lines, b.checksum = b.spare[:0], 0
 	b.mutex.Unlock()
-	if len(lines) > 0 {
-		lines = append(strconv.AppendUint(append(lines, `{"crc32":`...), uint64(checksum), 10), "}\n"...)
-	}
 	b.spare = lines
 	if len(lines) == 0 {
 		return nil
 	}
-	return b.writer.writeLines(lines)
+	b.spare = append(strconv.AppendUint(append(lines, `{"crc32":`...), uint64(checksum), 10), "}\n"...)
+	return b.writer.writeLines(b.spare)
 }
 
 // appendKey appends the key as a JSON string that holds its admin.Text form.
