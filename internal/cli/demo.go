@@ -30,9 +30,7 @@ refused, recover, and verify every acknowledged write. No process or file remain
 		return runDrill(command, printDemoReport, func(ctx context.Context) (*drill.Report, error) {
 			return drill.RunDemo(ctx, drill.DemoOptions{
 				Output: output, Pause: pause.getOrDefault(5 * time.Second),
-				PrintDiagnosis: func(status *admin.Status, diagnosis *admin.Diagnosis) {
-					printTriage(output, triage.Summarize(diagnosis, status.Nodes, true), "")
-				},
+				PrintTriage:    func(summary *triage.Summary) { printTriage(output, summary, "") },
 				PrintPartition: func(partition admin.PartitionDiagnosis) { PrintPartitionDiagnosis(output, partition, "") },
 			})
 		})

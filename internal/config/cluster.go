@@ -83,6 +83,17 @@ func (c *Cluster) FindMeta(name string) (int, bool) {
 	return max(index, 0), index >= 0
 }
 
+// ListRacks returns the racks in the order of their first nodes.
+func (c *Cluster) ListRacks() []string {
+	var racks []string
+	for _, node := range c.Nodes {
+		if !slices.Contains(racks, node.Rack) {
+			racks = append(racks, node.Rack)
+		}
+	}
+	return racks
+}
+
 // GetSharedMemoryDirectory returns the tmpfs directory in which each node of a cluster has, by default, a
 // subdirectory of its own name.
 func GetSharedMemoryDirectory(clusterID string) string {

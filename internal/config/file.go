@@ -4,46 +4,31 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
 	"go.yaml.in/yaml/v3"
 )
 
-const maxFileSize = 16 << 20
-
 const fileHeader = "# Salvor cluster file. Every process and operator command needs the same copy.\n" +
 	"# Only append to nodes: a node's index is its identity.\n"
 
 // Load reads and validates a cluster file. Omitted settings have their defaults.
 func Load(path string) (*Cluster, error) {
-	file, err := os.Open(path)
+	data, err := ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the cluster file: %w", err)
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
-	if err != nil {
-		return nil, fmt.Errorf("read the cluster file: %w", err)
-	}
-	if len(data) > maxFileSize {
-		return nil, fmt.Errorf("%s: a cluster file is limited to %s", path, ByteSize(maxFileSize))
 	}
 	return parseCluster(path, data)
 }
 
 func parseCluster(fileName string, data []byte) (*Cluster, error) {
-	root, err := parseDocument(fileName, data)
-	if err != nil {
-		return nil, err
-	}
 	cluster := &Cluster{Recovery: RecoveryAuto, Settings: DefaultSettings()}
-	if err := decodeDocument(fileName, root, cluster); err != nil {
+	if err := DecodeYAML(fileName, data, cluster); err != nil {
 		return nil, err
 	}
-	if err := cluster.findInvalidField(); err != nil {
-		return nil, fmt.Errorf("%s:%d: %w", fileName, findLine(root, err.path), err)
+	if err := cluster.Validate(); err != nil {
+		return nil, LocateError(fileName, data, err)
 	}
 	if cluster.Credentials != "" {
 		cluster.baseDirectory = filepath.Dir(fileName)

@@ -79,6 +79,7 @@ func TestErrorsNameFileLineAndField(t *testing.T) {
 		{"500ms", "0s", "c.yaml:5: settings.lease: expected a positive value"},
 		{"500ms", "1m", "c.yaml:5: settings.isolation_timeout: expected at least the lease"},
 		{"1.5GiB", "1,5GiB", "c.yaml:6: settings.cache_size: expected a size"},
+		{"1.5GiB", "96", "c.yaml:6: settings.cache_size: expected at least 16KiB, found 96B"},
 		{"64", "4.800", "c.yaml:3: partitions: expected a decimal integer"},
 		{"64", "[64]", "c.yaml:3: partitions: expected a scalar, found a list"},
 		{"64", "1048577", "c.yaml:3: partitions: expected 1 to 1048576, found 1048577"},
@@ -119,7 +120,7 @@ func TestSaveThenLoadIsIdentity(t *testing.T) {
 		cluster.ID, cluster.Nodes[0].Rack = names.Draw(t, "id"), names.Draw(t, "rack")
 		cluster.Settings = cluster.Settings.ApplyOverrides(Settings{
 			ReplaceAfter: time.Duration(rapid.Int64Min(0).Draw(t, "replaceAfter")),
-			LogSize:      ByteSize(rapid.Int64Range(0, 1<<50).Draw(t, "logSize")),
+			LogSize:      ByteSize(rapid.Int64Range(int64(minSettingSize), 1<<50).Draw(t, "logSize")),
 		})
 		require.NoError(t, cluster.Save(path))
 		loaded, err := Load(path)

@@ -17,7 +17,7 @@ func CheckCounts(metaCount, nodeCount, rackCount int) error {
 		return err
 	}
 	if rackCount < 1 || rackCount > nodeCount {
-		return fmt.Errorf("racks: expected 1 to the node count of %d, found %d", nodeCount, rackCount)
+		return newFieldError("racks", "expected 1 to the node count of %d, found %d", nodeCount, rackCount)
 	}
 	return nil
 }

@@ -17,6 +17,8 @@ const (
 	MaxNodeCount      = 4096
 	MaxPartitionCount = 1 << 20
 	maxNameLength     = 63
+	// minSettingSize refuses a size that lacks its unit, such as 96 for 96MiB.
+	minSettingSize ByteSize = 16 << 10
 )
 
 // Validate returns an error that names the first invalid field.
@@ -60,6 +62,9 @@ func (s Settings) findInvalidField() *fieldError {
 	for field, value := range reflect.ValueOf(s).Fields() {
 		if value.CanInt() && value.Int() <= 0 {
 			return newFieldError(field.Tag.Get("yaml"), "expected a positive value, found %v", value)
+		}
+		if size, isSize := value.Interface().(ByteSize); isSize && size < minSettingSize {
+			return newFieldError(field.Tag.Get("yaml"), "expected at least %s, found %s", minSettingSize, size)
 		}
 	}
 	if s.IsolationTimeout < s.Lease {

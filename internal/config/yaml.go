@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"reflect"
 	"slices"
 	"strconv"
@@ -12,6 +13,22 @@ import (
 
 	"go.yaml.in/yaml/v3"
 )
+
+const maxFileSize = 16 << 20
+
+// ReadFile returns the content of a YAML file, which has at most 16 MiB.
+func ReadFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	if len(data) > maxFileSize {
+		return nil, fmt.Errorf("%s: a YAML file is limited to %s", path, ByteSize(maxFileSize))
+	}
+	return data, err
+}
 
 // DecodeYAML strictly decodes one YAML document into target, which is a pointer. An unknown or repeated
 // field is an error, and a field that is omitted or null keeps its value. Errors have the form
@@ -22,7 +39,31 @@ func DecodeYAML(fileName string, data []byte, target any) error {
 	if err != nil {
 		return err
 	}
-	return decodeDocument(fileName, root, target)
+	decoder := decoder{fields: map[reflect.Type]*structFields{}}
+	if err := decoder.decodeValue(root, reflect.ValueOf(target).Elem(), 0); err != nil {
+		return fmt.Errorf("%s:%d: %w", fileName, err.line, err)
+	}
+	return nil
+}
+
+// LocateError gives cause the form of DecodeYAML's errors. Each element of path, a field name or a list index,
+// leads to the invalid value in data. The field that a cause from Cluster.Validate names extends the path.
+func LocateError(fileName string, data []byte, cause error, path ...any) error {
+	root, err := parseDocument(fileName, data)
+	if err != nil {
+		return err
+	}
+	located := &fieldError{cause: cause}
+	if inner, ok := errors.AsType[*fieldError](cause); ok {
+		*located = *inner
+	}
+	for _, element := range slices.Backward(path) {
+		if index, isIndex := element.(int); isIndex {
+			element = formatIndex(index)
+		}
+		located.addPrefix(fmt.Sprint(element))
+	}
+	return fmt.Errorf("%s:%d: %w", fileName, findLine(root, located.path), located)
 }
 
 // fieldError is an invalid value. Each element of path is a field name or an index in brackets.
@@ -84,12 +125,4 @@ func parseDocument(fileName string, data []byte) (*yaml.Node, error) {
 			root = document.Content[0]
 		}
 	}
-}
-
-func decodeDocument(fileName string, root *yaml.Node, target any) error {
-	decoder := decoder{fields: map[reflect.Type]*structFields{}}
-	if err := decoder.decodeValue(root, reflect.ValueOf(target).Elem(), 0); err != nil {
-		return fmt.Errorf("%s:%d: %w", fileName, err.line, err)
-	}
-	return nil
 }

@@ -6,14 +6,13 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"runtime"
 	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pinecrest-freight/salvor/internal/fault"
+	"github.com/pinecrest-freight/salvor/internal/local"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
@@ -45,17 +44,11 @@ func (d *drill) damageSurvivably(names []string, damage *badSectorsStep) error {
 		return err
 	}
 	surveys := make([]*diskSurvey, len(names))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index, name := range names {
-		group.Go(func() (err error) {
-			if surveys[index], err = d.surveyDisk(name); err != nil {
-				return fmt.Errorf("%s: %w", name, err)
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
+	err := local.RunForEach(names, func(name string) (err error) {
+		surveys[slices.Index(names, name)], err = d.surveyDisk(name)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	lastSequence := d.checkpointSequence
@@ -64,7 +57,7 @@ func (d *drill) damageSurvivably(names []string, damage *badSectorsStep) error {
 			lastSequence = max(lastSequence, sector.sequence)
 		}
 	}
-	racks := listRacks(d.cluster.Config)
+	racks := d.cluster.Config.ListRacks()
 	periodLength := (lastSequence-d.checkpointSequence)/uint64(len(racks)) + 1
 	tableSeed, isDamaged := d.random.Uint64(), map[fault.Sector]bool{}
 	for _, survey := range surveys {

@@ -32,7 +32,7 @@ func pickOne[Item any](random *rand.Rand, items ...Item) Item { return items[ran
 // data, because the status does not show when a member has caught up.
 func planChaos(cluster *config.Cluster, random *rand.Rand, roundCount int) []step {
 	planner := chaosPlanner{cluster, random}
-	metaVictim := pickOne(random, cluster.Metas...).Name
+	damagedMeta := pickOne(random, cluster.Metas...).Name
 	var steps []step
 	for range roundCount {
 		var faults []chaosFault
@@ -41,7 +41,7 @@ func planChaos(cluster *config.Cluster, random *rand.Rand, roundCount int) []ste
 		}
 		faults = append(faults, planner.planTransientFault(planner.pickNodes()))
 		if random.IntN(4) == 0 && len(cluster.Metas) >= 3 {
-			faults = append(faults, planner.planDataLoss(metaVictim, false))
+			faults = append(faults, planner.planDataLoss(damagedMeta, false))
 		}
 		for range random.IntN(3) {
 			faults = append(faults, planner.planTransientFault(planner.pickProcesses()))
@@ -69,7 +69,7 @@ func (p chaosPlanner) pickDuration(low, high time.Duration) time.Duration {
 	return (low + time.Duration(p.random.Int64N(int64(high-low)+1))).Truncate(time.Millisecond) + time.Millisecond
 }
 
-// planDelay makes faults simultaneous, or lets one strike during the recovery from another.
+// planDelay makes faults simultaneous, or injects one during the recovery from another.
 func (p chaosPlanner) planDelay() []step {
 	return pickOne(p.random, nil, []step{{Sleep: p.pickDuration(0, 50*time.Millisecond)}},
 		[]step{{Sleep: p.pickDuration(0, 500*time.Millisecond)}})
@@ -77,7 +77,7 @@ func (p chaosPlanner) planDelay() []step {
 
 // pickNodes returns one node, some racks or all nodes.
 func (p chaosPlanner) pickNodes() targets {
-	racks := listRacks(p.cluster)
+	racks := p.cluster.ListRacks()
 	p.random.Shuffle(len(racks), func(a, b int) { racks[a], racks[b] = racks[b], racks[a] })
 	return pickOne(p.random, targets{pickOne(p.random, p.cluster.Nodes...).Name},
 		racks[:1], racks[:len(racks)/2+1], targets{local.TargetNodes})
@@ -87,41 +87,41 @@ func (p chaosPlanner) pickProcesses() targets {
 	return pickOne(p.random, p.pickNodes(), p.pickNodes(), targets{pickOne(p.random, p.cluster.Metas...).Name}, targets{local.TargetMetas})
 }
 
-func (p chaosPlanner) planTransientFault(victims targets) chaosFault {
-	restart, heal := []step{newStartStep(victims...)}, []step{{Heal: victims}}
+func (p chaosPlanner) planTransientFault(affected targets) chaosFault {
+	restart, heal := []step{newStartStep(affected...)}, []step{{Heal: affected}}
 	return pickOne(p.random,
-		chaosFault{inject: []step{{Kill: victims}}, undo: restart},
-		chaosFault{inject: []step{{PowerCut: &powerCutStep{Targets: victims}}}, undo: restart},
-		chaosFault{inject: []step{{PowerCut: &powerCutStep{Targets: victims, Torn: true}}}, undo: restart},
-		chaosFault{inject: []step{{Pause: victims}}, undo: []step{{Resume: victims}}},
-		chaosFault{inject: []step{{Isolate: &isolateStep{Targets: victims, OneWay: p.random.IntN(2) == 0}}}, undo: heal},
-		chaosFault{inject: []step{{Isolate: &isolateStep{Targets: p.pickProcesses(), From: victims, OneWay: true}}}, undo: heal},
-		chaosFault{inject: []step{{DiskFail: victims}}, undo: append([]step{{Kill: victims}}, restart...)},
+		chaosFault{inject: []step{{Kill: affected}}, undo: restart},
+		chaosFault{inject: []step{{PowerCut: &powerCutStep{Targets: affected}}}, undo: restart},
+		chaosFault{inject: []step{{PowerCut: &powerCutStep{Targets: affected, Torn: true}}}, undo: restart},
+		chaosFault{inject: []step{{Pause: affected}}, undo: []step{{Resume: affected}}},
+		chaosFault{inject: []step{{Isolate: &isolateStep{Targets: affected, OneWay: p.random.IntN(2) == 0}}}, undo: heal},
+		chaosFault{inject: []step{{Isolate: &isolateStep{Targets: p.pickProcesses(), From: affected, OneWay: true}}}, undo: heal},
+		chaosFault{inject: []step{{DiskFail: affected}}, undo: append([]step{{Kill: affected}}, restart...)},
 		chaosFault{
-			inject: []step{{Limit: &limitStep{Targets: victims, DiskFree: new(config.ByteSize)}}},
-			undo:   []step{{Limit: &limitStep{Targets: victims}}},
+			inject: []step{{Limit: &limitStep{Targets: affected, DiskFree: new(config.ByteSize)}}},
+			undo:   []step{{Limit: &limitStep{Targets: affected}}},
 		},
 	)
 }
 
 // planDataLoss includes a lying disk only for a node: the fsync of a metadata member is trusted.
 func (p chaosPlanner) planDataLoss(name string, isNode bool) chaosFault {
-	victim := targets{name}
-	kill, restart := step{Kill: victim}, []step{newStartStep(name)}
+	damaged := targets{name}
+	kill, restart := step{Kill: damaged}, []step{newStartStep(name)}
 	corrupt := step{Corrupt: &corruptStep{
-		Targets: victim, Sectors: 1 + p.random.IntN(8), Mode: pickOne(p.random, fault.Modes...), Files: pickOne(p.random, "all", "log"),
+		Targets: damaged, Sectors: 1 + p.random.IntN(8), Mode: pickOne(p.random, fault.Modes...), Files: pickOne(p.random, "all", "log"),
 	}}
 	scrub := []step{{Scrub: &scrubStep{}}}
 	choices := []chaosFault{
-		{inject: []step{kill, {Wipe: victim}}, undo: restart},
+		{inject: []step{kill, {Wipe: damaged}}, undo: restart},
 		{inject: []step{kill, corrupt}, undo: restart, verify: scrub},
 		{
-			prepare: []step{kill, {SaveImage: victim}, newStartStep(name), {Wait: waitHealthy}},
-			inject:  []step{kill, {RestoreImage: victim}}, undo: restart,
+			prepare: []step{kill, {SaveImage: damaged}, newStartStep(name), {Wait: waitHealthy}},
+			inject:  []step{kill, {RestoreImage: damaged}}, undo: restart,
 		},
 	}
 	if isNode {
-		lie := &powerCutStep{Targets: victim, Torn: p.random.IntN(2) == 0, LoseSynced: p.pickDuration(0, time.Second)}
+		lie := &powerCutStep{Targets: damaged, Torn: p.random.IntN(2) == 0, LoseSynced: p.pickDuration(0, time.Second)}
 		choices = append(choices, chaosFault{inject: []step{{PowerCut: lie}}, undo: restart},
 			chaosFault{inject: []step{corrupt}, verify: scrub})
 	}

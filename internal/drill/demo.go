@@ -10,7 +10,9 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/local"
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/triage"
 )
 
 // DemoOptions configures RunDemo.
@@ -21,8 +23,8 @@ type DemoOptions struct {
 	Pause time.Duration
 	// Executable is the salvor binary. The default is the running one.
 	Executable string
-	// PrintDiagnosis and PrintPartition print as `salvor diagnose` does.
-	PrintDiagnosis func(*admin.Status, *admin.Diagnosis)
+	// PrintTriage and PrintPartition print as `salvor diagnose` does.
+	PrintTriage    func(*triage.Summary)
 	PrintPartition func(admin.PartitionDiagnosis)
 }
 
@@ -135,12 +137,12 @@ func (d *demo) cutPower(ctx context.Context) error {
 	if _, err := d.waitUntilSettled(ctx); err != nil {
 		return err
 	}
-	status, diagnosis, err := d.diagnoseCluster(ctx)
+	state, err := triage.Run(ctx, d.admin, d.cluster.Config)
 	if err != nil {
 		return err
 	}
-	d.printLine("Partitions: %s.\n\n$ salvor diagnose", status.Partitions)
-	d.PrintDiagnosis(status, diagnosis)
+	d.printLine("Partitions: %s.\n\n$ salvor diagnose", state.Status.Partitions)
+	d.PrintTriage(state.Summary)
 	return nil
 }
 
@@ -180,7 +182,7 @@ func (d *demo) returnStaleCopy(ctx context.Context) error {
 		return err
 	}
 	refusedCount := errorCounts["UNAVAILABLE"]
-	if refusedCount != len(d.keys) || len(removeNames(d.currentNodes, diagnosed.WaitingFor)) > 0 {
+	if refusedCount != len(d.keys) || len(local.ExcludeNames(d.currentNodes, diagnosed.WaitingFor)) > 0 {
 		return fmt.Errorf("%d of %d reads answered UNAVAILABLE, and the diagnosis waits for %v; expected all reads, and %v",
 			refusedCount, len(d.keys), diagnosed.WaitingFor, d.currentNodes)
 	}

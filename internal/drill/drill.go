@@ -29,7 +29,7 @@ type Options struct {
 	Directory string
 	// Keep keeps the directory, with its cluster, logs and history.
 	Keep bool
-	// Protocol is that of the load. Probes always use the Go client.
+	// Protocol is that of the load, and of the probes of a probe step.
 	Protocol string
 	// TLS gives the cluster credentials.
 	TLS bool
@@ -94,12 +94,12 @@ func runOnFreshCluster(
 	if !options.Keep {
 		defer func() { err = errors.Join(err, removeDirectory()) }()
 	}
-	spec := scenario.Cluster
-	d.cluster, err = local.Create(d.directory, local.Options{
-		Nodes: spec.Nodes, Racks: spec.Racks, Partitions: spec.Partitions, Metas: spec.Metas,
-		Recovery: spec.Recovery, Settings: spec.Settings, Executable: options.Executable, Foreground: true, TLS: options.TLS,
-	})
-	if err != nil {
+	clusterOptions := scenario.Cluster.buildOptions()
+	clusterOptions.Executable, clusterOptions.Foreground, clusterOptions.TLS = options.Executable, true, options.TLS
+	if d.cluster, err = local.Create(d.directory, clusterOptions); err != nil {
+		return nil, err
+	}
+	if err := scenario.checkTargets(d.cluster); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, d.stopCluster()) }()

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/triage"
 )
 
 // writerFunc adapts a function to io.Writer.
@@ -96,7 +97,7 @@ func testDemo(t *testing.T, executable string) {
 	var verdicts []string
 	report, err := RunDemo(t.Context(), DemoOptions{
 		Output: t.Output(), Executable: executable,
-		PrintDiagnosis: func(_ *admin.Status, diagnosis *admin.Diagnosis) { require.NotEmpty(t, diagnosis.Partitions) },
+		PrintTriage:    func(summary *triage.Summary) { require.Positive(t, summary.BlockedCount) },
 		PrintPartition: func(partition admin.PartitionDiagnosis) { verdicts = append(verdicts, partition.Verdict) },
 	})
 	require.NoError(t, err)

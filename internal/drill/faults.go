@@ -24,7 +24,7 @@ func (d *drill) applyFault(ctx context.Context, s step) error {
 	}
 	applyStop := func(unresolved targets, action func(names ...string) error) error {
 		return apply(unresolved, func(names ...string) error {
-			d.stopped = append(d.stopped, removeNames(names, d.stopped)...)
+			d.stopped = append(d.stopped, local.ExcludeNames(names, d.stopped)...)
 			err := action(names...)
 			d.lastStopTime = time.Now()
 			return err
@@ -88,7 +88,7 @@ func (d *drill) startInWaves(ctx context.Context, names []string, start *startSt
 				d.startTimes[name] = now
 			}
 		}
-		d.stopped = removeNames(d.stopped, wave)
+		d.stopped = local.ExcludeNames(d.stopped, wave)
 		if err := d.cluster.Start(wave...); err != nil {
 			return err
 		}
@@ -105,7 +105,7 @@ func (d *drill) corruptSectors(names []string, corrupt *corruptStep) error {
 }
 
 func (d *drill) requireStopped(names []string) error {
-	if running := removeNames(names, d.stopped); len(running) > 0 {
+	if running := local.ExcludeNames(names, d.stopped); len(running) > 0 {
 		return fmt.Errorf("%s is running; stop or kill every target first", running[0])
 	}
 	return nil
@@ -141,24 +141,3 @@ func (d *drill) restoreImages(names ...string) error {
 	}
 	return nil
 }
-
-// planRoll alternates graceful stops, kills and power cuts. The rack that has been down longest returns first.
-func planRoll(racks []string, roll *rollStep) []step {
-	var steps []step
-	downCount := min(roll.RacksDown, len(racks))
-	for index := range len(racks) + downCount {
-		if index >= downCount {
-			steps = append(steps, newStartStep(racks[index-downCount]))
-		}
-		if index < len(racks) {
-			rack := targets{racks[index]}
-			steps = append(steps, []step{{Stop: rack}, {Kill: rack}, {PowerCut: &powerCutStep{Targets: rack, Torn: true}}}[index%3])
-		}
-		if roll.Gap > 0 {
-			steps = append(steps, step{Sleep: roll.Gap})
-		}
-	}
-	return steps
-}
-
-func newStartStep(names ...string) step { return step{Start: &startStep{Targets: names}} }

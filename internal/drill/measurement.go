@@ -11,7 +11,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/history"
 	"github.com/pinecrest-freight/salvor/internal/load"
+	"github.com/pinecrest-freight/salvor/internal/local"
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/triage"
 )
 
 const (
@@ -55,7 +57,7 @@ func (d *drill) waitUntilSettled(ctx context.Context) (partitions []admin.Partit
 		previous := partitions
 		partitions = list.Partitions
 		for _, partition := range partitions {
-			if partition.State != stateDead && len(removeNames(partition.Replicas, d.stopped)) < len(partition.Replicas) {
+			if partition.State != stateDead && len(local.ExcludeNames(partition.Replicas, d.stopped)) < len(partition.Replicas) {
 				return fmt.Errorf("partition %d is %s with a stopped node among its replicas %v",
 					partition.ID, partition.State, partition.Replicas)
 			}
@@ -68,29 +70,20 @@ func (d *drill) waitUntilSettled(ctx context.Context) (partitions []admin.Partit
 	return partitions, err
 }
 
-func (d *drill) diagnoseCluster(ctx context.Context) (*admin.Status, *admin.Diagnosis, error) {
-	status, err := d.admin.GetStatus(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	diagnosis, err := d.admin.Diagnose(ctx, nil)
-	return status, diagnosis, err
-}
-
 func (d *drill) beginMeasurement(ctx context.Context) error {
 	partitions, err := d.waitUntilSettled(ctx)
 	if err != nil {
 		return err
 	}
-	status, diagnosis, err := d.diagnoseCluster(ctx)
+	state, err := triage.Run(ctx, d.admin, d.cluster.Config)
 	if err != nil {
 		return err
 	}
 	m := &measurement{
-		partitions: partitions, bytesCopied: status.Rebuild.BytesCopied,
+		partitions: partitions, bytesCopied: state.Status.Rebuild.BytesCopied,
 		savedDecrees: map[proto.PartitionID]proto.Decree{}, healthObserved: make(chan struct{}),
 	}
-	for _, partition := range diagnosis.Partitions {
+	for _, partition := range state.Diagnosis.Partitions {
 		if partition.Loss != nil && len(partition.Survivors) == 0 {
 			m.savedDecrees[partition.ID] = partition.Loss.CommittedThrough
 		}
@@ -101,7 +94,7 @@ func (d *drill) beginMeasurement(ctx context.Context) error {
 			unwritable = append(unwritable, partition.ID)
 		}
 	}
-	d.printProgress("partitions: %s", status.Partitions)
+	d.printProgress("partitions: %s", state.Status.Partitions)
 	m.prober = newProber(d.probeClient, d.cluster.Config.Partitions, unwritable)
 	if d.options.Protocol == load.ProtocolRESP {
 		m.prober.client = d.session
@@ -127,7 +120,7 @@ func (d *drill) findReadyTime(id proto.PartitionID) (readyTime time.Time, hasTwo
 		usable = partition.Replicas
 	}
 	var times []time.Time
-	for _, name := range removeNames(usable, d.stopped) {
+	for _, name := range local.ExcludeNames(usable, d.stopped) {
 		times = append(times, getLaterTime(d.startTimes[name], d.measurement.beginTime))
 	}
 	if len(times) < 2 {
@@ -184,7 +177,7 @@ func (d *drill) summarizeRecovery(operations []history.Operation) *Recovery {
 	summary := &Recovery{
 		MetadataBehindCount: m.countMetadataBehind(operations), ProbeResolution: m.prober.longestSweep.Seconds(), RecoveredShare: 1,
 	}
-	var delays []float64
+	var delays []time.Duration
 	lastReadyTime := m.beginTime
 	for _, current := range m.prober.probes {
 		isDead := m.partitions[current.partition].State == stateDead
@@ -197,7 +190,7 @@ func (d *drill) summarizeRecovery(operations []history.Operation) *Recovery {
 			summary.RecoveredCount++
 		}
 		if readyTime, hasTwoCopies := d.findReadyTime(current.partition); hasTwoCopies && current.isWritable() {
-			delays = append(delays, max(0, current.writeTime.Load().Sub(readyTime).Seconds()))
+			delays = append(delays, max(0, current.writeTime.Load().Sub(readyTime)))
 			lastReadyTime = getLaterTime(lastReadyTime, readyTime)
 		}
 	}
@@ -205,15 +198,20 @@ func (d *drill) summarizeRecovery(operations []history.Operation) *Recovery {
 		summary.RecoveredShare = float64(summary.RecoveredCount) / float64(summary.DeadCount)
 	}
 	if len(delays) > 0 && describeUnwritable(d.listProbesWithTwoCopies()) == nil {
-		slices.Sort(delays)
 		lastWriteTime := m.findLastWriteTime()
 		summary.Writable = &Writable{
 			Time: lastWriteTime.Sub(m.beginTime).Seconds(), TimeFromLastWave: max(0, lastWriteTime.Sub(lastReadyTime).Seconds()),
-			PartitionP50: delays[len(delays)/2], PartitionP99: delays[len(delays)*99/100],
 		}
+		summary.PartitionP50, summary.PartitionP99 = computePercentiles(delays)
 	}
 	if !m.healthyTime.IsZero() {
 		summary.TimeToThreeCopies = new(m.healthyTime.Sub(m.beginTime).Seconds())
 	}
 	return summary
+}
+
+// computePercentiles returns seconds, and sorts durations, which is not empty.
+func computePercentiles(durations []time.Duration) (p50, p99 float64) {
+	slices.Sort(durations)
+	return durations[len(durations)/2].Seconds(), durations[len(durations)*99/100].Seconds()
 }

@@ -80,7 +80,7 @@ func (d *drill) newReport() *Report {
 	cluster := d.cluster.Config
 	report := &Report{
 		Scenario: d.scenario.Name, Seed: d.options.Seed, Rate: d.scenario.Load.Rate,
-		Nodes: len(cluster.Nodes), Racks: len(listRacks(cluster)), Partitions: cluster.Partitions,
+		Nodes: len(cluster.Nodes), Racks: len(cluster.ListRacks()), Partitions: cluster.Partitions,
 	}
 	if d.options.Keep {
 		report.Directory = d.directory
@@ -118,7 +118,7 @@ func (d *drill) completeReport(ctx context.Context, historyPath string) error {
 		report.Recovery.Stages, report.Recovery.Floor = d.summarizeStages()
 	}
 	if d.watch != nil {
-		report.Stalls = d.watch.summarize(file.Operations)
+		report.Stalls = d.watch.findLongestStalls(file.Operations)
 	}
 	if report.Rebuild != nil {
 		report.Rebuild.compareLoad(report.Load, d.scenario.Load.ValueSize)

@@ -35,7 +35,7 @@ func (d *drill) runStep(ctx context.Context, s step) error {
 	case s.Select != nil:
 		return d.selectRacks(ctx, s.Select)
 	case s.Roll != nil:
-		return d.runSteps(ctx, planRoll(listRacks(d.cluster.Config), s.Roll))
+		return d.runSteps(ctx, planRoll(d.cluster.Config.ListRacks(), s.Roll))
 	case s.Chaos != nil:
 		return d.runSteps(ctx, planChaos(d.cluster.Config, d.random, s.Chaos.Rounds))
 	case s.Preload != nil:

@@ -7,15 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"reflect"
 	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v3"
-
 	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/load"
+	"github.com/pinecrest-freight/salvor/internal/local"
 )
 
 const scenarioVersion = 1
@@ -35,6 +32,9 @@ type Scenario struct {
 	// Timeout bounds the start of the cluster, and each step that waits for the cluster.
 	Timeout time.Duration `yaml:"timeout"`
 	Steps   []step        `yaml:"steps"`
+
+	// text is the file's content, in which errors are located.
+	text []byte
 }
 
 // ClusterSpec describes a scenario's cluster. A zero field has the default of `salvor local up`.
@@ -45,6 +45,12 @@ type ClusterSpec struct {
 	Metas      int             `yaml:"metas"`
 	Recovery   string          `yaml:"recovery"`
 	Settings   config.Settings `yaml:"settings"`
+}
+
+func (c ClusterSpec) buildOptions() local.Options {
+	return local.Options{
+		Nodes: c.Nodes, Racks: c.Racks, Partitions: c.Partitions, Metas: c.Metas, Recovery: c.Recovery, Settings: c.Settings,
+	}
 }
 
 // ListBuiltIns returns the names of the built-in scenarios.
@@ -61,7 +67,7 @@ func ListBuiltIns() []string {
 func LoadScenario(name string) (*Scenario, error) {
 	text, err := builtInFiles.ReadFile("scenarios/" + name + ".yaml")
 	if err != nil {
-		text, err = os.ReadFile(name)
+		text, err = config.ReadFile(name)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w %q: expected a YAML file or one of %s", ErrUnknownScenario, name, strings.Join(ListBuiltIns(), ", "))
@@ -77,26 +83,34 @@ func newScenario(name string) *Scenario {
 
 func parseScenario(name string, text []byte) (*Scenario, error) {
 	scenario := newScenario(name)
+	scenario.text = text
 	if err := config.DecodeYAML(name, text, scenario); err != nil {
 		return nil, err
 	}
 	if err := scenario.validate(); err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
+		return nil, err
 	}
 	return scenario, nil
+}
+
+func (s *Scenario) locateError(cause error, path ...any) error {
+	return config.LocateError(s.Name, s.text, cause, path...)
 }
 
 func (s *Scenario) validate() error {
 	switch {
 	case s.Version != scenarioVersion:
-		return fmt.Errorf("version is %d, expected %d", s.Version, scenarioVersion)
+		return s.locateError(fmt.Errorf("expected %d, found %d", scenarioVersion, s.Version), "version")
 	case s.Timeout <= 0:
-		return fmt.Errorf("timeout is %v, expected a positive duration", s.Timeout)
+		return s.locateError(fmt.Errorf("expected a positive duration, found %v", s.Timeout), "timeout")
 	case len(s.Steps) == 0:
-		return errors.New("the scenario has no steps")
+		return s.locateError(errors.New("the scenario has no steps"), "steps")
+	}
+	if err := s.Cluster.buildOptions().Validate(); err != nil {
+		return s.locateError(err, "cluster")
 	}
 	if err := s.Load.Validate(); err != nil {
-		return fmt.Errorf("load: %w", err)
+		return s.locateError(err, "load")
 	}
 	hasProbe := false
 	for index, current := range s.Steps {
@@ -109,35 +123,23 @@ func (s *Scenario) validate() error {
 			err = errors.New("this step requires an earlier probe step")
 		}
 		if err != nil {
-			return fmt.Errorf("steps[%d]: %w", index, err)
+			return s.locateError(err, "steps", index)
 		}
 		hasProbe = hasProbe || current.Probe != nil
 	}
 	return nil
 }
 
-// validate requires exactly one action, and validates its parameters.
-func (s step) validate() error {
-	var actions []any
-	for _, field := range reflect.ValueOf(s).Fields() {
-		if !field.IsZero() {
-			actions = append(actions, field.Interface())
+// checkTargets requires that each target names processes of cluster, or an earlier selection.
+func (s *Scenario) checkTargets(cluster *local.Cluster) error {
+	drillTargets := []string{targetStopped, targetRunning, targetLeader}
+	for index, current := range s.Steps {
+		if _, err := cluster.ResolveTargets(local.ExcludeNames(current.listTargets(), drillTargets)...); err != nil {
+			return s.locateError(err, "steps", index)
+		}
+		if current.Select != nil {
+			drillTargets = append(drillTargets, current.Select.Name)
 		}
 	}
-	if len(actions) != 1 {
-		return fmt.Errorf("found %d actions, expected one; an action without parameters is written as `fill: {}`", len(actions))
-	}
-	if parameters, ok := actions[0].(interface{ validate() error }); ok {
-		return parameters.validate()
-	}
 	return nil
-}
-
-// String returns the step as one line of a scenario file.
-func (s step) String() string {
-	var node yaml.Node
-	_ = node.Encode(s) // Every field of a step can be encoded.
-	node.Style = yaml.FlowStyle
-	text, _ := yaml.Marshal(&node)
-	return strings.TrimSuffix(strings.TrimPrefix(strings.Join(strings.Fields(string(text)), " "), "{"), "}")
 }

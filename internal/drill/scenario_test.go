@@ -2,6 +2,8 @@ package drill
 
 import (
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -22,7 +24,11 @@ func TestBuiltInScenariosAreValid(t *testing.T) {
 
 func TestInvalidScenarioNamesTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		"version: 2":               "version is 2",
+		"version: 2":                       "test.yaml:1: version: expected 1, found 2",
+		"steps:\n- fill: {}\n- sleep: -1s": "test.yaml:3: steps[1]: sleep is -1s",
+		"steps: [{fill: {}}]\ncluster:\n  nodes: 3\n  racks: 4": "test.yaml:4: cluster.racks: expected 1 to the node count",
+		"steps: [{fill: {}}]\ncluster: {recovery: Manual}":      "test.yaml:2: cluster.recovery: expected auto or manual",
+		"steps: [{limit: {targets: [n0], disk_latency: -1s}}]":  "disk_latency is -1s",
 		"steps: []":                "no steps",
 		"steps: [{explode: [n0]}]": `unknown field "explode"`,
 		"steps: [{fill: }]":        "steps[0]: found 0 actions",
@@ -41,6 +47,21 @@ func TestInvalidScenarioNamesTheCause(t *testing.T) {
 		_, err := parseScenario("test.yaml", []byte(text))
 		require.ErrorContains(t, err, expected, text)
 	}
+}
+
+func TestUnknownTargetIsRefusedBeforeAnyProcessStarts(t *testing.T) {
+	for _, last := range []string{"kill: [n5]", "isolate: {targets: [n0], from: [R1]}", "start: {targets: [later]}"} {
+		text := "\ufeffsteps:\r\n- select: {name: earlier}\r\n\r\n- kill: [earlier, leader]\r\n- " + last + "\r\n- select: {name: later}"
+		_, err := runSmallDrill(t.Context(), t, parseTestScenario(t, text), "missing-executable", t.Output())
+		require.ErrorContains(t, err, "test:5: steps[2]: unknown target")
+	}
+}
+
+func TestOversizedScenarioIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "large.yaml")
+	require.NoError(t, os.WriteFile(path, make([]byte, 16<<20+1), 0o644))
+	_, err := LoadScenario(path)
+	require.ErrorContains(t, err, "limited to 16MiB")
 }
 
 func formatSteps(steps []step) string {
@@ -79,12 +100,12 @@ func listDataLossTargets(current step) targets {
 func TestChaosPlanDestroysOneDiskOfAHealthyCluster(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		steps := planTestChaos(rapid.Uint64().Draw(t, "seed"))
-		metaVictims := map[string]bool{}
+		damagedMetas := map[string]bool{}
 		for index, current := range steps {
 			for _, name := range listDataLossTargets(current) {
 				if strings.HasPrefix(name, "m") {
 					require.Nil(t, current.PowerCut, "a metadata member's fsync is trusted")
-					metaVictims[name] = true
+					damagedMetas[name] = true
 					continue
 				}
 				earlier := steps[:index]
@@ -95,7 +116,7 @@ func TestChaosPlanDestroysOneDiskOfAHealthyCluster(t *testing.T) {
 				require.Len(t, listDataLossTargets(current), 1)
 			}
 		}
-		require.LessOrEqual(t, len(metaVictims), 1)
+		require.LessOrEqual(t, len(damagedMetas), 1)
 	})
 }
 

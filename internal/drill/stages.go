@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"slices"
 	"time"
 )
 
@@ -12,17 +11,18 @@ type Stage struct {
 	P99  float64 `json:"p99_seconds"`
 }
 
-// stageSamples collects durations in nanoseconds, and keeps the stages in the order of their first sample.
+// stageSamples collects durations, and keeps the stages in the order of their first sample.
 type stageSamples struct {
 	names     []string
-	durations map[string][]int64
+	durations map[string][]time.Duration
 }
 
-func (s *stageSamples) add(name string, start, end int64) {
+// addSample takes start and end in Unix nanoseconds.
+func (s *stageSamples) addSample(name string, start, end int64) {
 	if s.durations[name] == nil {
 		s.names = append(s.names, name)
 	}
-	s.durations[name] = append(s.durations[name], max(0, end-start))
+	s.durations[name] = append(s.durations[name], time.Duration(max(0, end-start)))
 }
 
 func (d *drill) summarizeStages() (stages []Stage, floor float64) {
@@ -30,32 +30,30 @@ func (d *drill) summarizeStages() (stages []Stage, floor float64) {
 	if m.timings == nil {
 		return nil, 0
 	}
-	samples, begin := stageSamples{durations: map[string][]int64{}}, m.beginTime.UnixNano()
+	samples, begin := stageSamples{durations: map[string][]time.Duration{}}, m.beginTime.UnixNano()
 	for _, node := range m.timings.Nodes {
 		if launched := d.startTimes[node.Name]; launched.After(m.beginTime) && node.Registered > begin {
 			floor = max(floor, time.Duration(node.Replayed-begin).Seconds())
-			samples.add("process start", launched.UnixNano(), node.Started)
-			samples.add("log replay", node.Started, node.Replayed)
-			samples.add("registration", node.Replayed, node.Registered)
+			samples.addSample("process start", launched.UnixNano(), node.Started)
+			samples.addSample("log replay", node.Started, node.Replayed)
+			samples.addSample("registration", node.Replayed, node.Registered)
 		}
 	}
 	for _, current := range m.prober.probes {
 		// A partition that was sealed before the measurement skips the first stages.
 		timing := m.timings.Partitions[current.partition]
 		if timing.Sealed > begin && timing.Opened > timing.Sealed && current.isWritable() {
-			samples.add("fence", timing.Fenced, timing.Decided)
-			samples.add("decide", 0, timing.DecideTime)
-			samples.add("seal", timing.Decided, timing.Sealed)
-			samples.add("assemble", timing.Sealed, timing.Assembled)
-			samples.add("open", timing.Assembled, timing.Opened)
-			samples.add("routing update and client retry", timing.Opened, current.writeTime.Load().UnixNano())
+			samples.addSample("fence", timing.Fenced, timing.Decided)
+			samples.addSample("decide", 0, timing.DecideTime)
+			samples.addSample("seal", timing.Decided, timing.Sealed)
+			samples.addSample("assemble", timing.Sealed, timing.Assembled)
+			samples.addSample("open", timing.Assembled, timing.Opened)
+			samples.addSample("routing update and client retry", timing.Opened, current.writeTime.Load().UnixNano())
 		}
 	}
 	for _, name := range samples.names {
-		sorted := slices.Sorted(slices.Values(samples.durations[name]))
-		stages = append(stages, Stage{
-			name, time.Duration(sorted[len(sorted)/2]).Seconds(), time.Duration(sorted[len(sorted)*99/100]).Seconds(),
-		})
+		p50, p99 := computePercentiles(samples.durations[name])
+		stages = append(stages, Stage{name, p50, p99})
 	}
 	return stages, floor
 }

@@ -3,9 +3,11 @@ package drill
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/history"
+	"github.com/pinecrest-freight/salvor/internal/local"
 )
 
 // Stalls is the longest time, in seconds, between two acknowledged writes of one partition after the watch
@@ -36,7 +38,7 @@ func (d *drill) beginWatch(ctx context.Context, watched targets) error {
 	return err
 }
 
-func (w *stallWatch) summarize(operations []history.Operation) *Stalls {
+func (w *stallWatch) findLongestStalls(operations []history.Operation) *Stalls {
 	times := make([][]int64, len(w.partitions))
 	for index := range operations {
 		if write := &operations[index]; write.Receipt.Decree != 0 && write.Return > w.beginTime {
@@ -48,13 +50,13 @@ func (w *stallWatch) summarize(operations []history.Operation) *Stalls {
 		longest := &stalls.Other
 		if partition.Primary != nil && slices.Contains(w.nodes, *partition.Primary) {
 			longest = &stalls.Primary
-		} else if len(removeNames(partition.Replicas, w.nodes)) < len(partition.Replicas) {
+		} else if len(local.ExcludeNames(partition.Replicas, w.nodes)) < len(partition.Replicas) {
 			longest = &stalls.Backup
 		}
 		slices.Sort(times[index])
 		previous := w.beginTime
-		for _, time := range times[index] {
-			*longest, previous = max(*longest, float64(time-previous)/1e9), time
+		for _, current := range times[index] {
+			*longest, previous = max(*longest, time.Duration(current-previous).Seconds()), current
 		}
 	}
 	return stalls

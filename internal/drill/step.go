@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
+	"strings"
 	"time"
+
+	"go.yaml.in/yaml/v3"
 
 	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/fault"
@@ -47,6 +51,50 @@ type step struct {
 	Watch      targets       `yaml:"watch,omitempty"`
 	Wait       waitCondition `yaml:"wait,omitempty"`
 	Expect     *expectStep   `yaml:"expect,omitempty"`
+}
+
+// listActions returns the fields that are not zero.
+func (s step) listActions() (actions []reflect.Value) {
+	for _, field := range reflect.ValueOf(s).Fields() {
+		if !field.IsZero() {
+			actions = append(actions, field)
+		}
+	}
+	return actions
+}
+
+// validate requires exactly one action, and validates its parameters.
+func (s step) validate() error {
+	actions := s.listActions()
+	if len(actions) != 1 {
+		return fmt.Errorf("found %d actions, expected one; an action without parameters is written as `fill: {}`", len(actions))
+	}
+	if parameters, ok := actions[0].Interface().(interface{ validate() error }); ok {
+		return parameters.validate()
+	}
+	return checkAtLeast("sleep", s.Sleep, 0)
+}
+
+// listTargets returns every target that a valid step names.
+func (s step) listTargets() targets {
+	action := reflect.Indirect(s.listActions()[0])
+	all, _ := action.Interface().(targets)
+	if action.Kind() == reflect.Struct {
+		for _, parameter := range action.Fields() {
+			names, _ := parameter.Interface().(targets)
+			all = append(all, names...)
+		}
+	}
+	return all
+}
+
+// String returns the step as one line of a scenario file.
+func (s step) String() string {
+	var node yaml.Node
+	_ = node.Encode(s) // Every field of a step can be encoded.
+	node.Style = yaml.FlowStyle
+	text, _ := yaml.Marshal(&node)
+	return strings.TrimSuffix(strings.TrimPrefix(strings.Join(strings.Fields(string(text)), " "), "{"), "}")
 }
 
 func (s step) needsProbe() bool {
@@ -164,7 +212,9 @@ type limitStep struct {
 	DiskFree    *config.ByteSize `yaml:"disk_free,omitempty"`
 }
 
-func (s *limitStep) validate() error { return s.Targets.validate() }
+func (s *limitStep) validate() error {
+	return cmp.Or(s.Targets.validate(), checkAtLeast("disk_latency", *cmp.Or(s.DiskLatency, new(time.Duration)), 0))
+}
 
 // rollStep takes a rack down every Gap, and restarts the rack that is down longest once RacksDown are down.
 type rollStep struct {
@@ -216,3 +266,5 @@ func (s *expectStep) validate() error {
 	return cmp.Or(checkAtLeast("min_dead", s.MinDead, 0), checkShare("min_dead_share", s.MinDeadShare),
 		checkAtLeast("max_time_to_writable", s.MaxTimeToWritable, 0))
 }
+
+func newStartStep(names ...string) step { return step{Start: &startStep{Targets: names}} }

@@ -2,10 +2,8 @@ package drill
 
 import (
 	"context"
-	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/local"
 )
 
@@ -17,7 +15,7 @@ func (d *drill) resolveTargets(ctx context.Context, unresolved targets) ([]strin
 		if err != nil {
 			return nil, err
 		}
-		resolved = append(resolved, removeNames(names, resolved)...)
+		resolved = append(resolved, local.ExcludeNames(names, resolved)...)
 	}
 	return resolved, nil
 }
@@ -31,7 +29,7 @@ func (d *drill) resolveTarget(ctx context.Context, target string) ([]string, err
 		return d.stopped, nil
 	case targetRunning:
 		names, err := d.cluster.ResolveTargets(local.TargetNodes)
-		return removeNames(names, d.stopped), err
+		return local.ExcludeNames(names, d.stopped), err
 	case targetLeader:
 		status, err := d.admin.GetStatus(ctx)
 		if err != nil {
@@ -40,11 +38,6 @@ func (d *drill) resolveTarget(ctx context.Context, target string) ([]string, err
 		return []string{status.Leader}, nil
 	}
 	return d.cluster.ResolveTargets(target)
-}
-
-// removeNames returns a new slice.
-func removeNames(names, removed []string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(removed, name) })
 }
 
 // getRack returns "" for a metadata member.
@@ -69,22 +62,12 @@ func (d *drill) groupByRack(names []string) [][]string {
 	return groups
 }
 
-func listRacks(cluster *config.Cluster) []string {
-	var racks []string
-	for _, node := range cluster.Nodes {
-		if !slices.Contains(racks, node.Rack) {
-			racks = append(racks, node.Rack)
-		}
-	}
-	return racks
-}
-
 func (d *drill) selectRacks(ctx context.Context, selection *selectStep) error {
 	list, err := d.admin.GetPartitions(ctx)
 	if err != nil {
 		return err
 	}
-	racks := listRacks(d.cluster.Config)
+	racks := d.cluster.Config.ListRacks()
 	d.random.Shuffle(len(racks), func(a, b int) { racks[a], racks[b] = racks[b], racks[a] })
 	var names []string
 	for index, rack := range racks {
@@ -107,7 +90,7 @@ func (d *drill) selectRacks(ctx context.Context, selection *selectStep) error {
 func countContained(partitions []admin.Partition, names []string) int {
 	count := 0
 	for _, partition := range partitions {
-		if len(removeNames(partition.Replicas, names)) == 0 {
+		if len(local.ExcludeNames(partition.Replicas, names)) == 0 {
 			count++
 		}
 	}

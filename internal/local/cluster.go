@@ -2,27 +2,25 @@
 //
 // All state is in the cluster's directory, so separate commands control one cluster:
 //
-//	cluster.yaml   the cluster file
-//	cluster-credentials/  the credentials, with Options.TLS
-//	NAME/data      the process's data directory
-//	NAME/faults    the state of its fault layer
-//	NAME/log       its standard output and error, over all runs
-//	NAME/pid       "PID START_TIME BOOT_ID" of its last run
-//	NAME/cpu.prof  the CPU profile of its last run, if SALVOR_PROFILE is set and it stopped gracefully
+//	cluster.yaml         the cluster file
+//	cluster-credentials  the credentials, with Options.TLS
+//	NAME/data            the process's data directory
+//	NAME/faults          the state of its fault layer
+//	NAME/log             its standard output and error, over all runs
+//	NAME/pid             "PID START_TIME BOOT_ID" of its last run
+//	NAME/cpu.prof        the CPU profile of its last run, if SALVOR_PROFILE is set and it stopped gracefully
 //
 // A target is the name of a process or a rack, or "nodes", "metas" or "all". A method acts on all its targets
-// at once. Methods are safe for concurrent use, also from several processes: they take turns.
+// at once. Methods are safe for concurrent use, also from several processes: a file lock serializes them.
 package local
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -30,33 +28,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/credentials"
 )
 
-// Default sizes of a new cluster.
-const (
-	DefaultNodeCount      = 6
-	DefaultPartitionCount = 64
-)
-
 const clusterFileName = "cluster.yaml"
-
-// ErrInvalidOptions means that Options describes no valid cluster.
-var ErrInvalidOptions = errors.New("invalid cluster")
-
-// Options describes a cluster. A zero field, in Settings too, is the default for a new cluster, and agrees
-// with any value of an existing one.
-type Options struct {
-	Nodes      int
-	Racks      int
-	Partitions int
-	Metas      int
-	Recovery   string
-	Settings   config.Settings
-	// TLS gives the cluster credentials.
-	TLS bool
-	// Executable is the salvor binary. The default is the running one.
-	Executable string
-	// Foreground makes the launched processes die with this one, even if it receives SIGKILL.
-	Foreground bool
-}
 
 // Cluster controls the processes of one cluster directory.
 type Cluster struct {
@@ -136,22 +108,15 @@ func (c *Cluster) sharedMemoryDirectory(name string) string {
 }
 
 func (c *Cluster) createFiles(options Options, registry *portRegistry) error {
-	nodeCount, metaCount := cmp.Or(options.Nodes, DefaultNodeCount), cmp.Or(options.Metas, config.DefaultMetaCount)
-	rackCount := cmp.Or(options.Racks, config.DefaultRackCount)
-	c.Config = config.NewCluster(cmp.Or(options.Partitions, DefaultPartitionCount))
-	c.Config.Recovery = cmp.Or(options.Recovery, config.RecoveryAuto)
-	c.Config.Settings = shareMachine(c.Config.Settings, nodeCount).ApplyOverrides(options.Settings)
-	if err := config.CheckCounts(metaCount, nodeCount, rackCount); err != nil {
+	if err := options.Validate(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
-	ports, err := registry.allocatePorts(config.PortsPerProcess * (metaCount + nodeCount))
+	options = options.applyDefaults()
+	ports, err := registry.allocatePorts(config.PortsPerProcess * (options.Metas + options.Nodes))
 	if err != nil {
 		return err
 	}
-	c.Config.AddLoopbackProcesses(metaCount, nodeCount, rackCount, func(index int) int { return ports[index] })
-	if err := c.Config.Validate(); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
-	}
+	c.Config = options.buildConfig(func(index int) int { return ports[index] })
 	for _, name := range c.listProcesses() {
 		if _, err := os.Lstat(filepath.Join(c.directory, name)); err == nil {
 			return fmt.Errorf("%s holds %s but no %s; choose another directory", c.directory, name, clusterFileName)
@@ -169,34 +134,6 @@ func (c *Cluster) createFiles(options Options, registry *portRegistry) error {
 	return c.Config.Save(c.ClusterFile())
 }
 
-func (c *Cluster) checkAgreement(options Options) error {
-	var racks []string
-	for _, node := range c.Config.Nodes {
-		racks = append(racks, node.Rack)
-	}
-	slices.Sort(racks)
-	err := errors.Join(
-		checkEqual("nodes", len(c.Config.Nodes), options.Nodes),
-		checkEqual("racks", len(slices.Compact(racks)), options.Racks),
-		checkEqual("partitions", c.Config.Partitions, options.Partitions),
-		checkEqual("metadata members", len(c.Config.Metas), options.Metas),
-		checkEqual("tls", c.Config.Credentials != "", options.TLS),
-		checkEqual("recovery", c.Config.Recovery, options.Recovery),
-		checkEqual("settings", c.Config.Settings, c.Config.Settings.ApplyOverrides(options.Settings)),
-	)
-	if err != nil {
-		return fmt.Errorf("%s holds a different cluster; omit the option or choose another directory:\n%w", c.directory, err)
-	}
-	return nil
-}
-
-func checkEqual[Value comparable](field string, existing, requested Value) error {
-	if cmp.Or(requested, existing) != existing {
-		return fmt.Errorf("  %s: %+v in the cluster, %+v requested", field, existing, requested)
-	}
-	return nil
-}
-
 // acquireLock waits for an exclusive lock on a directory, which lasts until Close.
 func acquireLock(directory string) (io.Closer, error) {
 	file, err := os.Open(directory)
@@ -208,19 +145,4 @@ func acquireLock(directory string) (io.Closer, error) {
 		return nil, fmt.Errorf("lock %s: %w", directory, err)
 	}
 	return file, nil
-}
-
-// What the nodes of one machine get between them.
-const (
-	machineSyncRate = 12_000
-	machineLogSize  = 16 << 30
-)
-
-// shareMachine lowers the settings that assume a machine for each node.
-func shareMachine(settings config.Settings, nodeCount int) config.Settings {
-	nodeCount = max(nodeCount, 1)
-	settings.SyncRate = max(1, min(settings.SyncRate, machineSyncRate/nodeCount))
-	settings.LogSize = min(settings.LogSize, config.ByteSize(machineLogSize/nodeCount)>>20<<20)
-	settings.MemoryTableSize = min(settings.MemoryTableSize, settings.LogSize*3/8>>20<<20)
-	return settings
 }

@@ -26,7 +26,7 @@ func waitForLogLines(t *testing.T, cluster *Cluster, name, text string, count in
 	require.Eventually(t, func() bool { return countLogLines(cluster, name, text) == count }, waitTimeout, waitInterval)
 }
 
-// startTestCluster returns a cluster of m0, n0, n1 and n2 whose stand-in processes are ready.
+// startTestCluster returns a cluster of m0, n0, n1 and n2 whose fake processes are ready.
 func startTestCluster(t *testing.T) *Cluster {
 	cluster := createTestCluster(t, Options{Nodes: 3, Metas: 1})
 	require.NoError(t, cluster.Start(TargetAll))
@@ -81,9 +81,9 @@ func TestProcessLifecycle(t *testing.T) {
 func TestReusedPIDAndZombieAreNotRunning(t *testing.T) {
 	cluster := createTestCluster(t, Options{})
 	require.NoError(t, os.MkdirAll(cluster.DataDirectory("n0"), 0o755))
-	bystander := exec.Command("sleep", "60")
-	require.NoError(t, bystander.Start())
-	require.NoError(t, cluster.writePIDFile("n0", bystander.Process.Pid))
+	unrelated := exec.Command("sleep", "60")
+	require.NoError(t, unrelated.Start())
+	require.NoError(t, cluster.writePIDFile("n0", unrelated.Process.Pid))
 	requireRunning(t, cluster, "n0")
 	genuine, err := os.ReadFile(cluster.pidFile("n0"))
 	require.NoError(t, err)

@@ -19,15 +19,15 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
-// Files in a cluster's directory that change what the stand-in processes do.
+// Files in a cluster's directory that change what the fake processes do.
 const (
 	crashFile = "crash-n1"
 	deadFile  = "dead-until-recovered"
 )
 
-// TestMain lets the test binary stand in for the servers, and for a launcher that is killed.
+// TestMain lets the test binary run as a fake server, or as a launcher that is killed.
 func TestMain(m *testing.M) {
-	roles := map[string]func() error{"node": runStandInServer, "meta": runStandInServer, "launcher": runStandInLauncher}
+	roles := map[string]func() error{"node": runFakeServer, "meta": runFakeServer, "launcher": runFakeLauncher}
 	if len(os.Args) < 2 || roles[os.Args[1]] == nil {
 		os.Exit(m.Run())
 	}
@@ -37,7 +37,7 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func runStandInLauncher() error {
+func runFakeLauncher() error {
 	cluster, err := Create(os.Args[2], Options{Foreground: true})
 	if err == nil {
 		err = cluster.Start(TargetAll)
@@ -48,8 +48,8 @@ func runStandInLauncher() error {
 	return err
 }
 
-// runStandInServer writes one synced and one unsynced file, logs "ready", and waits for SIGTERM.
-func runStandInServer() error {
+// runFakeServer writes one synced and one unsynced file, logs "ready", and waits for SIGTERM.
+func runFakeServer() error {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	flags := flag.NewFlagSet("", flag.ContinueOnError)
@@ -70,11 +70,11 @@ func runStandInServer() error {
 	if *name == "n1" && hasFile(crashFile) {
 		return fmt.Errorf("injected start-up failure")
 	}
-	if err := writeStandInFiles(*dataDirectory, *faultDirectory); err != nil {
+	if err := writeFakeFiles(*dataDirectory, *faultDirectory); err != nil {
 		return err
 	}
 	if index, isMeta := cluster.FindMeta(*name); isMeta {
-		go serveStandInLeader(cluster, index, hasFile(crashFile) || hasFile(deadFile))
+		go serveFakeLeader(cluster, index, hasFile(crashFile) || hasFile(deadFile))
 	} else if err := os.MkdirAll(*sharedMemoryDirectory, 0o700); err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func runStandInServer() error {
 	return nil
 }
 
-func writeStandInFiles(dataDirectory, faultDirectory string) error {
+func writeFakeFiles(dataDirectory, faultDirectory string) error {
 	layer, err := fault.Open(dataDirectory, faultDirectory)
 	if err != nil {
 		return err
@@ -100,7 +100,7 @@ func writeStandInFiles(dataDirectory, faultDirectory string) error {
 	return err
 }
 
-func serveStandInLeader(cluster *config.Cluster, index int, startsDead bool) {
+func serveFakeLeader(cluster *config.Cluster, index int, startsDead bool) {
 	var isRecovered atomic.Bool
 	address := cluster.Metas[index].AdminAddress
 	fmt.Println(http.ListenAndServe(address, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

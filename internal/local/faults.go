@@ -27,7 +27,7 @@ func (c *Cluster) CutPower(cut fault.PowerCut, targets ...string) error {
 		if err := c.killProcesses(names); err != nil {
 			return err
 		}
-		return runInParallel(names, func(name string) error {
+		return RunForEach(names, func(name string) error {
 			ownCut := cut
 			ownCut.Seed = deriveSeed(cut.Seed, name)
 			return errors.Join(os.RemoveAll(c.sharedMemoryDirectory(name)),
@@ -46,7 +46,7 @@ func (c *Cluster) Wipe(targets ...string) error {
 		if len(running) > 0 {
 			return fmt.Errorf("%s is running; stop or kill every target before a wipe", running[0].name)
 		}
-		return runInParallel(names, func(name string) error {
+		return RunForEach(names, func(name string) error {
 			return errors.Join(os.RemoveAll(c.sharedMemoryDirectory(name)), fault.Wipe(c.DataDirectory(name), c.faultDirectory(name)))
 		})
 	})
@@ -57,7 +57,7 @@ func (c *Cluster) Corrupt(corruption fault.Corruption, targets ...string) (map[s
 	var mutex sync.Mutex
 	damaged := map[string][]fault.Sector{}
 	err := c.applyToTargets(targets, func(names []string) error {
-		return runInParallel(names, func(name string) error {
+		return RunForEach(names, func(name string) error {
 			ownCorruption := corruption
 			ownCorruption.Seed = deriveSeed(corruption.Seed, name)
 			sectors, err := fault.Corrupt(c.DataDirectory(name), c.faultDirectory(name), ownCorruption)
@@ -112,7 +112,7 @@ func (c *Cluster) Isolate(targets, from []string, oneWay bool) error {
 		return err
 	}
 	if len(from) == 0 {
-		outside = removeNames(c.listProcesses(), inside)
+		outside = ExcludeNames(c.listProcesses(), inside)
 	}
 	if len(outside) == 0 {
 		return fmt.Errorf("%s covers every process; name the other side with --from", strings.Join(targets, " "))
@@ -126,7 +126,7 @@ func (c *Cluster) Isolate(targets, from []string, oneWay bool) error {
 			blocked = append(blocked, inside...)
 		}
 		slices.Sort(blocked)
-		conditions.BlockedPeers = removeNames(slices.Compact(blocked), []string{name})
+		conditions.BlockedPeers = ExcludeNames(slices.Compact(blocked), []string{name})
 	})
 }
 
@@ -140,17 +140,13 @@ func (c *Cluster) Heal(targets ...string) error {
 		if len(targets) == 0 || slices.Contains(healed, name) {
 			conditions.BlockedPeers = nil
 		}
-		conditions.BlockedPeers = removeNames(conditions.BlockedPeers, healed)
+		conditions.BlockedPeers = ExcludeNames(conditions.BlockedPeers, healed)
 	})
-}
-
-func removeNames(names, removed []string) []string {
-	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(removed, name) })
 }
 
 func (c *Cluster) updateConditions(targets []string, update func(name string, conditions *fault.Conditions)) error {
 	return c.applyToTargets(targets, func(names []string) error {
-		return runInParallel(names, func(name string) error {
+		return RunForEach(names, func(name string) error {
 			return fault.UpdateConditions(c.faultDirectory(name), func(conditions *fault.Conditions) { update(name, conditions) })
 		})
 	})

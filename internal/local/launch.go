@@ -17,7 +17,7 @@ import (
 func (c *Cluster) Start(targets ...string) error {
 	return c.applyToTargets(targets, func(names []string) error {
 		defer suspendGarbageCollection()()
-		return runInParallel(names, c.launchIfExited)
+		return RunForEach(names, c.launchIfExited)
 	})
 }
 

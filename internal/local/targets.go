@@ -53,6 +53,11 @@ func (c *Cluster) ResolveTargets(targets ...string) ([]string, error) {
 	return names, nil
 }
 
+// ExcludeNames returns a copy of names without those in excluded.
+func ExcludeNames(names, excluded []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
+}
+
 func (c *Cluster) listProcesses() []string {
 	names, _ := c.ResolveTargets(TargetAll) // TargetAll always resolves.
 	return names
@@ -72,8 +77,8 @@ func (c *Cluster) applyToTargets(targets []string, action func(names []string) e
 	return action(names)
 }
 
-// runInParallel calls action for every name, also after a failure, and returns the first error.
-func runInParallel(names []string, action func(name string) error) error {
+// RunForEach calls action for all names in parallel, also after a failure, and returns the first error.
+func RunForEach(names []string, action func(name string) error) error {
 	var group errgroup.Group
 	group.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for _, name := range names {

@@ -20,7 +20,7 @@ const exitPollInterval = 200 * time.Millisecond
 
 // Up starts every process, and waits until all nodes are alive and all partitions are healthy, or ctx ends.
 // When it restarts a cluster, it heals the network, and in manual mode applies the proven recoveries. On failure
-// it stops the processes that it started, and the error ends with the log of the process most likely at fault.
+// it stops the processes that it started, and the error ends with the log of the process that most likely failed.
 func (c *Cluster) Up(ctx context.Context) error {
 	_, launched, err := c.findProcesses(c.listProcesses())
 	if err != nil {
@@ -51,16 +51,16 @@ func (c *Cluster) waitUntilServing(parent context.Context, needsRecovery bool) e
 	if err != nil {
 		return err
 	}
-	suspect := c.Config.Metas[0].Name
+	reportedName := c.Config.Metas[0].Name
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	var background errgroup.Group
 	background.Go(func() error { return c.watchForExit(ctx, cancel) })
 	err = client.WaitForStatus(ctx, func(status *admin.Status) bool {
-		suspect = status.Leader
+		reportedName = status.Leader
 		index := slices.IndexFunc(status.Nodes, func(node admin.NodeStatus) bool { return !node.Alive && !node.Decommissioned })
 		if index >= 0 {
-			suspect = status.Nodes[index].Name
+			reportedName = status.Nodes[index].Name
 			return false
 		}
 		if needsRecovery && status.Partitions.Dead > 0 {
@@ -75,7 +75,7 @@ func (c *Cluster) waitUntilServing(parent context.Context, needsRecovery bool) e
 		return exitErr
 	}
 	if err != nil && !errors.Is(err, context.Canceled) {
-		return fmt.Errorf("the cluster did not become healthy: %w\n%s", err, c.formatLogTail(suspect))
+		return fmt.Errorf("the cluster did not become healthy: %w\n%s", err, c.formatLogTail(reportedName))
 	}
 	return err
 }
