@@ -36,8 +36,10 @@ With --loss-report, losses inside the report are tolerated, and the writes to se
 	set := command.Flags()
 	set.String(clusterFlag, "", "make final reads of every written key on the cluster in `FILE`")
 	set.DurationVar(&flags.wait, "wait", 10*time.Second, "with --cluster, how long to retry failed final reads")
-	set.StringArrayVar(&flags.lossReports, "loss-report", nil, "`FILE` with the JSON of 'salvor diagnose' or 'salvor history'; may be repeated")
-	set.DurationVar(&flags.clockSkew, "clock-skew", 100*time.Millisecond, "largest difference between the wall clocks of machines that share keys")
+	set.StringArrayVar(&flags.lossReports, "loss-report", nil,
+		"`FILE` with the JSON of 'salvor diagnose' or 'salvor history'; may be repeated")
+	set.DurationVar(&flags.clockSkew, "clock-skew", 100*time.Millisecond,
+		"largest difference between the wall clocks of machines that share keys")
 	set.DurationVar(&flags.timeout, "timeout", 10*time.Minute, "time after which unchecked keys are inconclusive; 0 is no limit")
 	return command
 }
@@ -100,7 +102,8 @@ func loadLosses(paths []string) ([]history.Loss, error) {
 // makeFinalReads returns the history of one final read of each key.
 func makeFinalReads(command *cobra.Command, keys []string, retryTimeout time.Duration) (*history.File, error) {
 	var recorded bytes.Buffer
-	session, err := load.Open(command.Context(), command.Flag(clusterFlag).Value.String(), load.Options{Workload: load.DefaultWorkload(), History: &recorded})
+	options := load.Options{Workload: load.DefaultWorkload(), History: &recorded}
+	session, err := load.Open(command.Context(), getClusterFile(command), options)
 	if err != nil {
 		return nil, err
 	}
@@ -114,8 +117,9 @@ func makeFinalReads(command *cobra.Command, keys []string, retryTimeout time.Dur
 }
 
 func printCheckResult(output io.Writer, result *history.Result) {
-	fmt.Fprintf(output, "Check %s: %s on %s, with %s and %d of unknown outcome.\n", result.Verdict, formatCount(result.OperationCount, "operation"),
-		formatCount(result.KeyCount, "key"), formatCount(result.AcknowledgedWriteCount, "acknowledged write"), result.UnknownWriteCount)
+	fmt.Fprintf(output, "Check %s: %s on %s, with %s and %d of unknown outcome.\n", result.Verdict,
+		formatCount(result.OperationCount, "operation"), formatCount(result.KeyCount, "key"),
+		formatCount(result.AcknowledgedWriteCount, "acknowledged write"), result.UnknownWriteCount)
 	fmt.Fprintf(output, "%s, %s, %s without a final read.\n", formatCount(result.LostWriteCount, "lost write"),
 		formatCount(result.ViolationCount, "violation"), formatCount(result.UnverifiedKeyCount, "unverified key"))
 	if result.UnverifiedKeyCount > 0 {

@@ -30,8 +30,8 @@ refused, recover, and verify every acknowledged write. No process or file remain
 		return runDrill(command, printDemoReport, func(ctx context.Context) (*drill.Report, error) {
 			return drill.RunDemo(ctx, drill.DemoOptions{
 				Output: output, Pause: pause.getOrDefault(5 * time.Second),
-				PrintTriage:    func(summary *triage.Summary) { printTriage(output, summary, "") },
-				PrintPartition: func(partition admin.PartitionDiagnosis) { PrintPartitionDiagnosis(output, partition, "") },
+				PrintTriage:    func(summary *triage.Summary) { printTriage(output, summary, suggester{}) },
+				PrintPartition: func(partition admin.PartitionDiagnosis) { printPartitionDiagnosis(output, partition, suggester{}) },
 			})
 		})
 	}
@@ -44,7 +44,8 @@ func printDemoReport(output io.Writer, report *drill.Report) {
 	fmt.Fprintln(output)
 	printCheckResult(output, report.Check)
 	if report.Passed {
-		fmt.Fprintf(output, "\n%d of %d dead partitions recovered with proof and without an approval.\nThe same event at 40 nodes: salvor drill power-event\n",
+		fmt.Fprintf(output, "\n%d of %d dead partitions recovered with proof and without an approval.\n",
 			report.Recovery.RecoveredCount, report.Recovery.DeadCount)
+		fmt.Fprintln(output, "The same event at 40 nodes: salvor drill power-event")
 	}
 }

@@ -12,13 +12,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/triage"
 )
 
-// Values of admin.PartitionDiagnosis.
-const (
-	stateDead       = "dead"
-	verdictProven   = "proven"
-	verdictUnproven = "unproven"
-	verdictDamaged  = "damaged"
-)
+var stateDead = proto.StateDead.String()
 
 func newDiagnoseCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -28,7 +22,8 @@ func newDiagnoseCommand() *cobra.Command {
 The exit code is 3 if any partition is dead or has unrepairable damage.`,
 	}
 	partition := addParsedFlag(command, "partition", "show the timeline, the evidence and the loss report of partition `N`", parsePartition)
-	key := addParsedFlag(command, "key", "as --partition, for the partition of key `K`; a backslash starts a Go escape, as in Salvor's output", parseKey)
+	key := addParsedFlag(command, "key",
+		"as --partition, for the partition of key `K`; a backslash starts a Go escape, as in Salvor's output", parseKey)
 	command.MarkFlagsMutuallyExclusive("partition", "key")
 	return newOperatorCommand(command, func(o operation) error {
 		switch {
@@ -47,7 +42,9 @@ The exit code is 3 if any partition is dead or has unrepairable damage.`,
 }
 
 func parseKey(text string) (key admin.Text, err error) {
-	err = key.UnmarshalText([]byte(text))
+	if err = key.UnmarshalText([]byte(text)); len(key) > proto.MaxKeySize {
+		err = fmt.Errorf("the key has %d bytes, expected at most %d", len(key), proto.MaxKeySize)
+	}
 	return key, err
 }
 
@@ -56,16 +53,12 @@ func diagnosePartition(o operation, partition proto.PartitionID) error {
 	if err != nil {
 		return err
 	}
-	err = printResult(o.Command, diagnosis, func(output io.Writer) {
+	return printAssessment(o.Command, diagnosis, !slices.ContainsFunc(diagnosis.Partitions, needsAttention), func(output io.Writer) {
 		printUnresponsive(output, diagnosis.Unresponsive)
 		for _, partition := range diagnosis.Partitions {
-			PrintPartitionDiagnosis(output, partition, o.getClusterArgument())
+			printPartitionDiagnosis(output, partition, o.suggester)
 		}
 	})
-	if err == nil && slices.ContainsFunc(diagnosis.Partitions, needsAttention) {
-		return errNotAllWell
-	}
-	return err
 }
 
 func needsAttention(partition admin.PartitionDiagnosis) bool {
@@ -85,20 +78,13 @@ func copyDiagnosisDocument(o operation) error {
 }
 
 func diagnoseCluster(o operation) error {
-	state, err := o.getTriage()
+	state, err := triage.Run(o.Context(), o.client, o.cluster)
 	if err != nil {
 		return err
 	}
-	err = printResult(o.Command, nil, func(output io.Writer) { printTriage(output, state.Summary, o.getClusterArgument()) })
-	if err == nil && len(state.Diagnosis.Partitions) > 0 {
-		return errNotAllWell
-	}
-	return err
-}
-
-// getTriage returns the status of the cluster, the diagnosis that follows it, and their summary.
-func (o operation) getTriage() (*triage.Result, error) {
-	return triage.Run(o.Context(), o.client, o.cluster)
+	return printAssessment(o.Command, nil, len(state.Diagnosis.Partitions) == 0, func(output io.Writer) {
+		printTriage(output, state.Summary, o.suggester)
+	})
 }
 
 func printUnresponsive(output io.Writer, nodes []string) {

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/pinecrest-freight/salvor/internal/drill"
@@ -26,14 +25,17 @@ The exit code is 1 after any violation, failed step or unmet expectation.
 
 SCENARIO is a YAML file, or one of: ` + strings.Join(drill.ListBuiltIns(), ", ") + ".",
 		Args: cobra.ExactArgs(1),
+
+		ValidArgsFunction: cobra.FixedCompletions(drill.ListBuiltIns(), cobra.ShellCompDirectiveDefault),
 	}
 	nodes := addParsedFlag(command, "nodes", "`N` storage nodes (default from the scenario)", parseCount)
 	racks := addParsedFlag(command, "racks", "`R` racks (default from the scenario)", parseCount)
 	partitions := addParsedFlag(command, "partitions", "`P` partitions (default from the scenario)", parseCount)
 	rate := addParsedFlag(command, "rate", "`N` operations per second (default from the scenario)", parseCount)
-	getSeed, getProtocol := addFaultSeedFlag(command), addProtocolFlag(command)
-	throttle := addParsedFlag(command, "throttle", "of a rebuild step: controller, fixed (40 MB/s, scaled) or none (default controller)",
-		newChoiceParser(drill.ThrottleController, drill.ThrottleFixed, drill.ThrottleNone))
+	getSeed, getProtocol := addSeedFlag(command), addProtocolFlag(command)
+	throttle := addChoiceFlag(command, "throttle",
+		"`MODE` of a rebuild step: controller, fixed (40 MB/s, scaled) or none (default controller)",
+		drill.ThrottleController, drill.ThrottleFixed, drill.ThrottleNone)
 	plotPath := command.Flags().String("plot", "", "write the plot of a rebuild step to `FILE` as SVG")
 	var options drill.Options
 	command.Flags().StringVar(&options.Directory, "dir", "", "new or empty `DIR` for the cluster (default a temporary directory)")
@@ -67,7 +69,9 @@ SCENARIO is a YAML file, or one of: ` + strings.Join(drill.ListBuiltIns(), ", ")
 }
 
 // runDrill lets run clean up after a closed terminal or pipe too, and prints its report.
-func runDrill(command *cobra.Command, printText func(io.Writer, *drill.Report), run func(context.Context) (*drill.Report, error)) error {
+func runDrill(
+	command *cobra.Command, printText func(io.Writer, *drill.Report), run func(context.Context) (*drill.Report, error),
+) error {
 	signal.Ignore(syscall.SIGPIPE)
 	ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
 	defer stop()
@@ -82,65 +86,4 @@ func runDrill(command *cobra.Command, printText func(io.Writer, *drill.Report), 
 		err = errors.Join(err, fmt.Errorf("failed with seed %d:\n  %s", report.Seed, strings.Join(report.Failures, "\n  ")))
 	}
 	return err
-}
-
-func printDrillReport(output io.Writer, report *drill.Report) {
-	verdict := "FAILED"
-	if report.Passed {
-		verdict = "passed"
-	}
-	fmt.Fprintf(output, "\nDrill %s %s: %d nodes, %d racks, %d partitions, %d operations/s, seed %d\n\n",
-		report.Scenario, verdict, report.Nodes, report.Racks, report.Partitions, report.Rate, report.Seed)
-	table := newTable(output)
-	if report.Recovery != nil {
-		printDrillRecovery(table, report.Recovery)
-	}
-	if stalls := report.Stalls; stalls != nil {
-		fmt.Fprintf(table, "Longest write stall\t%.3f s with the primary on a watched node, %.3f s with a backup, %.3f s otherwise\n", stalls.Primary, stalls.Backup, stalls.Other)
-	}
-	if report.Rebuild != nil {
-		printDrillRebuild(table, report.Rebuild)
-	}
-	fmt.Fprintf(table, "Bytes moved\t%s (damaged: %s; all tables: %s)\n",
-		humanize.IBytes(uint64(report.BytesMoved)), humanize.IBytes(uint64(report.BytesDamaged)), humanize.IBytes(uint64(report.TableBytes)))
-	for _, scrub := range report.Scrubs {
-		fmt.Fprintf(table, "Scrub\t%d blocks checked, %d repaired, %d unrepairable\n", scrub.BlocksChecked, scrub.BlocksRepaired, scrub.BlocksUnrepairable)
-	}
-	printRows(table, report.Alarms, maxListedRows, func(alarm string) string { return "Alarm\t" + alarm })
-	if report.Directory != "" {
-		fmt.Fprintf(table, "Data, logs and history\t%s\n", report.Directory)
-	}
-	table.Flush()
-	fmt.Fprintln(output)
-	if report.Rebuild != nil {
-		report.PrintPlot(output)
-		fmt.Fprintln(output)
-	}
-	printLoadSummaries(output, report.Load)
-	fmt.Fprintln(output)
-	printCheckResult(output, report.Check)
-}
-
-func printDrillRecovery(table io.Writer, recovery *drill.Recovery) {
-	fmt.Fprintf(table, "Dead partitions\t%d, of which %d were ahead of the lazy metadata; %d more read-only\n",
-		recovery.DeadCount, recovery.MetadataBehindCount, recovery.ReadOnlyCount)
-	fmt.Fprintf(table, "Recovered without approval\t%d (%.1f%%)\n", recovery.RecoveredCount, 100*recovery.RecoveredShare)
-	if writable := recovery.Writable; writable != nil {
-		fmt.Fprintf(table, "Time to writable\t%.3f s (probes at most %.0f ms apart)\n", writable.Time, 1000*recovery.ProbeResolution)
-		fmt.Fprintf(table, "  from the last wave\t%.3f s\n", writable.TimeFromLastWave)
-		fmt.Fprintf(table, "  from each second witness\tp50 %.3f s, p99 %.3f s\n", writable.PartitionP50, writable.PartitionP99)
-	} else {
-		fmt.Fprintln(table, "Time to writable\tnot reached")
-	}
-	if recovery.Floor > 0 {
-		fmt.Fprintf(table, "  floor: every log read\t%.3f s\n", recovery.Floor)
-	}
-	for _, stage := range recovery.Stages {
-		fmt.Fprintf(table, "  stage: %s\tp50 %.3f ms, p99 %.3f ms\n", stage.Name, 1000*stage.P50, 1000*stage.P99)
-	}
-	if recovery.TimeToThreeCopies != nil {
-		fmt.Fprintf(table, "Time to three copies\t%.3f s\n", *recovery.TimeToThreeCopies)
-	} else {
-		fmt.Fprintln(table, "Time to three copies\tnot reached")
-	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -27,7 +28,10 @@ func newHistoryCommand() *cobra.Command {
 
 func printHistory(output io.Writer, history *admin.History) {
 	fmt.Fprintf(output, "Partition %d, oldest change first:\n", history.Partition)
-	printEvents(output, history.Events)
+	printTable(output, "EPOCH\tBALLOT\tTIME\tCHANGE\tDROPPED\tWRITE SET\tPRIMARY\tREASON", history.Events, func(event admin.Event) string {
+		return fmt.Sprintf("%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s", event.Epoch, event.Ballot, formatTime(event.Time), event.Kind,
+			formatFullList(event.Dropped), formatFullList(event.WriteSet), cmp.Or(event.Primary, "-"), event.Reason)
+	})
 	for _, event := range history.Events {
 		if event.RecoveryPoint == nil {
 			continue

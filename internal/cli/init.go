@@ -21,25 +21,6 @@ const (
 	defaultBasePort    = 7400
 )
 
-// addSettingsFlag adds --set, and returns a function that parses it. Settings that it does not name are zero.
-func addSettingsFlag(command *cobra.Command) func() (config.Settings, error) {
-	assignments := command.Flags().StringArray("set", nil, "override a setting of the cluster file, as `NAME=VALUE` (repeatable)")
-	return func() (settings config.Settings, err error) {
-		if len(*assignments) > 0 {
-			document := strings.ReplaceAll(strings.Join(*assignments, "\n"), "=", ": ")
-			if err := config.DecodeYAML("--set", []byte(document), &settings); err != nil {
-				return settings, newUsageError("%w", err)
-			}
-		}
-		return settings, nil
-	}
-}
-
-func addRecoveryFlag(command *cobra.Command) *parsedFlag[string] {
-	return addParsedFlag(command, "recovery", "`MODE`: auto applies proven recoveries at once, manual waits for 'salvor recover' (default auto)",
-		newChoiceParser(config.RecoveryAuto, config.RecoveryManual))
-}
-
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init --partitions P (--meta NAME=HOST:PORT... --node NAME=RACK=HOST:PORT... | --nodes N)",
@@ -98,20 +79,24 @@ With --nodes, the file lists that many nodes on consecutive loopback ports, as a
 		if err := cluster.Save(*path); err != nil {
 			return errors.Join(err, os.RemoveAll(directory))
 		}
-		return printResult(command, map[string]string{"cluster_file": *path, "credentials": directory, "id": cluster.ID}, func(output io.Writer) {
-			fmt.Fprintf(output, "Wrote %s: %s, %s, %s.\n", *path,
-				formatCount(len(cluster.Metas), "metadata member"), formatCount(len(cluster.Nodes), "node"), formatCount(cluster.Partitions, "partition"))
-			fmt.Fprintf(output, "Wrote %s. Keep its ca.key off the servers: it issues every credential.\n", directory)
-			fmt.Fprintf(output, "Copy the cluster file to each machine, with %s, %s and the machine's own NAME.pem in %s beside it.\n",
-				credentials.AuthorityFile, credentials.PasswordDigestsFile, cluster.Credentials)
-			fmt.Fprintln(output, "Operator commands need operator.pem, the Go client needs client.pem, and RESP clients need client.password.")
-			fmt.Fprintln(output, "Then start each process:")
-			fmt.Fprintf(output, "  %s\n", formatCommandLine("meta --name "+cluster.Metas[0].Name+" --data-dir DIR", *path))
-			fmt.Fprintf(output, "  %s\n", formatCommandLine("node --name "+cluster.Nodes[0].Name+" --data-dir DIR", *path))
-			fmt.Fprintf(output, "When all are running:\n  %s\n", formatCommandLine("status", *path))
-		})
+		document := map[string]string{"cluster_file": *path, "credentials": directory, "id": cluster.ID}
+		return printResult(command, document, func(output io.Writer) { printInitResult(output, cluster, *path) })
 	}
 	return command
+}
+
+func printInitResult(output io.Writer, cluster *config.Cluster, path string) {
+	suggest := suggester{clusterFile: path}
+	fmt.Fprintf(output, "Wrote %s: %s, %s, %s.\n", path, formatCount(len(cluster.Metas), "metadata member"),
+		formatCount(len(cluster.Nodes), "node"), formatCount(cluster.Partitions, "partition"))
+	fmt.Fprintf(output, "Wrote %s. Keep its ca.key off the servers: it issues every credential.\n", cluster.GetCredentialsDirectory())
+	fmt.Fprintf(output, "Copy the cluster file to each machine, with %s, %s and the machine's own NAME.pem in %s beside it.\n",
+		credentials.AuthorityFile, credentials.PasswordDigestsFile, cluster.Credentials)
+	fmt.Fprintln(output, "Operator commands need operator.pem, the Go client needs client.pem, and RESP clients need client.password.")
+	fmt.Fprintln(output, "Then start each process:")
+	fmt.Fprintf(output, "  %s\n", suggest.formatCommand("meta --name %s --data-dir DIR", cluster.Metas[0].Name))
+	fmt.Fprintf(output, "  %s\n", suggest.formatCommand("node --name %s --data-dir DIR", cluster.Nodes[0].Name))
+	fmt.Fprintf(output, "When all are running:\n  %s\n", suggest.formatCommand("status"))
 }
 
 func addGeneratedProcesses(cluster *config.Cluster, metaCount, nodeCount, rackCount, basePort int) error {

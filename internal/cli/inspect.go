@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"path/filepath"
 	"slices"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/inspect"
 	"github.com/pinecrest-freight/salvor/internal/node"
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/recovery"
 	"github.com/pinecrest-freight/salvor/internal/server"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
@@ -39,7 +39,8 @@ The decisions are provisional, because the metadata service may have a newer rec
 		if len(*markDirectories) == 0 {
 			*markDirectories = make([]string, len(paths))
 		} else if len(*markDirectories) != len(paths) {
-			return newUsageError("expected one --shared-memory-dir for each of %d data directories, got %d", len(paths), len(*markDirectories))
+			return newUsageError("expected one --shared-memory-dir for each of %d data directories, found %d",
+				len(paths), len(*markDirectories))
 		}
 		var cluster *config.Cluster
 		if *clusterFile != "" {
@@ -88,7 +89,8 @@ func inspectDirectory(path, markDirectory string, verifyTables bool) (*node.Insp
 	return node.Inspect(fileSystem, node.InspectOptions{
 		VerifyTables: verifyTables,
 		OpenMark: func(identity proto.Identity) (node.Mark, error) {
-			return server.OpenMark(cmp.Or(markDirectory, filepath.Join(config.GetSharedMemoryDirectory(identity.ClusterID), identity.Name)), true)
+			defaultDirectory := filepath.Join(config.GetSharedMemoryDirectory(identity.ClusterID), identity.Name)
+			return server.OpenMark(cmp.Or(markDirectory, defaultDirectory), true)
 		},
 	})
 }
@@ -108,12 +110,14 @@ func printDirectories(output io.Writer, directories []inspect.Directory, tablesV
 	for _, directory := range directories {
 		verifiedCount, damagedCount := 0, 0
 		for _, replica := range directory.Replicas {
-			if damagedCount += replica.DamagedEntries; replica.TailVerified {
+			damagedCount += replica.DamagedEntries
+			if replica.TailVerified {
 				verifiedCount++
 			}
 			for _, bad := range replica.BadTables {
 				badTables = append(badTables, fmt.Sprintf("  %s: bad blocks %s; blocks with one bad mirror copy %s",
-					filepath.Join(directory.Path, bad.File), formatList(bad.BadBlocks, maxListedKeys), formatList(bad.DegradedBlocks, maxListedKeys)))
+					filepath.Join(directory.Path, bad.File), formatList(bad.BadBlocks, maxListedKeys),
+					formatList(bad.DegradedBlocks, maxListedKeys)))
 			}
 		}
 		logState := "intact"
@@ -130,7 +134,8 @@ func printDirectories(output io.Writer, directories []inspect.Directory, tablesV
 		if directory.Node == "" {
 			fmt.Fprintf(output, "No decision uses %s: its identity is missing or corrupt.\n", directory.Path)
 		} else if directory.NodeIndex == nil {
-			fmt.Fprintf(output, "No decision uses %s: the index of node %s is unknown. Pass --cluster FILE.\n", directory.Path, directory.Node)
+			fmt.Fprintf(output, "No decision uses %s: the index of node %s is unknown. Pass --cluster FILE.\n",
+				directory.Path, directory.Node)
 		}
 	}
 	if tablesVerified {
@@ -148,17 +153,18 @@ func printProvisionalDecisions(output io.Writer, partitions []inspect.Partition,
 	for _, partition := range partitions {
 		byVerdict[partition.Verdict] = append(byVerdict[partition.Verdict], partition)
 	}
+	proven, unproven, damaged := byVerdict[recovery.VerdictProven], byVerdict[recovery.VerdictUnproven], byVerdict[recovery.VerdictDamaged]
 	fmt.Fprintf(output, "\nProvisional decisions, since the metadata service may have newer records: %d proven, %d unproven, %d damaged.\n",
-		len(byVerdict[verdictProven]), len(byVerdict[verdictUnproven]), len(byVerdict[verdictDamaged]))
+		len(proven), len(unproven), len(damaged))
 	table := newTable(output)
 	fmt.Fprintln(table, "PARTITION\tEPOCH\tVERDICT\tRULE\tRECOVERY POINT\tWRITE SET\tWAITING FOR")
-	printRows(table, slices.Concat(byVerdict[verdictDamaged], byVerdict[verdictUnproven], byVerdict[verdictProven]), maxInspectedRows, func(partition inspect.Partition) string {
+	printRows(table, slices.Concat(damaged, unproven, proven), maxInspectedRows, func(partition inspect.Partition) string {
 		point := "-"
 		if partition.RecoveryPoint != nil {
 			point = formatPoint(*partition.RecoveryPoint)
 		}
 		return fmt.Sprintf("%d\t%d\t%s\t%s\t%s\t%s\t%s", partition.ID, partition.Epoch, partition.Verdict, partition.Rule, point,
-			formatList(partition.WriteSet, math.MaxInt), formatList(partition.WaitingFor, math.MaxInt))
+			formatFullList(partition.WriteSet), formatFullList(partition.WaitingFor))
 	})
 	table.Flush()
 	if !withDetails {

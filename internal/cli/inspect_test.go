@@ -100,7 +100,9 @@ func TestInspectVerifiesATailByTheSharedMemoryMark(t *testing.T) {
 	require.NoError(t, err)
 	inspection, err := cluster.Nodes[1].Inspect()
 	require.NoError(t, err)
-	for lsn, expected := range map[wal.LSN]string{inspection.Log.LastLSN: " proven verified_tail decree 14", inspection.Log.LastLSN + 1: "unproven none"} {
+	for lsn, expected := range map[wal.LSN]string{
+		inspection.Log.LastLSN: " proven verified_tail decree 14", inspection.Log.LastLSN + 1: "unproven none",
+	} {
 		mark.Store(inspection.Identity.Run, lsn)
 		requireOutput(t, runInspect(t, marks, "", directories[1]), exitDone, expected)
 	}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -57,22 +56,25 @@ run. Pass the history to 'salvor check'.`,
 	set.Float64Var(&workload.DeleteShare, "delete-share", workload.DeleteShare, "share of operations that are deletes")
 	set.IntVar(&workload.ValueSize, "value-size", workload.ValueSize, "bytes per value")
 	set.DurationVar(&workload.Timeout, "timeout", workload.Timeout, "timeout of each operation")
-	set.StringVar(&flags.options.Keyspace, "keyspace", "", "`NAME` in every key; runs that share it must be checked together (default random)")
-	set.StringVar(&flags.options.CredentialFile, credentialFlag, "", "credential `FILE` of the Go client (default client.pem in the credentials directory)")
+	set.StringVar(&flags.options.Keyspace, "keyspace", "",
+		"`NAME` in every key; runs that share it must be checked together (default random)")
+	set.StringVar(&flags.options.CredentialFile, credentialFlag, "",
+		"credential `FILE` of the Go client (default client.pem in the credentials directory)")
 	set.IntVar(&flags.options.ClientCount, "clients", 0, "number of clients (default one per 100,000 operations per second)")
 	set.DurationVar(&flags.run.Interval, "interval", time.Second, "resolution of the time series")
 	set.StringVar(&flags.historyPath, "history", "", "new history `FILE` (default history-NUMBER.jsonl)")
 	set.BoolVar(&flags.noHistory, "no-history", false, "record nothing and make no final reads, for peak throughput")
 	set.DurationVar(&flags.readBackWait, "wait", 30*time.Second, "how long to retry failed final reads")
 	command.MarkFlagsMutuallyExclusive("history", "no-history")
-	getSeed, getProtocol := addFaultSeedFlag(command), addProtocolFlag(command)
+	getSeed, getProtocol := addSeedFlag(command), addProtocolFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		flags.options.Seed, flags.options.Protocol = getSeed(), getProtocol()
 		if err := flags.options.Validate(); err != nil {
 			return newUsageError("%w", err)
 		}
 		if flags.run.Duration < 0 || flags.run.Interval < minSeriesInterval {
-			return newUsageError("--duration is %v and --interval is %v, expected at least 0 and %v", flags.run.Duration, flags.run.Interval, minSeriesInterval)
+			return newUsageError("--duration is %v and --interval is %v, expected at least 0 and %v",
+				flags.run.Duration, flags.run.Interval, minSeriesInterval)
 		}
 		return runLoad(command, flags)
 	}
@@ -80,7 +82,7 @@ run. Pass the history to 'salvor check'.`,
 }
 
 func addProtocolFlag(command *cobra.Command) (getProtocol func() string) {
-	flag := addParsedFlag(command, "protocol", "`PROTOCOL` of the load: go or resp (default go)", newChoiceParser(load.ProtocolGo, load.ProtocolRESP))
+	flag := addChoiceFlag(command, "protocol", "`PROTOCOL` of the load: go or resp (default go)", load.ProtocolGo, load.ProtocolRESP)
 	return func() string { return flag.getOrDefault(load.ProtocolGo) }
 }
 
@@ -96,7 +98,6 @@ func runLoad(command *cobra.Command, flags loadFlags) error {
 	if _, err := loadCluster(command); err != nil {
 		return err
 	}
-	clusterFile := cmp.Or(command.Flag(clusterFlag).Value.String(), os.Getenv(clusterVariable))
 	document := loadDocument{Seed: flags.options.Seed, UnreadCounts: map[string]int{}}
 	if !flags.noHistory {
 		file, err := createHistoryFile(flags.historyPath)
@@ -106,7 +107,7 @@ func runLoad(command *cobra.Command, flags loadFlags) error {
 		defer file.Close()
 		flags.options.History, document.History = file, file.Name()
 	}
-	session, err := load.Open(command.Context(), clusterFile, flags.options)
+	session, err := load.Open(command.Context(), getClusterFile(command), flags.options)
 	if err != nil {
 		if document.History != "" {
 			_ = os.Remove(document.History) // It records no operation.
@@ -122,9 +123,9 @@ func runLoad(command *cobra.Command, flags loadFlags) error {
 		return err
 	}
 	if !flags.noHistory {
-		keys := session.ListWrittenKeys()
+		keys, ctx := session.ListWrittenKeys(), context.WithoutCancel(command.Context())
 		document.ReadBackCount = len(keys)
-		if document.UnreadCounts, err = session.ReadBack(context.WithoutCancel(command.Context()), keys, flags.readBackWait); err != nil {
+		if document.UnreadCounts, err = session.ReadBack(ctx, keys, flags.readBackWait); err != nil {
 			return err
 		}
 	}
@@ -140,8 +141,8 @@ func runLoad(command *cobra.Command, flags loadFlags) error {
 func (d *loadDocument) printText(output io.Writer) {
 	printLoadSummaries(output, d.Report)
 	if d.History != "" {
-		fmt.Fprintf(output, "\nRead back %s; failed reads: %s\nCheck the history: %s\n", formatCount(d.ReadBackCount, "key"),
-			formatErrorCounts(d.UnreadCounts), formatCommandLine("check "+quoteArgument(d.History), ""))
+		fmt.Fprintf(output, "\nRead back %s; failed reads: %s\nCheck the history: salvor check %s\n", formatCount(d.ReadBackCount, "key"),
+			formatErrorCounts(d.UnreadCounts), quoteArgument(d.History))
 	}
 }
 
@@ -172,5 +173,5 @@ func formatErrorCounts(counts map[string]int) string {
 	for _, prefix := range slices.Sorted(maps.Keys(counts)) {
 		texts = append(texts, fmt.Sprintf("%s=%d", prefix, counts[prefix]))
 	}
-	return formatList(texts, len(texts))
+	return formatFullList(texts)
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -37,8 +36,8 @@ A command acts on all its targets at once.`,
 	addGroup(command, "Faults:",
 		newTargetCommand("kill", "Send SIGKILL to the processes", "Killed", (*local.Cluster).Kill),
 		newPowerCutCommand(),
-		newTargetCommand("pause", "Freeze the processes", "Paused", (*local.Cluster).Pause),
-		newTargetCommand("resume", "Thaw the processes", "Resumed", (*local.Cluster).Resume),
+		newTargetCommand("pause", "Suspend the processes with SIGSTOP", "Paused", (*local.Cluster).Pause),
+		newTargetCommand("resume", "Continue the processes with SIGCONT", "Resumed", (*local.Cluster).Resume),
 		newIsolateCommand(),
 		newHealCommand(),
 		newTargetCommand("wipe", "Empty the data directories of stopped processes", "Wiped", (*local.Cluster).Wipe),
@@ -100,7 +99,9 @@ func newTargetCommand(name, description, verb string, action func(*local.Cluster
 		Short: description,
 		Args:  requireTargets,
 		RunE: func(command *cobra.Command, targets []string) error {
-			return runOnTargets(command, targets, verb, func(cluster *local.Cluster, _ *localResult) error { return action(cluster, targets...) })
+			return runOnTargets(command, targets, verb, func(cluster *local.Cluster, _ *localResult) error {
+				return action(cluster, targets...)
+			})
 		},
 	}
 }
@@ -124,7 +125,7 @@ If --dir already holds a cluster, restart it, provided that the given flags agre
 	rackCount := addParsedFlag(command, "racks", "`R` racks; node i is in rack i mod R (default 3)", parseCount)
 	partitionCount := addParsedFlag(command, "partitions", "`P` partitions (default 64)", parseCount)
 	metaCount := addParsedFlag(command, "meta", "`M` metadata members: 1, 3 or 5 (default 3)", parseCount)
-	wait := addParsedFlag(command, "wait", "fail if the cluster is not healthy within `DURATION` (default 2m)", parseDuration)
+	newWaitContext := addWaitFlag(command, defaultUpWait)
 	usesTLS := command.Flags().Bool("tls", false, "create credentials, and require TLS and authentication on every port")
 	recovery, parseSettings := addRecoveryFlag(command), addSettingsFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -150,8 +151,8 @@ If --dir already holds a cluster, restart it, provided that the given flags agre
 		} else if err != nil {
 			return err
 		}
-		start, timeout := time.Now(), wait.getOrDefault(defaultUpWait)
-		ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("--wait %s has passed", timeout))
+		start := time.Now()
+		ctx, cancel := newWaitContext()
 		defer cancel()
 		if err := cluster.Up(ctx); err != nil {
 			return err
@@ -172,11 +173,12 @@ func printUpResult(command *cobra.Command, cluster *local.Cluster, directory str
 			formatCount(len(addresses), "node"), formatCount(cluster.Config.Partitions, "partition"), elapsed.Seconds())
 		if directory := cluster.Config.GetCredentialsDirectory(); cluster.Config.Credentials != "" {
 			fmt.Fprintf(output, "  Connect:  REDISCLI_AUTH=$(cat %s) redis-cli --tls --cacert %s -u redis://%s\n",
-				quoteArgument(filepath.Join(directory, credentials.PasswordFile)), quoteArgument(filepath.Join(directory, credentials.AuthorityFile)), addresses[0])
+				quoteArgument(filepath.Join(directory, credentials.PasswordFile)),
+				quoteArgument(filepath.Join(directory, credentials.AuthorityFile)), addresses[0])
 		} else {
 			fmt.Fprintf(output, "  Connect:  redis-cli -u redis://%s\n", addresses[0])
 		}
-		fmt.Fprintf(output, "  Operate:  %s\n", formatCommandLine("status", cluster.ClusterFile()))
+		fmt.Fprintf(output, "  Operate:  %s\n", suggester{clusterFile: cluster.ClusterFile()}.formatCommand("status"))
 		fmt.Fprintf(output, "  Stop:     salvor local down --dir %s\n", quoteArgument(directory))
 	})
 }
@@ -187,7 +189,9 @@ func newDownCommand() *cobra.Command {
 		Short: "Stop every process, and keep the data",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return runOnTargets(command, []string{local.TargetAll}, "Stopped", func(cluster *local.Cluster, _ *localResult) error { return cluster.Down() })
+			return runOnTargets(command, []string{local.TargetAll}, "Stopped", func(cluster *local.Cluster, _ *localResult) error {
+				return cluster.Down()
+			})
 		},
 	}
 }

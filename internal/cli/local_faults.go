@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
-	"math/rand/v2"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,19 +9,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/fault"
 	"github.com/pinecrest-freight/salvor/internal/local"
 )
-
-// addFaultSeedFlag adds --seed, and returns a function that gives its value or a random one.
-func addFaultSeedFlag(command *cobra.Command) func() uint64 {
-	seed := addParsedFlag(command, "seed", "seed `S` of the random choices (default random)", func(text string) (uint64, error) {
-		seed, err := strconv.ParseUint(text, 10, 64)
-		if err != nil {
-			return 0, errors.New("expected a non-negative integer")
-		}
-		return seed, nil
-	})
-	// A 32-bit seed is short to type, and exact in every JSON parser.
-	return func() uint64 { return seed.getOrDefault(uint64(rand.Uint32())) }
-}
 
 func newPowerCutCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -35,7 +19,7 @@ func newPowerCutCommand() *cobra.Command {
 	torn := command.Flags().Bool("torn", false, "keep a random subset of the unsynced sectors")
 	loseSynced := addParsedFlag(command, "lose-synced",
 		fmt.Sprintf("also discard what was synced in the last `DURATION`, up to %s", fault.MaxLoseSynced), parseDuration)
-	getSeed := addFaultSeedFlag(command)
+	getSeed := addSeedFlag(command)
 	command.RunE = func(command *cobra.Command, targets []string) error {
 		cut := fault.PowerCut{Torn: *torn, LoseSynced: loseSynced.getOrDefault(0), Seed: getSeed()}
 		if err := cut.Validate(); err != nil {
@@ -70,7 +54,7 @@ func newCorruptCommand() *cobra.Command {
 	sectorCount := addParsedFlag(command, "sectors", "damage `N` sectors of each target", parseCount)
 	mode := command.Flags().String("mode", fault.ModeFlip, "`MODE`: "+strings.Join(fault.Modes, ", "))
 	files := command.Flags().String("files", "all", "`FILES` to damage: all, log or table")
-	getSeed := addFaultSeedFlag(command)
+	getSeed := addSeedFlag(command)
 	requireFlags(command, "sectors")
 	command.RunE = func(command *cobra.Command, targets []string) error {
 		corruption := fault.Corruption{Sectors: *sectorCount.value, Mode: *mode, Files: *files, Seed: getSeed()}
@@ -121,7 +105,9 @@ func newHealCommand() *cobra.Command {
 			if len(targets) == 0 {
 				targets = []string{local.TargetAll}
 			}
-			return runOnTargets(command, targets, "Healed", func(cluster *local.Cluster, _ *localResult) error { return cluster.Heal(targets...) })
+			return runOnTargets(command, targets, "Healed", func(cluster *local.Cluster, _ *localResult) error {
+				return cluster.Heal(targets...)
+			})
 		},
 	}
 }

@@ -12,7 +12,7 @@ func newMetaRebuildCommand() *cobra.Command {
 		Use:   "rebuild [--gone NODE,...]",
 		Short: "Restore a lost or rolled-back metadata service from the records that the nodes hold",
 	}
-	gone := command.Flags().StringSlice("gone", nil, "`NODES` that are lost for good; their partitions then need an approval")
+	gone := command.Flags().StringSlice("gone", nil, "`NODES` that are lost permanently; their partitions then need an approval")
 	return newOperatorCommand(command, func(o operation) error {
 		result, err := o.client.RebuildMeta(o.Context(), *gone)
 		if err != nil {
@@ -20,7 +20,7 @@ func newMetaRebuildCommand() *cobra.Command {
 		}
 		return printResult(o.Command, result, func(output io.Writer) {
 			fmt.Fprintf(output, "Rebuilt the metadata: %s can be proven, %d need an approval.\nNext: %s\n",
-				formatCount(result.Complete, "partition"), result.Incomplete, formatCommandLine("recover", o.getClusterArgument()))
+				formatCount(result.Complete, "partition"), result.Incomplete, o.formatCommand("recover"))
 		})
 	})
 }

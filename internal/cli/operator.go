@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,12 +16,13 @@ import (
 // operation is the context of one run of an operator command.
 type operation struct {
 	*cobra.Command
+	suggester
 	arguments []string
 	cluster   *config.Cluster
 	client    *admin.Client
 }
 
-// newOperatorCommand completes command with --cluster, --credential and with a RunE that connects to the cluster and calls run.
+// newOperatorCommand completes command with --cluster, --credential, and a RunE that connects and calls run.
 func newOperatorCommand(command *cobra.Command, run func(operation) error) *cobra.Command {
 	addClusterFlag(command)
 	credentialFile := command.Flags().String(credentialFlag, "",
@@ -42,26 +42,8 @@ func newOperatorCommand(command *cobra.Command, run func(operation) error) *cobr
 		} else if err != nil {
 			return err
 		}
-		return run(operation{command, arguments, cluster, client})
+		suggest := suggester{command.Flag(clusterFlag).Value.String(), *credentialFile}
+		return run(operation{command, suggest, arguments, cluster, client})
 	}
 	return command
-}
-
-// getClusterArgument returns the value of --cluster, which suggested commands repeat.
-func (o operation) getClusterArgument() string { return o.Flag(clusterFlag).Value.String() }
-
-// formatCommandLine returns a salvor command line that can be pasted into a shell. clusterFile may be empty.
-func formatCommandLine(arguments, clusterFile string) string {
-	if clusterFile == "" {
-		return "salvor " + arguments
-	}
-	return "salvor " + arguments + " --cluster " + quoteArgument(clusterFile)
-}
-
-func quoteArgument(argument string) string {
-	const safeCharacters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_-+=:,./@"
-	if argument != "" && strings.Trim(argument, safeCharacters) == "" {
-		return argument
-	}
-	return "'" + strings.ReplaceAll(argument, "'", `'\''`) + "'"
 }

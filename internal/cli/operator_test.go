@@ -74,21 +74,27 @@ func newUnprovenPartition(id int) admin.PartitionDiagnosis {
 	dropTime := time.Date(2026, 3, 1, 4, 5, 6, 0, time.UTC)
 	return admin.PartitionDiagnosis{
 		ID: proto.PartitionID(id), State: "dead", Verdict: "unproven", Rule: "none",
-		Reason:      "n4 left the write set at ballot 7; the remaining members acknowledged writes after that",
-		WaitingFor:  []string{fmt.Sprintf("n%d", id%200), "n399"},
-		DropHistory: []admin.Event{{Epoch: 3, Ballot: 7, Time: dropTime, Kind: "drop", Dropped: []string{"n4"}, WriteSet: []string{"n17", "n399"}}},
-		Survivors:   []admin.Survivor{{Node: "n4", Ballot: 6, Committed: 1230, Prepared: 1234}},
+		Reason:     "n4 left the write set at ballot 7; the remaining members acknowledged writes after that",
+		WaitingFor: []string{fmt.Sprintf("n%d", id%200), "n399"},
+		DropHistory: []admin.Event{
+			{Epoch: 3, Ballot: 7, Time: dropTime, Kind: "drop", Dropped: []string{"n4"}, WriteSet: []string{"n17", "n399"}},
+		},
+		Survivors: []admin.Survivor{{Node: "n4", Ballot: 6, Committed: 1230, Prepared: 1234}},
 		Loss: &admin.Loss{
 			BestCopy: admin.Point{Ballot: 6, Decree: 1234}, FirstDecree: 1235, LastDecree: 3400, LastDecreeSource: "decree_limit",
-			CommittedThrough: 1290, FromTime: dropTime, ToTime: dropTime.Add(time.Minute), Keys: []admin.Text{admin.Text("a\x1b[2J")}, Token: "17-abc",
+			CommittedThrough: 1290, FromTime: dropTime, ToTime: dropTime.Add(time.Minute), Keys: []admin.Text{admin.Text("a\x1b[2J")},
+			Token: "17-abc",
 		},
 	}
 }
 
 func TestDiagnosisOfOnePartitionEndsWithTheApprovalCommand(t *testing.T) {
-	startFakeLeader(t, map[string]any{admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{newUnprovenPartition(17)}}})
+	startFakeLeader(t, map[string]any{
+		admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{newUnprovenPartition(17)}},
+	})
 	result := runCommandLine(t, "diagnose", "--partition", "17")
-	requireOutput(t, result, exitNotAllWell, "> n4 6 committed 1230, prepared 1234 2026-03-01T04:05:06.000Z 7 drop, without n4: write set n17 n399",
+	requireOutput(t, result, exitNotAllWell,
+		"> n4 6 committed 1230, prepared 1234 2026-03-01T04:05:06.000Z 7 drop, without n4: write set n17 n399",
 		"n4 6 1230 1234 no no 0", "At risk decrees 1235 to 3400",
 		"Known committed decrees 1235 to 1290", `"a\x1b[2J"`, "power on n17 n399")
 	require.True(t, strings.HasSuffix(result.stdout, "salvor recover --partition 17 --accept-loss 17-abc\n"))
@@ -98,7 +104,9 @@ func TestLossReportStatesEmptyRestartAndLostBlocks(t *testing.T) {
 	empty, damaged := newUnprovenPartition(1), newUnprovenPartition(2)
 	empty.Loss.BestCopy = admin.Point{}
 	damaged.State, damaged.Verdict = "healthy", "damaged"
-	damaged.Loss = &admin.Loss{LastDecreeSource: "block", KeyRanges: []admin.KeyRange{{Start: admin.Text("k"), File: "7.table", Block: 3}}, Token: "t"}
+	damaged.Loss = &admin.Loss{
+		LastDecreeSource: "block", KeyRanges: []admin.KeyRange{{Start: admin.Text("k"), File: "7.table", Block: 3}}, Token: "t",
+	}
 	startFakeLeader(t, map[string]any{admin.PathDiagnose: func(request admin.Request) any {
 		return admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{empty, damaged}[*request.Partition-1:][:1]}
 	}})
@@ -161,7 +169,7 @@ func TestApprovalNamesTheOperatorAndFollowsThePartition(t *testing.T) {
 	require.Contains(t, result.decodeDocument(t)["error"], "the report has changed")
 	require.Empty(t, leader.getRequests(admin.PathRecover))
 
-	requireOutput(t, runCommandLine(t, "recover", "--partition", "17", "--accept-loss", "current"), exitDone, "Recovered 1 partition in")
+	requireOutput(t, runCommandLine(t, "recover", "--partition", "17", "--accept-loss", "current\r"), exitDone, "Recovered 1 partition in")
 	require.Regexp(t, `^.+@.+$`, leader.getRequests(admin.PathApprove)[1].Operator)
 	require.EqualValues(t, 17, *leader.getRequests(admin.PathRecover)[0].Partition)
 }
@@ -180,15 +188,17 @@ func TestStatusPartitionsAndHistoryPrintTheirFacts(t *testing.T) {
 		admin.PathPartitions: admin.PartitionList{Partitions: []admin.Partition{
 			{ID: 0, State: "degraded", Primary: new("n1"), Replicas: []string{"n1", "n2"}}, {ID: 1, State: "dead"},
 		}},
-		admin.PathHistory: admin.History{Partition: 17, Events: []admin.Event{
-			{Epoch: 4, Kind: "approval", Operator: "ada@host", RecoveryPoint: &admin.Point{Ballot: 6, Decree: 1234}, Loss: newUnprovenPartition(17).Loss},
-		}},
+		admin.PathHistory: admin.History{Partition: 17, Events: []admin.Event{{
+			Epoch: 4, Kind: "approval", Operator: "ada@host", RecoveryPoint: &admin.Point{Ballot: 6, Decree: 1234},
+			Loss: newUnprovenPartition(17).Loss,
+		}}},
 	})
 	requireOutput(t, runCommandLine(t, "status"), exitDone, "60 healthy", "200 of 399 alive", "whole racks down r1 r0", "and 187 more",
 		"draining until restart n2", "ALARM: n3 contradicts a seal", "Next: salvor diagnose")
 	requireOutput(t, runCommandLine(t, "partitions"), exitDone, "0 degraded n1 n1 n2 - 1 dead - - -")
 	requireOutput(t, runCommandLine(t, "partitions", "--json"), exitDone, `"primary":null,"replicas":[]`)
-	requireOutput(t, runCommandLine(t, "history", "--partition", "17"), exitDone, "sealed at decree 1234 (ballot 6), approved by ada@host", "1235 to 3400")
+	requireOutput(t, runCommandLine(t, "history", "--partition", "17"), exitDone,
+		"sealed at decree 1234 (ballot 6), approved by ada@host", "1235 to 3400")
 	requireOutput(t, runCommandLine(t, "decommission", "n1", "n2"), exitDone, "Decommissioned n1 n2")
 }
 
@@ -213,7 +223,9 @@ func TestTaskStateSelectsTheExitCode(t *testing.T) {
 
 func TestQuarantineExportReadsEveryPageOfEveryReadableItem(t *testing.T) {
 	startFakeLeader(t, map[string]any{
-		admin.PathQuarantineList: admin.QuarantineList{Items: []admin.QuarantineItem{{Node: "n0", Name: "bad", Partition: 1}, {Node: "n1", Name: "good", Partition: 2}}},
+		admin.PathQuarantineList: admin.QuarantineList{Items: []admin.QuarantineItem{
+			{Node: "n0", Name: "bad", Partition: 1}, {Node: "n1", Name: "good", Partition: 2},
+		}},
 		admin.PathQuarantineExport: func(request admin.Request) any {
 			switch {
 			case request.Name == "bad":
@@ -226,6 +238,7 @@ func TestQuarantineExportReadsEveryPageOfEveryReadableItem(t *testing.T) {
 		},
 	})
 	require.Equal(t, 2, strings.Count(runCommandLine(t, "quarantine", "list").stdout, "\n"))
+	require.Contains(t, runCommandLine(t, "quarantine", "list", "--partition", "64").stderr, "partition 64 does not exist")
 	require.Len(t, runCommandLine(t, "quarantine", "list", "--json").decodeDocument(t)["items"], 2)
 
 	result := runCommandLine(t, "quarantine", "export", "--partition", "2")
@@ -236,4 +249,22 @@ func TestQuarantineExportReadsEveryPageOfEveryReadableItem(t *testing.T) {
 	require.Equal(t, exitFailed, result.exitCode)
 	require.Len(t, result.decodeDocument(t)["writes"], 2)
 	require.Contains(t, result.decodeDocument(t)["error"], "export bad from n0: checksum mismatch")
+}
+
+func TestSuggestedApprovalRepeatsTheCredential(t *testing.T) {
+	var output strings.Builder
+	printPartitionDiagnosis(&output, newUnprovenPartition(17), suggester{"c.yaml", "ada.pem"})
+	require.Contains(t, output.String(), "--accept-loss 17-abc --cluster c.yaml --credential ada.pem\n")
+}
+
+func TestDrainTimeoutStatesWhetherTheNodeIsDraining(t *testing.T) {
+	for expected, state := range map[string]admin.DrainState{
+		"n0 is not safe to stop":                                    {StopCheck: admin.StopCheck{AtRisk: []proto.PartitionID{3}}},
+		"n0 is draining until it restarts, and still holds 2 roles": {StopCheck: admin.StopCheck{OK: true}, RoleCount: 2},
+	} {
+		startFakeLeader(t, map[string]any{admin.PathDrain: state})
+		result := runCommandLine(t, "drain", "n0", "--wait", "0s")
+		require.Equal(t, exitFailed, result.exitCode)
+		require.Regexp(t, expected+".*not finished within --wait", result.stderr)
+	}
 }

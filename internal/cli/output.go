@@ -2,13 +2,8 @@ package cli
 
 import (
 	"bufio"
-	"encoding/json"
-	"fmt"
 	"io"
-	"reflect"
 	"slices"
-	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 )
@@ -36,51 +31,12 @@ func printResult(command *cobra.Command, document any, printText func(io.Writer)
 	return output.Flush()
 }
 
-// writeJSON writes document as one line, in which an empty list is [] and never null.
-func writeJSON(output io.Writer, document any) error {
-	replaceNilSlices(reflect.ValueOf(&document).Elem())
-	encoder := json.NewEncoder(output)
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(document)
-}
-
-// replaceNilSlices replaces each nil slice that is reachable from value with an empty one.
-func replaceNilSlices(value reflect.Value) {
-	replaceInCopy := func(original reflect.Value) reflect.Value {
-		settable := reflect.New(original.Type()).Elem()
-		settable.Set(original)
-		replaceNilSlices(settable)
-		return settable
+// printAssessment is printResult, and returns errNotAllWell unless isAllWell is set.
+func printAssessment(command *cobra.Command, document any, isAllWell bool, printText func(io.Writer)) error {
+	if err := printResult(command, document, printText); err != nil || isAllWell {
+		return err
 	}
-	switch value.Kind() {
-	case reflect.Pointer:
-		replaceNilSlices(value.Elem())
-	case reflect.Interface:
-		if !value.IsNil() {
-			value.Set(replaceInCopy(value.Elem()))
-		}
-	case reflect.Map:
-		for key, element := range value.Seq2() {
-			value.SetMapIndex(key, replaceInCopy(element))
-		}
-	case reflect.Struct:
-		for index := range value.NumField() {
-			field := value.Field(index)
-			isOmitted := field.Kind() == reflect.Slice && field.IsNil() &&
-				strings.Contains(value.Type().Field(index).Tag.Get("json"), ",omitzero")
-			if field.CanSet() && !isOmitted {
-				replaceNilSlices(field)
-			}
-		}
-	case reflect.Slice:
-		if value.IsNil() {
-			value.Set(reflect.MakeSlice(value.Type(), 0, 0))
-		} else if value.Type().Elem().Kind() != reflect.Uint8 {
-			for index := range value.Len() {
-				replaceNilSlices(value.Index(index))
-			}
-		}
-	}
+	return errNotAllWell
 }
 
 // trackingWriter records whether a command has written to standard output.
@@ -92,42 +48,4 @@ type trackingWriter struct {
 func (w *trackingWriter) Write(data []byte) (int, error) {
 	w.hasWritten = true
 	return w.writer.Write(data)
-}
-
-// newTable returns a writer that aligns tab-separated columns when it is flushed.
-func newTable(output io.Writer) *tabwriter.Writer {
-	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-}
-
-// formatList joins at most limit items, and counts the rest. An empty list is "-".
-func formatList[Item any](items []Item, limit int) string {
-	if len(items) == 0 {
-		return "-"
-	}
-	var texts []string
-	for _, item := range items[:min(len(items), limit)] {
-		texts = append(texts, fmt.Sprint(item))
-	}
-	if len(items) > limit {
-		texts = append(texts, fmt.Sprintf("and %d more", len(items)-limit))
-	}
-	return strings.Join(texts, " ")
-}
-
-// formatCount returns a count with its noun, as in "1 node" and "2 nodes".
-func formatCount[Count int | int64](count Count, noun string) string {
-	if count != 1 {
-		noun += "s"
-	}
-	return fmt.Sprintf("%d %s", count, noun)
-}
-
-// printRows prints one line for each of the first limit rows, and one that counts the rest.
-func printRows[Row any](output io.Writer, rows []Row, limit int, formatRow func(Row) string) {
-	for _, row := range rows[:min(len(rows), limit)] {
-		fmt.Fprintln(output, formatRow(row))
-	}
-	if len(rows) > limit {
-		fmt.Fprintf(output, "  and %d more (--json lists all)\n", len(rows)-limit)
-	}
 }

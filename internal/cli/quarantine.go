@@ -17,7 +17,7 @@ func newQuarantineCommand() *cobra.Command {
 	command := &cobra.Command{Use: "quarantine", Short: "List or export what recoveries discarded"}
 	command.AddCommand(
 		newQuarantineSubcommand("list", "Print one JSON line for each set of discarded writes", printQuarantineList),
-		newQuarantineSubcommand("export", "Print one JSON line for each discarded write, once for each node that holds it", exportQuarantine),
+		newQuarantineSubcommand("export", "Print one JSON line for each discarded write and each node that holds it", exportQuarantine),
 	)
 	return command
 }
@@ -27,6 +27,9 @@ func newQuarantineSubcommand(name, description string, printItems func(operation
 	command := &cobra.Command{Use: name + " [--partition N]", Short: description}
 	partition := addParsedFlag(command, "partition", "select only partition `N`", parsePartition)
 	return newOperatorCommand(command, func(o operation) error {
+		if id := partition.getOrDefault(0); int64(id) >= int64(o.cluster.Partitions) {
+			return fmt.Errorf("partition %d does not exist: the cluster has partitions 0 to %d", id, o.cluster.Partitions-1)
+		}
 		list, err := o.client.ListQuarantine(o.Context())
 		if err != nil {
 			return err

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -28,7 +27,8 @@ with its token. If the report has changed since, the token is refused. There is 
 
 The exit code is 3 if a partition is still dead.`,
 	}
-	wait := addParsedFlag(command, "wait", "follow nodes as they rejoin for up to `DURATION` (default: use only the nodes that are alive)", parseDuration)
+	wait := addParsedFlag(command, "wait",
+		"follow nodes as they rejoin for up to `DURATION` (default: use only the nodes that are alive)", parseDuration)
 	partition := addParsedFlag(command, "partition", "recover only partition `N`", parsePartition)
 	token := addParsedFlag(command, "accept-loss", "approve the loss report that `TOKEN` identifies", parseToken)
 	isDryRun := command.Flags().Bool("dry-run", false, "show what the present evidence would recover, and change nothing")
@@ -45,16 +45,18 @@ The exit code is 3 if a partition is still dead.`,
 		if err != nil {
 			return err
 		}
-		err = printResult(o.Command, recovery, func(output io.Writer) { printRecovery(output, recovery, time.Since(start), o.getClusterArgument()) })
-		if err == nil && (len(recovery.Unrecovered) > 0 || recovery.InProgress > 0) {
-			return errNotAllWell
-		}
-		return err
+		return printAssessment(o.Command, recovery, isRecoveryComplete(recovery), func(output io.Writer) {
+			printRecovery(output, recovery, time.Since(start), o.suggester)
+		})
 	})
 }
 
+func isRecoveryComplete(recovery *admin.Recovery) bool {
+	return len(recovery.Unrecovered) == 0 && recovery.InProgress == 0
+}
+
 func parseToken(text string) (string, error) {
-	if text == "" || strings.ContainsAny(text, ", \t\n") {
+	if text = strings.TrimSpace(text); text == "" || strings.ContainsAny(text, ", \t\n") {
 		return "", errors.New("expected the token of one loss report")
 	}
 	return text, nil
@@ -64,8 +66,10 @@ func runRecovery(o operation, partition *proto.PartitionID, token *string, wait 
 	printProgress := newProgressPrinter(o.ErrOrStderr())
 	progress := func(recovery *admin.Recovery) {
 		recoveredCount, deadCount := len(recovery.Recovered), len(recovery.Unrecovered)
-		printProgress("%s %d of %d recovered, %d in progress, %d waiting for nodes or an approval", formatProgressBar(recoveredCount, recoveredCount+deadCount),
-			recoveredCount, recoveredCount+deadCount, recovery.InProgress, max(0, deadCount-recovery.InProgress))
+		totalCount := recoveredCount + deadCount
+		printProgress("%s %d of %d recovered, %d in progress, %d waiting for nodes or an approval",
+			formatProgressBar(recoveredCount, totalCount), recoveredCount, totalCount, recovery.InProgress,
+			max(0, deadCount-recovery.InProgress))
 	}
 	switch {
 	case partition == nil:
@@ -80,11 +84,11 @@ func runRecovery(o operation, partition *proto.PartitionID, token *string, wait 
 	answer, err := o.client.Approve(o.Context(), *partition, *token, operator)
 	if errors.As(err, new(*admin.RefusalError)) {
 		return nil, fmt.Errorf("the approval was refused: %w\nRead the current report: %s", err,
-			formatCommandLine(fmt.Sprintf("diagnose --partition %d", *partition), o.getClusterArgument()))
+			o.formatCommand("diagnose --partition %d", *partition))
 	} else if err != nil {
 		return nil, fmt.Errorf("the approval may or may not be recorded, and is safe to repeat: %w", err)
 	}
-	o.PrintErrf("The approval by %s is recorded.\n", cmp.Or(o.client.CredentialName, operator))
+	o.PrintErrf("The approval is recorded: %s\n", o.formatCommand("history --partition %d", *partition))
 	return o.client.FollowApproval(o.Context(), *partition, answer, wait, progress)
 }
 
@@ -98,15 +102,15 @@ func getOperatorName() (string, error) {
 	return name + "@" + host, err
 }
 
-func printRecovery(output io.Writer, recovery *admin.Recovery, elapsed time.Duration, clusterFile string) {
+func printRecovery(output io.Writer, recovery *admin.Recovery, elapsed time.Duration, suggest suggester) {
 	fmt.Fprintf(output, "Recovered %s in %.1f s.\n", formatCount(len(recovery.Recovered), "partition"), elapsed.Seconds())
 	printRecovered(output, recovery.Recovered)
 	if recovery.InProgress > 0 {
 		fmt.Fprintf(output, "Still in progress: %s.\n", formatCount(recovery.InProgress, "partition"))
 	}
-	printUnrecovered(output, "Still dead", recovery.Unrecovered, clusterFile)
-	if len(recovery.Unrecovered) == 0 && recovery.InProgress == 0 {
-		fmt.Fprintf(output, "\nNext: %s\n", formatCommandLine("status", clusterFile))
+	printUnrecovered(output, "Still dead", recovery.Unrecovered, suggest)
+	if isRecoveryComplete(recovery) {
+		suggest.printNextCommand(output, "status")
 	}
 }
 
@@ -116,14 +120,14 @@ func printRecovered(output io.Writer, partitions []admin.Recovered) {
 	})
 }
 
-func printUnrecovered(output io.Writer, label string, partitions []proto.PartitionID, clusterFile string) {
+func printUnrecovered(output io.Writer, label string, partitions []proto.PartitionID, suggest suggester) {
 	if len(partitions) == 0 {
 		return
 	}
-	next := "diagnose"
+	fmt.Fprintf(output, "%s: %s (%s).\n", label, formatCount(len(partitions), "partition"), formatList(partitions, maxListedNames))
 	if len(partitions) == 1 {
-		next = fmt.Sprintf("diagnose --partition %d", partitions[0])
+		suggest.printNextCommand(output, "diagnose --partition %d", partitions[0])
+	} else {
+		suggest.printNextCommand(output, "diagnose")
 	}
-	fmt.Fprintf(output, "%s: %s (%s).\n\nNext: %s\n", label, formatCount(len(partitions), "partition"),
-		formatList(partitions, maxListedNames), formatCommandLine(next, clusterFile))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/triage"
 )
 
 // recoveryPreview is the JSON of `salvor recover --dry-run`.
@@ -27,8 +28,8 @@ func previewRecovery(o operation, partition *proto.PartitionID, token *string) e
 		point := found.RecoveryPoint
 		if token != nil {
 			if found.Loss == nil || found.Loss.Token != *token {
-				return fmt.Errorf("token %q does not match the present loss report of partition %d\nRead the current report: %s", *token, found.ID,
-					formatCommandLine(fmt.Sprintf("diagnose --partition %d", found.ID), o.getClusterArgument()))
+				return fmt.Errorf("token %q does not match the present loss report of partition %d\nRead the current report: %s",
+					*token, found.ID, o.formatCommand("diagnose --partition %d", found.ID))
 			}
 			preview.WouldAccept, point = found.Loss, &found.Loss.BestCopy
 		}
@@ -40,19 +41,15 @@ func previewRecovery(o operation, partition *proto.PartitionID, token *string) e
 			preview.Unrecovered = append(preview.Unrecovered, found.ID)
 		}
 	}
-	err = printResult(o.Command, &preview, func(output io.Writer) {
+	return printAssessment(o.Command, &preview, len(preview.Unrecovered) == 0, func(output io.Writer) {
 		fmt.Fprintf(output, "Dry run: nothing was changed. Would recover %s.\n", formatCount(len(preview.WouldRecover), "partition"))
 		printRecovered(output, preview.WouldRecover)
 		if preview.WouldAccept != nil {
 			fmt.Fprintln(output, "Would accept this loss:")
 			printLoss(output, preview.WouldAccept)
 		}
-		printUnrecovered(output, "Would stay dead", preview.Unrecovered, o.getClusterArgument())
+		printUnrecovered(output, "Would stay dead", preview.Unrecovered, o.suggester)
 	})
-	if err == nil && len(preview.Unrecovered) > 0 {
-		return errNotAllWell
-	}
-	return err
 }
 
 // diagnoseSelection diagnoses partition, or the whole cluster if that is nil.
@@ -60,7 +57,7 @@ func diagnoseSelection(o operation, partition *proto.PartitionID) (*admin.Diagno
 	if partition != nil {
 		return o.client.Diagnose(o.Context(), partition)
 	}
-	state, err := o.getTriage()
+	state, err := triage.Run(o.Context(), o.client, o.cluster)
 	if err != nil {
 		return nil, err
 	}

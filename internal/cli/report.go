@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -59,7 +58,7 @@ func newReportCommand() *cobra.Command {
 
 func buildIncidentReport(o operation, period time.Duration) (*incidentReport, error) {
 	now := time.Now().UTC()
-	state, err := o.getTriage()
+	state, err := triage.Run(o.Context(), o.client, o.cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -82,47 +81,69 @@ func buildIncidentReport(o operation, period time.Duration) (*incidentReport, er
 
 // printMarkdown prints keys and operator names inside code fences only, so they cannot add markup.
 func (r *incidentReport) printMarkdown(output io.Writer) {
-	fmt.Fprintf(output, "# Incident report of cluster %s\n\nCovers %s to %s.\n\n## Present state\n\n```text\n", r.ClusterID, formatTime(r.Since), formatTime(r.Time))
+	fmt.Fprintf(output, "# Incident report of cluster %s\n\nCovers %s to %s.\n", r.ClusterID, formatTime(r.Since), formatTime(r.Time))
+	r.printPresentState(output)
+	r.printTimeline(output)
+	r.printDecisions(output)
+	r.printApprovals(output)
+	printMarkdownSection(output, "Ranges at risk",
+		"Loss reports that nobody has approved. `salvor diagnose --partition N` shows the keys of each.")
+	printMarkdownTable(output, "Partition | Verdict | Decrees | Known committed through | From | To | Lost blocks | Waiting for",
+		r.AtRisk, rangeAtRisk.formatRow)
+}
+
+func (r *incidentReport) printPresentState(output io.Writer) {
+	fmt.Fprint(output, "\n## Present state\n\n```text\n")
 	printClusterSummary(output, r.Status)
 	fmt.Fprintln(output)
-	printTriage(output, r.Triage, "")
+	printTriage(output, r.Triage, suggester{})
 	fmt.Fprintln(output, "```")
 	if len(r.Triage.Nodes) > maxListedRows {
-		fmt.Fprintf(output, "\nAll racks to power on, in order: %s\n\nAll nodes to power on, in order: %s\n", formatPlan(r.Triage.Racks), formatPlan(r.Triage.Nodes))
+		fmt.Fprintf(output, "\nAll racks to power on, in order: %s\n", formatPlan(r.Triage.Racks))
+		fmt.Fprintf(output, "\nAll nodes to power on, in order: %s\n", formatPlan(r.Triage.Nodes))
 	}
+}
 
-	fmt.Fprint(output, "\n## Timeline\n\nEach row counts similar changes that were close in time, the newest row last.\n\n")
-	if omittedCount := len(r.Timeline) - maxReportRows; omittedCount > 0 {
+func (r *incidentReport) printTimeline(output io.Writer) {
+	printMarkdownSection(output, "Timeline", "Each row counts similar changes that were close in time, the newest row last.")
+	omittedCount := max(0, len(r.Timeline)-maxReportRows)
+	if omittedCount > 0 {
 		fmt.Fprintf(output, "Omitted: %s (--json lists all).\n\n", formatCount(omittedCount, "earlier row"))
 	}
-	printMarkdownTable(output, "From | Seconds | Change | Count | Dropped | First of them", r.Timeline[max(0, len(r.Timeline)-maxReportRows):], func(group admin.EventGroup) string {
+	const header = "From | Seconds | Change | Count | Dropped | First of them"
+	printMarkdownTable(output, header, r.Timeline[omittedCount:], func(group admin.EventGroup) string {
 		return fmt.Sprintf("%s | %.1f | %s | %d | %s | partition %d: %s", formatTime(group.First), group.Last.Sub(group.First).Seconds(),
 			group.Kind, group.Count, formatList(group.Dropped, maxListedNames), group.Partition, group.Reason)
 	})
+}
 
-	fmt.Fprint(output, "\n## Decisions\n\nRecoveries and failovers that a rule proved. `salvor history --partition N` shows the evidence of each.\n\n")
+func (r *incidentReport) printDecisions(output io.Writer) {
+	printMarkdownSection(output, "Decisions",
+		"Recoveries and failovers that a rule proved. `salvor history --partition N` shows the evidence of each.")
 	printMarkdownTable(output, "Rule | Proof | Count | First | Last", r.Decisions, func(group admin.EventGroup) string {
-		return fmt.Sprintf("`%s` | %s | %d | %s | %s", group.Rule, ruleDescriptions[group.Rule], group.Count, formatTime(group.First), formatTime(group.Last))
+		return fmt.Sprintf("`%s` | %s | %d | %s | %s",
+			group.Rule, ruleDescriptions[group.Rule], group.Count, formatTime(group.First), formatTime(group.Last))
 	})
+}
 
+func (r *incidentReport) printApprovals(output io.Writer) {
 	fmt.Fprintf(output, "\n## Approvals\n\n%s.\n", formatCount(len(r.Approvals), "approval"))
 	for _, approval := range r.Approvals {
-		fmt.Fprintf(output, "\n### Partition %d\n\n```text\nApproved by %s at %s: %s\n", approval.Partition, admin.Text(approval.Operator), formatTime(approval.Time), approval.Reason)
+		fmt.Fprintf(output, "\n### Partition %d\n\n```text\n", approval.Partition)
+		fmt.Fprintf(output, "Approved by %s at %s: %s\n", admin.Text(approval.Operator), formatTime(approval.Time), approval.Reason)
 		printSurvivors(output, approval.Evidence)
 		printLoss(output, approval.Loss)
 		fmt.Fprintln(output, "```")
 	}
-
-	fmt.Fprint(output, "\n## Ranges at risk\n\nLoss reports that nobody has approved. `salvor diagnose --partition N` shows the keys of each.\n\n")
-	printMarkdownTable(output, "Partition | Verdict | Decrees | Known committed through | From | To | Lost blocks | Waiting for", r.AtRisk, rangeAtRisk.formatRow)
 }
 
 func (r rangeAtRisk) formatRow() string {
 	decrees := "- | - | - | -"
 	if r.Loss.LastDecree > 0 {
-		decrees = fmt.Sprintf("%d to %d | %d | %s | %s", r.Loss.FirstDecree, r.Loss.LastDecree, r.Loss.CommittedThrough, formatTime(r.Loss.FromTime), formatTime(r.Loss.ToTime))
+		decrees = fmt.Sprintf("%d to %d | %d | %s | %s",
+			r.Loss.FirstDecree, r.Loss.LastDecree, r.Loss.CommittedThrough, formatTime(r.Loss.FromTime), formatTime(r.Loss.ToTime))
 	}
-	return fmt.Sprintf("%d | %s | %s | %d | %s", r.Partition, r.Verdict, decrees, len(r.Loss.KeyRanges), formatList(r.WaitingFor, math.MaxInt))
+	return fmt.Sprintf("%d | %s | %s | %d | %s", r.Partition, r.Verdict, decrees, len(r.Loss.KeyRanges), formatFullList(r.WaitingFor))
 }
 
 func formatPlan(steps []triage.Step) string {
@@ -130,7 +151,11 @@ func formatPlan(steps []triage.Step) string {
 	for index, step := range steps {
 		names[index] = step.Name
 	}
-	return formatList(names, math.MaxInt)
+	return formatFullList(names)
+}
+
+func printMarkdownSection(output io.Writer, title, introduction string) {
+	fmt.Fprintf(output, "\n## %s\n\n%s\n\n", title, introduction)
 }
 
 func printMarkdownTable[Row any](output io.Writer, header string, rows []Row, formatRow func(Row) string) {

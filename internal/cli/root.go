@@ -31,6 +31,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	root.SetArgs(append([]string{}, arguments...)) // Cobra reads os.Args when given nil.
 	root.SetOut(output)
 	root.SetErr(stderr)
+	root.InitDefaultCompletionCmd()
 	classifyErrors(root)
 	command, err := root.ExecuteContextC(ctx)
 	return reportError(command, err, hasJSONArgument(arguments) && !output.hasWritten)

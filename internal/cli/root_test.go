@@ -32,6 +32,10 @@ func TestWrongUsageExitsWithTwoAndOneDocument(t *testing.T) {
 	t.Setenv(clusterVariable, "")
 	for commandLine, expected := range map[string]string{
 		"":                              "expected a command",
+		"completion Bash":               "did you mean bash",
+		"issue reader x --valid-for 0s": "--valid-for is 0",
+		"init --partitions 8 --nodes 3 --set lease=0s": "expected NAME=VALUE with a positive value",
+		"init --partitions 8 --nodes 3 --set lease":    "expected NAME=VALUE with a positive value",
 		"statsu":                        "did you mean status",
 		"quarantine":                    "expected a command",
 		"quarantine purge":              `unknown command "purge"`,
@@ -69,9 +73,24 @@ func TestEmptyListsAreNeverNull(t *testing.T) {
 	require.NoError(t, writeJSON(&output, map[string]any{
 		"value": inner{}, "pointer": &inner{}, "slice": []inner{{}}, "list": []string(nil), "absent": (*inner)(nil),
 	}))
-	require.JSONEq(t, `{"value": {"List": []}, "pointer": {"List": []}, "slice": [{"List": []}], "list": [], "absent": null}`, output.String())
+	require.JSONEq(t, `{"value": {"List": []}, "pointer": {"List": []}, "slice": [{"List": []}], "list": [], "absent": null}`,
+		output.String())
 }
 
 func TestSuggestedCommandIsQuoted(t *testing.T) {
-	require.Equal(t, `salvor status --cluster 'my dir/it'\''s.yaml'`, formatCommandLine("status", "my dir/it's.yaml"))
+	require.Equal(t, `salvor status --cluster 'my dir/it'\''s.yaml'`, suggester{clusterFile: "my dir/it's.yaml"}.formatCommand("status"))
+}
+
+func TestVersionAndCompletion(t *testing.T) {
+	requireOutput(t, runCommandLine(t, "--version"), exitDone, "salvor version ", " go1.")
+	for _, shell := range []string{"bash", "zsh", "fish"} {
+		result := runCommandLine(t, "completion", shell)
+		require.Equal(t, exitDone, result.exitCode)
+		require.Contains(t, result.stdout, "__complete")
+	}
+	requireOutput(t, runCommandLine(t, "__complete", "recover", "--dry"), exitDone, "--dry-run")
+	requireOutput(t, runCommandLine(t, "__complete", "drill", ""), exitDone, "power-event")
+	requireOutput(t, runCommandLine(t, "__complete", "init", "--recovery", ""), exitDone, "auto manual")
+	startFakeLeader(t, nil)
+	requireOutput(t, runCommandLine(t, "__complete", "drain", ""), exitDone, "n0 n1 n2")
 }

@@ -3,18 +3,10 @@ package cli
 import (
 	"fmt"
 	"io"
-	"math"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
-)
-
-// Limits on the lists in a summary, which fits one screen at any cluster size. --json has the full lists.
-const (
-	maxListedNames = 12
-	maxListedRows  = 5
 )
 
 func newStatusCommand() *cobra.Command {
@@ -26,14 +18,14 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(o.Command, status, func(output io.Writer) { printStatus(output, status, o.getClusterArgument()) })
+		return printResult(o.Command, status, func(output io.Writer) { printStatus(output, status, o.suggester) })
 	})
 }
 
-func printStatus(output io.Writer, status *admin.Status, clusterFile string) {
+func printStatus(output io.Writer, status *admin.Status, suggest suggester) {
 	printClusterSummary(output, status)
 	if status.Partitions.Dead > 0 {
-		fmt.Fprintf(output, "\nNext: %s\n", formatCommandLine("diagnose", clusterFile))
+		suggest.printNextCommand(output, "diagnose")
 	}
 }
 
@@ -78,7 +70,8 @@ func printClusterSummary(output io.Writer, status *admin.Status) {
 	printNames("  whole racks down", downRacks)
 	printNames("  draining until restart", draining)
 	printNames("  decommissioned", decommissioned)
-	fmt.Fprintf(table, "Rebuild\t%s remaining, %s copied", formatBytes(status.Rebuild.BytesRemaining), formatBytes(status.Rebuild.BytesCopied))
+	fmt.Fprintf(table, "Rebuild\t%s remaining, %s copied", formatBytes(status.Rebuild.BytesRemaining),
+		formatBytes(status.Rebuild.BytesCopied))
 	if status.Rebuild.Paused {
 		fmt.Fprint(table, ", PAUSED")
 	} else if status.Rebuild.EstimatedSeconds > 0 {
@@ -93,31 +86,4 @@ func printClusterSummary(output io.Writer, status *admin.Status) {
 	}
 	table.Flush()
 	printRows(output, status.Alarms, maxListedRows, func(alarm string) string { return "ALARM: " + alarm })
-}
-
-func formatBytes(count int64) string { return humanize.Bytes(uint64(max(count, 0))) }
-
-func newPartitionsCommand() *cobra.Command {
-	return newOperatorCommand(&cobra.Command{
-		Use:   "partitions",
-		Short: "List every partition with its state, primary and replicas",
-	}, func(o operation) error {
-		list, err := o.client.GetPartitions(o.Context())
-		if err != nil {
-			return err
-		}
-		return printResult(o.Command, list, func(output io.Writer) {
-			table := newTable(output)
-			fmt.Fprintln(table, "ID\tSTATE\tPRIMARY\tREPLICAS\tCOPIES")
-			for _, partition := range list.Partitions {
-				primary := "-"
-				if partition.Primary != nil {
-					primary = *partition.Primary
-				}
-				fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", partition.ID, partition.State, primary,
-					formatList(partition.Replicas, math.MaxInt), formatList(partition.Copies, math.MaxInt))
-			}
-			table.Flush()
-		})
-	})
 }

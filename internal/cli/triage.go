@@ -7,9 +7,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/triage"
 )
 
-// printTriage prints a summary that fits one screen for any number of partitions. The commands that it
-// suggests name clusterFile, unless that is empty.
-func printTriage(output io.Writer, summary *triage.Summary, clusterFile string) {
+// printTriage prints a summary that fits one screen for any number of partitions.
+func printTriage(output io.Writer, summary *triage.Summary, suggest suggester) {
 	printUnresponsive(output, summary.Unresponsive)
 	switch {
 	case len(summary.Causes) == 0:
@@ -19,18 +18,16 @@ func printTriage(output io.Writer, summary *triage.Summary, clusterFile string) 
 		fmt.Fprintf(output, "Failing over: %s. Nothing is lost, and no action is needed.\n", formatCount(summary.ProvenCount, "partition"))
 		return
 	case summary.BlockedCount == 0:
-		fmt.Fprintf(output, "Proven, with nothing lost: %s. A failover finishes by itself; the others wait for you.\n", formatCount(summary.ProvenCount, "partition"))
+		fmt.Fprintf(output, "Proven, with nothing lost: %s. A failover finishes by itself; the others wait for you.\n",
+			formatCount(summary.ProvenCount, "partition"))
 	default:
 		fmt.Fprintf(output, "Needing attention: %s.\n", formatCount(summary.BlockedCount, "partition"))
-		table := newTable(output)
-		fmt.Fprintln(table, "  COUNT\tVERDICT\tEXAMPLE\tCAUSE")
-		for _, cause := range summary.Causes {
-			fmt.Fprintf(table, "  %d\t%s\t%d\t%s\n", cause.Count, cause.Verdict, cause.Example, cause.Description)
-		}
-		table.Flush()
+		printTable(output, "COUNT\tVERDICT\tEXAMPLE\tCAUSE", summary.Causes, func(cause triage.CauseCount) string {
+			return fmt.Sprintf("%d\t%s\t%d\t%s", cause.Count, cause.Verdict, cause.Example, cause.Description)
+		})
 		printPowerOnPlans(output, summary)
 	}
-	printNextCommands(output, summary, clusterFile)
+	printNextCommands(output, summary, suggest)
 }
 
 func printPowerOnPlans(output io.Writer, summary *triage.Summary) {
@@ -53,15 +50,15 @@ func formatPlanRow(steps []triage.Step, row int) string {
 	}
 	step := steps[row]
 	if last := steps[len(steps)-1]; row == maxListedRows && step != last {
-		step = triage.Step{Name: fmt.Sprintf("%d more", len(steps)-row), ProvenCount: last.TotalCount - steps[row-1].TotalCount, TotalCount: last.TotalCount}
+		return fmt.Sprintf("%d more\t%d\t%d", len(steps)-row, last.TotalCount-steps[row-1].TotalCount, last.TotalCount)
 	}
 	return fmt.Sprintf("%s\t%d\t%d", step.Name, step.ProvenCount, step.TotalCount)
 }
 
-func printNextCommands(output io.Writer, summary *triage.Summary, clusterFile string) {
+func printNextCommands(output io.Writer, summary *triage.Summary, suggest suggester) {
 	fmt.Fprintln(output, "\nNext:")
-	printCommand := func(purpose, arguments string) {
-		fmt.Fprintf(output, "  %s: %s\n", purpose, formatCommandLine(arguments, clusterFile))
+	printCommand := func(purpose, format string, arguments ...any) {
+		fmt.Fprintf(output, "  %s: %s\n", purpose, suggest.formatCommand(format, arguments...))
 	}
 	switch {
 	case len(summary.Nodes) > 0:
@@ -73,12 +70,12 @@ func printNextCommands(output io.Writer, summary *triage.Summary, clusterFile st
 	}
 	if summary.UnprovableCount > 0 {
 		printCommand(fmt.Sprintf("%d may need an approval; read a loss report", summary.UnprovableCount),
-			fmt.Sprintf("diagnose --partition %d", *summary.UnprovableExample))
+			"diagnose --partition %d", *summary.UnprovableExample)
 	} else if summary.BlockedCount > 0 {
 		purpose := "Look at one partition"
 		if len(summary.Nodes) > 0 {
 			purpose = "If they cannot return, read a loss report"
 		}
-		printCommand(purpose, fmt.Sprintf("diagnose --partition %d", summary.Causes[0].Example))
+		printCommand(purpose, "diagnose --partition %d", summary.Causes[0].Example)
 	}
 }

@@ -14,7 +14,9 @@ import (
 )
 
 func newProvenPartition(id int) admin.PartitionDiagnosis {
-	return admin.PartitionDiagnosis{ID: proto.PartitionID(id), State: "dead", Verdict: "proven", RecoveryPoint: &admin.Point{Ballot: 7, Decree: 9}}
+	return admin.PartitionDiagnosis{
+		ID: proto.PartitionID(id), State: "dead", Verdict: "proven", RecoveryPoint: &admin.Point{Ballot: 7, Decree: 9},
+	}
 }
 
 func TestDiagnosisWithEveryCauseFitsOneScreen(t *testing.T) {
@@ -37,7 +39,8 @@ func TestDiagnosisWithEveryCauseFitsOneScreen(t *testing.T) {
 	startFakeLeader(t, map[string]any{admin.PathStatus: status, admin.PathDiagnose: diagnosis})
 	result := runCommandLine(t, "diagnose")
 	requireOutput(t, result, exitNotAllWell, "n300", "Needing attention: 5999 partitions", "5993 unproven 7 only stale", "1 proven 0",
-		"r19 304 304 | n399 4 4", "196 more", "salvor recover --wait 5m", "1 may need an approval; read a loss report: salvor diagnose --partition 4")
+		"r19 304 304 | n399 4 4", "196 more", "salvor recover --wait 5m",
+		"1 may need an approval; read a loss report: salvor diagnose --partition 4")
 	require.LessOrEqual(t, strings.Count(result.stdout, "\n"), 24)
 	for line := range strings.Lines(result.stdout) {
 		require.LessOrEqual(t, len(line), 100, line)
@@ -50,7 +53,8 @@ func TestDiagnosisWithEveryCauseFitsOneScreen(t *testing.T) {
 
 func TestFailoverAsksForNoAction(t *testing.T) {
 	startFakeLeader(t, map[string]any{
-		admin.PathStatus: admin.Status{}, admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{newProvenPartition(3)}},
+		admin.PathStatus:   admin.Status{},
+		admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{newProvenPartition(3)}},
 	})
 	require.Equal(t, "Failing over: 1 partition. Nothing is lost, and no action is needed.\n", runCommandLine(t, "diagnose").stdout)
 }
@@ -71,19 +75,23 @@ func TestKeySelectsItsPartition(t *testing.T) {
 	require.Equal(t, exitDone, runCommandLine(t, "diagnose", "--key", `parcel\x00`).exitCode)
 	require.Equal(t, proto.PartitionForKey([]byte("parcel\x00"), 64), *leader.getRequests(admin.PathDiagnose)[0].Partition)
 	require.Equal(t, exitUsage, runCommandLine(t, "diagnose", "--key", `a\q`).exitCode)
+	require.Equal(t, exitUsage, runCommandLine(t, "diagnose", "--key", strings.Repeat("k", proto.MaxKeySize+1)).exitCode)
 	require.Equal(t, exitUsage, runCommandLine(t, "diagnose", "--key", "a", "--partition", "1").exitCode)
 }
 
 func TestDryRunOnlyDiagnoses(t *testing.T) {
-	leader := startFakeLeader(t, map[string]any{admin.PathStatus: admin.Status{Leader: "m0"}, admin.PathDiagnose: func(request admin.Request) any {
+	diagnose := func(request admin.Request) any {
 		partitions := []admin.PartitionDiagnosis{newUnprovenPartition(17), newProvenPartition(18)}
 		if request.Partition != nil {
 			partitions = partitions[:1]
 		}
 		return admin.Diagnosis{Partitions: partitions}
-	}})
-	requireOutput(t, runCommandLine(t, "recover", "--dry-run"), exitNotAllWell, "Would recover 1 partition", "partition 18 at decree 9", "Would stay dead: 1 partition (17)")
-	requireOutput(t, runCommandLine(t, "recover", "--dry-run", "--partition", "17", "--accept-loss", "17-abc"), exitDone, "partition 17 at decree 1234", "1235 to 3400")
+	}
+	leader := startFakeLeader(t, map[string]any{admin.PathStatus: admin.Status{Leader: "m0"}, admin.PathDiagnose: diagnose})
+	requireOutput(t, runCommandLine(t, "recover", "--dry-run"), exitNotAllWell, "Would recover 1 partition", "partition 18 at decree 9",
+		"Would stay dead: 1 partition (17)")
+	requireOutput(t, runCommandLine(t, "recover", "--dry-run", "--partition", "17", "--accept-loss", "17-abc"), exitDone,
+		"partition 17 at decree 1234", "1235 to 3400")
 	require.Equal(t, exitFailed, runCommandLine(t, "recover", "--dry-run", "--partition", "17", "--accept-loss", "stale").exitCode)
 	require.Empty(t, leader.getRequests(admin.PathRecover))
 	require.Empty(t, leader.getRequests(admin.PathApprove))
@@ -97,11 +105,15 @@ func TestReportMergesEveryPage(t *testing.T) {
 		admin.PathEvents: func(request admin.Request) any {
 			var query admin.EventQuery
 			_ = json.Unmarshal(request.Cursor, &query)
-			page := admin.EventPage{Groups: []admin.EventGroup{{Kind: "seal", Rule: "two_witnesses", Count: 20, First: sealTime, Last: sealTime}}}
+			page := admin.EventPage{Groups: []admin.EventGroup{
+				{Kind: "seal", Rule: "two_witnesses", Count: 20, First: sealTime, Last: sealTime},
+			}}
 			if query.FirstPartition == 0 {
 				page.NextPartition = new(proto.PartitionID(32))
 			} else {
-				page.Approvals = []admin.Approval{{Partition: 40, Event: admin.Event{Operator: "ada\n```", Loss: newUnprovenPartition(40).Loss}}}
+				page.Approvals = []admin.Approval{
+					{Partition: 40, Event: admin.Event{Operator: "ada\n```", Loss: newUnprovenPartition(40).Loss}},
+				}
 			}
 			return page
 		},
@@ -109,14 +121,4 @@ func TestReportMergesEveryPage(t *testing.T) {
 	requireOutput(t, runCommandLine(t, "report"), exitDone, "| 2026-03-01T04:05:06.000Z | 0.0 | seal | 40 |", "lose synced writes | 40 |",
 		"### Partition 40", "Approved by ada\\n```", "| 17 | unproven | 1235 to 3400 | 1290 |")
 	require.Len(t, runCommandLine(t, "report", "--json").decodeDocument(t)["at_risk"], 1)
-}
-
-func TestVersionAndCompletion(t *testing.T) {
-	requireOutput(t, runCommandLine(t, "--version"), exitDone, "salvor version ", " go1.")
-	for _, shell := range []string{"bash", "zsh", "fish"} {
-		result := runCommandLine(t, "completion", shell)
-		require.Equal(t, exitDone, result.exitCode)
-		require.Contains(t, result.stdout, "__complete")
-	}
-	requireOutput(t, runCommandLine(t, "__complete", "recover", "--dry"), exitDone, "--dry-run")
 }

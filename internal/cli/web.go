@@ -31,7 +31,8 @@ forward the port with ssh -L.`,
 		defer listener.Close()
 		handler, path := web.NewHandler(o.client, o.cluster)
 		url := "http://" + listener.Addr().String() + path
-		if err := printResult(o.Command, map[string]string{"url": url}, func(output io.Writer) { fmt.Fprintf(output, "Open %s\n", url) }); err != nil {
+		printURL := func(output io.Writer) { fmt.Fprintf(output, "Open %s\n", url) }
+		if err := printResult(o.Command, map[string]string{"url": url}, printURL); err != nil {
 			return err
 		}
 		server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}

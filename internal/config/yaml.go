@@ -61,7 +61,7 @@ func LocateError(fileName string, data []byte, cause error, path ...any) error {
 		if index, isIndex := element.(int); isIndex {
 			element = formatIndex(index)
 		}
-		located.addPrefix(fmt.Sprint(element))
+		located = located.addPrefix(fmt.Sprint(element))
 	}
 	return fmt.Errorf("%s:%d: %w", fileName, findLine(root, located.path), located)
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -17,27 +16,26 @@ func newOKToStopCommand() *cobra.Command {
 		Use:   "ok-to-stop NODE...",
 		Short: "Tell whether every partition would stay writable without the nodes",
 		Args:  cobra.MinimumNArgs(1),
+
+		ValidArgsFunction: completeNodeName,
 	}, func(o operation) error {
 		check, err := o.client.CheckStop(o.Context(), o.arguments)
 		if err != nil {
 			return err
 		}
-		err = printResult(o.Command, check, func(output io.Writer) {
+		return printAssessment(o.Command, check, check.OK, func(output io.Writer) {
 			if check.OK {
 				fmt.Fprintf(output, "Yes: every partition stays writable without %s.\n", strings.Join(o.arguments, " "))
 			} else {
 				fmt.Fprintf(output, "No: %s.\n", describeStopRisk(check))
 			}
 		})
-		if err == nil && !check.OK {
-			return errNotAllWell
-		}
-		return err
 	})
 }
 
 func describeStopRisk(check *admin.StopCheck) string {
-	text := fmt.Sprintf("%s would not be writable (%s)", formatCount(len(check.AtRisk), "partition"), formatList(check.AtRisk, maxListedRows))
+	text := fmt.Sprintf("%s would not be writable (%s)",
+		formatCount(len(check.AtRisk), "partition"), formatList(check.AtRisk, maxListedRows))
 	if len(check.WaitingFor) > 0 {
 		text += "; these nodes are down, draining or catching up: " + formatList(check.WaitingFor, maxListedRows)
 	}
@@ -49,10 +47,12 @@ func newDrainCommand() *cobra.Command {
 		Use:   "drain NODE",
 		Short: "Wait until a node is safe to restart, and hand off its roles; the drain ends with the restart",
 		Args:  cobra.ExactArgs(1),
+
+		ValidArgsFunction: completeNodeName,
 	}
-	wait := addParsedFlag(command, "wait", "give up after `DURATION` (default 10m)", parseDuration)
+	newWaitContext := addWaitFlag(command, 10*time.Minute)
 	return newOperatorCommand(command, func(o operation) error {
-		ctx, cancel := context.WithTimeout(o.Context(), wait.getOrDefault(10*time.Minute))
+		ctx, cancel := newWaitContext()
 		defer cancel()
 		var last *admin.DrainState
 		state, err := o.client.Drain(ctx, o.arguments[0], func(state *admin.DrainState) {
@@ -63,6 +63,9 @@ func newDrainCommand() *cobra.Command {
 		})
 		if err != nil && last != nil && !last.OK {
 			return fmt.Errorf("%s is not safe to stop: %s: %w", o.arguments[0], describeStopRisk(&last.StopCheck), err)
+		} else if err != nil && last != nil {
+			return fmt.Errorf("%s is draining until it restarts, and still holds %s; repeat the command before you stop it: %w",
+				o.arguments[0], formatCount(last.RoleCount, "role"), err)
 		} else if err != nil {
 			return err
 		}
@@ -70,4 +73,32 @@ func newDrainCommand() *cobra.Command {
 			fmt.Fprintf(output, "%s holds no role. Restart it to end the drain.\n", o.arguments[0])
 		})
 	})
+}
+
+func newDecommissionCommand() *cobra.Command {
+	return newOperatorCommand(&cobra.Command{
+		Use:   "decommission NODE...",
+		Short: "Declare nodes permanently lost; never approves a loss",
+		Args:  cobra.MinimumNArgs(1),
+
+		ValidArgsFunction: completeNodeName,
+	}, func(o operation) error {
+		if err := o.client.Decommission(o.Context(), o.arguments); err != nil {
+			return err
+		}
+		return printResult(o.Command, map[string][]string{"decommissioned": o.arguments}, func(output io.Writer) {
+			fmt.Fprintf(output, "Decommissioned %s.\n", strings.Join(o.arguments, " "))
+		})
+	})
+}
+
+func completeNodeName(command *cobra.Command, _ []string, _ string) (names []string, directive cobra.ShellCompDirective) {
+	cluster, err := loadCluster(command)
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveError
+	}
+	for _, node := range cluster.Nodes {
+		names = append(names, node.Name)
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
 }

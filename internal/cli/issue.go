@@ -11,6 +11,10 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/credentials"
 )
 
+var issuedRoles = []credentials.Role{
+	credentials.RoleOperator, credentials.RoleReader, credentials.RoleClient, credentials.RoleNode, credentials.RoleMeta,
+}
+
 func newIssueCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "issue (ROLE NAME... | authority)",
@@ -20,7 +24,7 @@ func newIssueCommand() *cobra.Command {
 ROLE is operator, reader (commands that change nothing, and metrics), client (the Go client), node or meta.
 A node or member must be in the cluster file. An approval is recorded under the operator's NAME.
 
-'issue authority' creates the credentials directory anew, as 'init' does. Move the old directory away first.`,
+'issue authority' creates the credentials directory again, as 'init' does. Move the old directory away first.`,
 		Example: "  salvor issue operator ada --valid-for 2160h\n  salvor issue node n3 n4",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -28,10 +32,12 @@ A node or member must be in the cluster file. An approval is recorded under the 
 	validity := addParsedFlag(command, "valid-for", "the credentials expire after `DURATION` (default 10 years)", parseDuration)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		createsAuthority := slices.Equal(arguments, []string{"authority"}) && validity.value == nil
-		role, err := newChoiceParser(credentials.RoleOperator, credentials.RoleReader, credentials.RoleClient,
-			credentials.RoleNode, credentials.RoleMeta)(arguments[0])
-		if !createsAuthority && (err != nil || len(arguments) == 1) {
-			return newUsageError("expected operator, reader, client, node or meta with at least one NAME, or authority alone; found %q", arguments)
+		role := credentials.Role(arguments[0])
+		if !createsAuthority && (!slices.Contains(issuedRoles, role) || len(arguments) == 1) {
+			return newUsageError("expected a role in %s with at least one NAME, or authority alone; found %q", issuedRoles, arguments)
+		}
+		if validity.getOrDefault(credentials.DefaultValidity) == 0 {
+			return newUsageError("--valid-for is 0, expected a positive duration")
 		}
 		cluster, err := loadCluster(command)
 		if err != nil {
@@ -43,7 +49,8 @@ A node or member must be in the cluster file. An approval is recorded under the 
 		var identities []credentials.Identity
 		var files []string
 		for _, name := range arguments[1:] {
-			identities, files = append(identities, credentials.Identity{Role: role, Name: name}), append(files, credentials.GetFile(cluster, name))
+			identities = append(identities, credentials.Identity{Role: role, Name: name})
+			files = append(files, credentials.GetFile(cluster, name))
 		}
 		if createsAuthority {
 			files, err = []string{cluster.GetCredentialsDirectory()}, credentials.Create(cluster)
