@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"runtime/pprof"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -75,6 +76,9 @@ func (f *processFlags) runProcess(
 		return err
 	}
 	defer lock.Close()
+	if err := checkDirectoryRole(process.FS, role); err != nil {
+		return fmt.Errorf("--data-dir %s: %w", f.dataDirectory, err)
+	}
 	if f.faultDirectory != "" {
 		layer, err := fault.Open(f.dataDirectory, f.faultDirectory)
 		if err != nil {
@@ -102,6 +106,23 @@ func (f *processFlags) runProcess(
 	}
 	process.Logger.Info("stopped")
 	return printResult(command, map[string]string{"stopped": f.name}, func(io.Writer) {})
+}
+
+// roleEntries maps each server role to an entry that only its data directories hold.
+var roleEntries = map[credentials.Role]string{credentials.RoleNode: "identity", credentials.RoleMeta: "raft"}
+
+// checkDirectoryRole refuses the directory of the other kind of process, which would otherwise count as a wiped disk.
+func checkDirectoryRole(fileSystem vfs.FS, role credentials.Role) error {
+	names, err := fileSystem.List(".")
+	if err != nil || slices.Contains(names, roleEntries[role]) {
+		return err
+	}
+	for other, entry := range roleEntries {
+		if slices.Contains(names, entry) {
+			return fmt.Errorf("it holds the data of 'salvor %s', expected an empty directory or the data of 'salvor %s'", other, role)
+		}
+	}
+	return nil
 }
 
 // openListener binds the port of address, on listenHost if that is set. Without a credential, it binds only loopback.

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"context"
+	"io"
 	"net"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,4 +40,22 @@ func TestServerRefusesAnUnknownNameAndALockedDirectory(t *testing.T) {
 	result := runCommandLine(t, "node", "--name", "n0", "--data-dir", directory)
 	require.Equal(t, exitFailed, result.exitCode)
 	require.Contains(t, result.stderr, filepath.Base(directory))
+}
+
+func TestServerRefusesTheDirectoryOfTheOtherRole(t *testing.T) {
+	cluster, err := local.Create(t.TempDir(), local.Options{Metas: 1})
+	require.NoError(t, err)
+	t.Setenv(clusterVariable, cluster.ClusterFile())
+	_, nodeDirectories := exportDisks(t)
+	require.Contains(t, runCommandLine(t, "meta", "--name", "m0", "--data-dir", nodeDirectories[0]).stderr,
+		"holds the data of 'salvor node'")
+
+	metaDirectory := t.TempDir()
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	var log strings.Builder
+	require.Equal(t, exitDone, Run(stopped, []string{"meta", "--name", "m0", "--data-dir", metaDirectory}, io.Discard, &log))
+	require.Regexp(t, `(?s)msg=started process=m0 version=.*msg=stopped`, log.String())
+	require.Contains(t, runCommandLine(t, "node", "--name", "n0", "--data-dir", metaDirectory).stderr,
+		"holds the data of 'salvor meta'")
 }
