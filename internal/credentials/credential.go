@@ -13,6 +13,7 @@
 package credentials
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -139,7 +140,7 @@ func loadFile(cluster *config.Cluster, path string) (*Credential, error) {
 
 func readAuthority(cluster *config.Cluster) (*x509.CertPool, error) {
 	path := filepath.Join(cluster.GetCredentialsDirectory(), AuthorityFile)
-	data, err := os.ReadFile(path)
+	data, err := readTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the certificate authority: %w", err)
 	}
@@ -152,12 +153,19 @@ func readAuthority(cluster *config.Cluster) (*x509.CertPool, error) {
 
 // readSecret refuses a file that every user of the machine can access.
 func readSecret(path string) ([]byte, error) {
-	data, readErr := os.ReadFile(path)
+	data, err := readTextFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read a credential: %w", err)
+	}
 	information, err := os.Stat(path)
-	if readErr != nil {
-		return nil, fmt.Errorf("read a credential: %w", readErr)
-	} else if err == nil && information.Mode()&0o007 != 0 {
+	if err == nil && information.Mode()&0o007 != 0 {
 		err = errors.New(path + " is accessible to all users; run chmod 600 on it")
 	}
 	return data, err
+}
+
+// readTextFile omits a byte order mark.
+func readTextFile(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	return bytes.TrimPrefix(data, []byte("\ufeff")), err
 }

@@ -88,3 +88,18 @@ func FuzzPasswordDigests(f *testing.F) {
 		}
 	})
 }
+
+func TestFilesMayHaveCRLFAndAByteOrderMark(t *testing.T) {
+	cluster := credentialstest.NewCluster(t)
+	paths, err := filepath.Glob(filepath.Join(cluster.GetCredentialsDirectory(), "*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(content), "\n", "\r\n")), 0o600))
+	}
+	password, err := credentials.ReadPassword(cluster)
+	require.NoError(t, err)
+	require.True(t, credentialstest.Load(t, cluster, "n0").AcceptsPassword([]byte(password)))
+	require.NoError(t, credentials.Issue(cluster, time.Hour, credentials.Identity{Role: credentials.RoleReader, Name: "ada"}))
+}

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -65,8 +66,10 @@ func createFiles(cluster *config.Cluster) error {
 // Issue writes a new credential for each identity to GetFile. A node or member must be in the cluster file.
 func Issue(cluster *config.Cluster, validity time.Duration, identities ...Identity) error {
 	directory := cluster.GetCredentialsDirectory()
-	authority, err := tls.LoadX509KeyPair(filepath.Join(directory, AuthorityFile), filepath.Join(directory, authorityKeyFile))
-	if err != nil {
+	certificate, certificateErr := readTextFile(filepath.Join(directory, AuthorityFile))
+	key, keyErr := readTextFile(filepath.Join(directory, authorityKeyFile))
+	authority, err := tls.X509KeyPair(certificate, key)
+	if err := cmp.Or(certificateErr, keyErr, err); err != nil {
 		return fmt.Errorf("load the certificate authority: %w", err)
 	}
 	// A directory of hundreds of files would otherwise wait for as many syncs in turn.

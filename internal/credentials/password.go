@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -29,7 +28,7 @@ func ReadPassword(cluster *config.Cluster) (string, error) {
 
 func readPasswordDigests(cluster *config.Cluster) (digests [][]byte, err error) {
 	path := filepath.Join(cluster.GetCredentialsDirectory(), PasswordDigestsFile)
-	data, err := os.ReadFile(path)
+	data, err := readTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the RESP password digests: %w", err)
 	}

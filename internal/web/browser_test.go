@@ -59,8 +59,8 @@ func TestPageInChromium(t *testing.T) {
 		evaluateExpression(
 			`map.getContext("2d").getImageData(0, 0, map.width, map.height).data.filter((v, i) => i % 4 == 0 && v == 0xf0).length`))
 
-	evaluateExpression(
-		`map.dispatchEvent(new MouseEvent("mousemove", {clientX: map.getBoundingClientRect().x + 20, clientY: map.getBoundingClientRect().y + 20}))`)
+	evaluateExpression(`map.dispatchEvent(new MouseEvent("mousemove",
+		{clientX: map.getBoundingClientRect().x + 20, clientY: map.getBoundingClientRect().y + 20}))`)
 	waitForText("hover", ": dead")
 
 	require.NoError(t, chromedp.Do(tab, chromedp.Click(chromedp.ID("map"))))
