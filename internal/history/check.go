@@ -5,9 +5,9 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
@@ -46,23 +46,17 @@ func Check(operations []Operation, options Options) *Result {
 	losses := indexLosses(operations, options.Losses)
 	keys := slices.Sorted(maps.Keys(operationsByKey))
 	keyResults := make([]keyResult, len(keys))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index, key := range keys {
-		check := keyCheck{key: key, operations: operationsByKey[key], writers: writers}
+	runOnWorkers(len(keys), func(index int) {
+		check := keyCheck{key: keys[index], operations: operationsByKey[keys[index]], writers: writers}
 		if options.Timeout != 0 && time.Now().After(deadline) {
 			keyResults[index].finding = newFinding(CheckTimeout, check.operations[0])
-			continue
+			return
 		}
 		if len(losses) > 0 {
-			check.losses = losses[proto.PartitionForKey([]byte(key), options.PartitionCount)]
+			check.losses = losses[proto.PartitionForKey([]byte(check.key), options.PartitionCount)]
 		}
-		group.Go(func() error {
-			keyResults[index] = check.checkKey()
-			return nil
-		})
-	}
-	_ = group.Wait() // No task returns an error.
+		keyResults[index] = check.checkKey()
+	})
 	for index := range keyResults {
 		result.addKeyResult(&keyResults[index])
 	}
@@ -78,6 +72,21 @@ func Check(operations []Operation, options Options) *Result {
 		result.Verdict = VerdictPassed
 	}
 	return result
+}
+
+// runOnWorkers calls task once for each index below count. A task is too short for a goroutine of its own, which
+// errgroup would start.
+func runOnWorkers(count int, task func(index int)) {
+	var next atomic.Int64
+	var group sync.WaitGroup
+	for range min(count, runtime.GOMAXPROCS(0)) {
+		group.Go(func() {
+			for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+				task(index)
+			}
+		})
+	}
+	group.Wait()
 }
 
 // findDuplicateReceipts ignores ballots: a partition commits one write per decree, under any primary.
