@@ -19,7 +19,9 @@ const (
 	commitTimeout = 250 * time.Millisecond
 	// snapshotLogSize is the size of the log file at which a snapshot is taken: about 16 MB of commands,
 	// or 4,096 small batches.
-	snapshotLogSize     = 32 << 20
+	snapshotLogSize = 32 << 20
+	// snapshotSizeFactor raises that size for a large state, so that snapshots write half as much as the log.
+	snapshotSizeFactor  = 4
 	maintenanceInterval = time.Second
 )
 
@@ -81,7 +83,8 @@ func (i *instance) maintainStorage() {
 		select {
 		case <-ticker.C:
 			i.checkFloor()
-			isLogLarge := i.log.getFileSize() >= snapshotLogSize && i.raft.AppliedIndex() > i.snapshots.getPosition().Index
+			maxLogSize := max(snapshotLogSize, snapshotSizeFactor*i.snapshots.size.Load())
+			isLogLarge := i.log.getFileSize() >= maxLogSize && i.raft.AppliedIndex() > i.snapshots.getPosition().Index
 			if isLogLarge || i.snapshots.isUnreadable.Load() {
 				if err := i.raft.Snapshot().Error(); err != nil && i.ctx.Err() == nil {
 					i.warnings.Do(func() { i.config.Logger.Warn("Raft snapshot failed", "error", err) })

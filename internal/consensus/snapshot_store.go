@@ -34,6 +34,8 @@ type snapshotStore struct {
 
 	// position is nil if there is no snapshot.
 	position atomic.Pointer[position]
+	// size is the length of the data that this run last wrote.
+	size atomic.Int64
 	// isUnreadable requests a new snapshot of the state machine.
 	isUnreadable atomic.Bool
 }
@@ -58,6 +60,7 @@ func (s *snapshotStore) write(value snapshot) error {
 		return err
 	}
 	s.position.Store(new(value.position))
+	s.size.Store(int64(len(value.data)))
 	s.isUnreadable.Store(false)
 	return nil
 }

@@ -11,6 +11,9 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Start launches the targets that are not running, and returns without waiting for them to serve.
@@ -78,6 +81,14 @@ func (c *Cluster) launchProcess(name string) error {
 	if c.foreground {
 		attributes.Pdeathsig = syscall.SIGKILL
 	}
+	// The child inherits the timer slack of this thread. Zero selects the default.
+	var timerSlack time.Duration
+	if c.isCrowdedNode(name) {
+		timerSlack = crowdedTimerSlack
+	}
+	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0); err != nil {
+		return fmt.Errorf("set the timer slack: %w", err)
+	}
 	pid, err := syscall.ForkExec(c.executable, arguments, &syscall.ProcAttr{
 		Env:   environment,
 		Files: []uintptr{input.Fd(), log.Fd(), log.Fd()},
@@ -86,7 +97,7 @@ func (c *Cluster) launchProcess(name string) error {
 	if err != nil {
 		return fmt.Errorf("launch %s: %w", c.executable, err)
 	}
-	if _, isNode := c.Config.FindNode(name); isNode && len(c.Config.Nodes) > maxEqualPriorityNodeCount {
+	if c.isCrowdedNode(name) {
 		lowerPriority(pid)
 	}
 	if err := c.writePIDFile(name, pid); err != nil {
@@ -96,11 +107,18 @@ func (c *Cluster) launchProcess(name string) error {
 }
 
 const (
-	// With more nodes than maxEqualPriorityNodeCount, the metadata leader and the clients would each get a
-	// fraction of a core whenever the nodes are busy, so the nodes run at nodeNiceness.
-	maxEqualPriorityNodeCount = 64
-	nodeNiceness              = 15
+	// A cluster of more than crowdedNodeCount nodes is crowded (journal/mass-recovery.md).
+	crowdedNodeCount = 64
+	// nodeNiceness keeps whole cores for the metadata leader and the clients while crowded nodes are busy.
+	nodeNiceness = 15
+	// crowdedTimerSlack slows the Go runtime's monitor thread, which otherwise wakes every 20 µs in each busy node.
+	crowdedTimerSlack = time.Millisecond
 )
+
+func (c *Cluster) isCrowdedNode(name string) bool {
+	_, isNode := c.Config.FindNode(name)
+	return isNode && len(c.Config.Nodes) > crowdedNodeCount
+}
 
 // lowerPriority lowers the priority of a process and of its scheduler autogroup. A refusal only costs speed.
 func lowerPriority(pid int) {
@@ -119,7 +137,11 @@ func (c *Cluster) buildCommand(name string) (arguments, environment []string) {
 	if isNode {
 		arguments = append(arguments, "--shared-memory-dir", c.sharedMemoryDirectory(name))
 		environment = slices.DeleteFunc(environment, func(variable string) bool { return strings.HasPrefix(variable, "GOMAXPROCS=") })
-		environment = append(environment, fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.GOMAXPROCS(0)/len(c.Config.Nodes))))
+		threadCount := max(2, runtime.GOMAXPROCS(0)/len(c.Config.Nodes))
+		if c.isCrowdedNode(name) {
+			threadCount = 1 // A second thread would be woken for each message, and find no idle core.
+		}
+		environment = append(environment, fmt.Sprintf("GOMAXPROCS=%d", threadCount))
 	}
 	if os.Getenv("SALVOR_PROFILE") != "" {
 		arguments = append(arguments, "--cpu-profile", filepath.Join(c.directory, name, "cpu.prof"))

@@ -17,12 +17,15 @@ const (
 	bootstrapTimeout = 10 * time.Second
 	// maxProposalCount bounds the Raft entries in flight. Work that arrives meanwhile shares the next one.
 	maxProposalCount = 2
+	// maxBacklogProposalCount replaces it while there is work for a full entry, which gains nothing by waiting.
+	maxBacklogProposalCount = 16
 	// maxPlanCount bounds the partitions that one flush plans, so that heartbeats never wait long.
 	maxPlanCount = 4096
 	// While massRecoveryCount partitions are on their way to being writable, the third copies of writable
-	// ones wait, for at most maxDeferral.
-	massRecoveryCount = 256
-	maxDeferral       = 3 * time.Second
+	// ones wait, for at most baseDeferral plus deferralPerPartition for each partition of the cluster.
+	massRecoveryCount    = 256
+	baseDeferral         = 3 * time.Second
+	deferralPerPartition = 100 * time.Microsecond
 )
 
 // Leader is the volatile state of one leadership. Everything in it can be lost: nodes repeat their requests,
@@ -57,6 +60,7 @@ type Leader struct {
 	renewals   renewalState
 	operations operationState
 	copying    copyingState
+	handoffs   handoffState
 	// progress holds the committed points to save at nextProgressAt.
 	progress       []proto.Progress
 	nextProgressAt time.Duration
@@ -74,6 +78,7 @@ type partitionState struct {
 	// awaited is set while a recover request follows the partition.
 	awaited bool
 	counted proto.PartitionState
+	handoff handoffPhase
 	// wakeAt is the earliest timer, or 0.
 	wakeAt time.Duration
 	// changedAt is when the current epoch was applied, or when the leadership began.
@@ -199,6 +204,7 @@ func (l *Leader) tick() {
 			l.markDirty(expired.partition)
 		}
 	}
+	l.tickHandoffs()
 	if l.now >= l.nextProgressAt && !l.halted {
 		l.command.Progress, l.progress = append(l.command.Progress, l.progress...), nil
 		l.nextProgressAt = l.now + l.cluster.Settings.ProgressInterval/5
@@ -212,7 +218,7 @@ func (l *Leader) flush() {
 		l.settled = waited >= bootstrapTimeout || l.bootstrapped && waited >= settleTimeout ||
 			!slices.ContainsFunc(l.sessions, func(s *session) bool { return !s.live })
 	}
-	if len(l.proposals) < maxProposalCount {
+	if len(l.proposals) < maxProposalCount || len(l.dirty) >= maxPlanCount && len(l.proposals) < maxBacklogProposalCount {
 		if l.settled && !l.halted {
 			l.planDirty()
 			l.planBalance()
@@ -258,7 +264,7 @@ func (l *Leader) planDirty() {
 }
 
 func (l *Leader) isRecoveringMany() bool {
-	return l.advancingCount >= massRecoveryCount && l.now-l.calmAt < maxDeferral
+	return l.advancingCount >= massRecoveryCount && l.now-l.calmAt < baseDeferral+time.Duration(len(l.partitions))*deferralPerPartition
 }
 
 func (l *Leader) proposeCommand() {

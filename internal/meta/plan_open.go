@@ -7,14 +7,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
-const (
-	// dropDelay is how long after a backup's failure the other members must still be alive for it to be
-	// dropped. Members that fail together all stay witnesses.
-	dropDelay = 25 * time.Millisecond
-	// handoffDelay is how long a healthy partition keeps a primary that is not its preferred one. Handoffs
-	// spread over as long again.
-	handoffDelay = 30 * time.Second
-)
+// dropDelay is how long after a backup's failure the other members must still be alive for it to be
+// dropped. Members that fail together all stay witnesses.
+const dropDelay = 25 * time.Millisecond
 
 // planOpen keeps a partition with a primary at three members, or starts its recovery.
 func (l *Leader) planOpen(record *proto.Record) {
@@ -185,19 +180,4 @@ func (l *Leader) planLimit(record *proto.Record, primary *proto.Copy) bool {
 	state.proposed = true
 	l.command.Limits = append(l.command.Limits, LimitChange{record.Partition, record.Epoch, request.Decree})
 	return true
-}
-
-// needsHandoff reports whether a healthy partition's primary should give way to a preferred backup.
-func (l *Leader) needsHandoff(record *proto.Record, primary *proto.Copy) bool {
-	preferred := slices.IndexFunc(record.Copies, func(holder proto.Copy) bool {
-		return holder.Role.IsMember() && !l.isLeaving(&holder) && !l.isDraining(holder.Node)
-	})
-	if preferred < 0 || record.Copies[preferred].Node == primary.Node || len(record.WriteSet) < proto.ReplicaCount {
-		return false
-	}
-	if l.state.GetNode(primary.Node).Decommissioned {
-		return len(record.WriteSet) > proto.ReplicaCount
-	}
-	spread := handoffDelay * time.Duration(record.Partition) / time.Duration(len(l.partitions))
-	return l.hasPassed(record.Partition, l.partitions[record.Partition].changedAt+handoffDelay+spread)
 }

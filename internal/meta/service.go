@@ -18,7 +18,7 @@ import (
 const TickInterval = 10 * time.Millisecond
 
 // Driver is the service's access to time, consensus and the network. No method blocks or calls back into
-// the service. A Send method may lose its message, and has encoded it when it returns.
+// the service. It may lose a message, and may encode it later, so a message that was sent never changes.
 type Driver interface {
 	// Now returns monotonic time.
 	Now() time.Duration

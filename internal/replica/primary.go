@@ -14,6 +14,8 @@ const (
 	learnerWindow = 256 << 10
 	// nearlyCurrentSize is the lag in bytes below which a primary starts to wait for a learner.
 	nearlyCurrentSize = 256 << 10
+	// probesPerStallTimeout spaces the probes of a follower that commits wait for.
+	probesPerStallTimeout = 3
 )
 
 // progress is a primary's view of one backup or learner.
@@ -257,8 +259,13 @@ func (r *Replica) tickPrimary(now time.Duration) {
 		if now-follower.advancedAt > r.env.StallTimeout || primary.checkpoints.isBlocking(follower, now, r.env.IsolationTimeout) {
 			r.suspectFollower(follower)
 		}
-		needsProbe := now-follower.advancedAt > retryInterval || follower.awaited && primary.checkpoints.isOverdue(follower, now)
-		if needsProbe && now-follower.probedAt > retryInterval {
+		probeInterval := retryInterval
+		if follower.awaited && follower.streaming {
+			// The follower is far more often slow than missing a message, and probes add to an overload.
+			probeInterval = max(retryInterval, r.env.StallTimeout/probesPerStallTimeout)
+		}
+		needsProbe := now-follower.advancedAt > probeInterval || follower.awaited && primary.checkpoints.isOverdue(follower, now)
+		if needsProbe && now-follower.probedAt > probeInterval {
 			r.sendProbe(follower)
 		} else if follower.streaming && follower.sentCommitted < r.committed {
 			r.sendPrepare(follower, proto.Prepare{}, 0)

@@ -187,7 +187,7 @@ func (s *metaServer) ConfirmLeadership(term uint64, done func(bool)) {
 
 func (s *metaServer) SendNode(node proto.NodeID, message proto.Message) {
 	if conn := s.nodes[node]; conn != nil {
-		conn.Send(message)
+		conn.SendImmutable(message)
 	}
 }
 

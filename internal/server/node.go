@@ -169,7 +169,8 @@ func (s *nodeServer) RequestSync() {
 	}
 }
 
-// runSyncs paces the group commits. Unpaced, a node syncs as often as its disk allows at any load.
+// runSyncs paces the group commits. Unpaced, a node syncs as often as its disk allows at any load. A record
+// is prepared by its second commit, so they run in pairs (journal/sync-pacing.md).
 func (s *nodeServer) runSyncs(ctx context.Context, limiter *rate.Limiter) {
 	for {
 		select {
@@ -178,14 +179,19 @@ func (s *nodeServer) runSyncs(ctx context.Context, limiter *rate.Limiter) {
 		case <-s.syncRequests:
 		}
 		for more := true; more; {
-			time.Sleep(limiter.Reserve().Delay())
-			start := time.Now()
-			prepared, pending, err := s.node.SyncLog()
-			s.counters.countSync(start)
-			s.loop.run(func() { s.node.HandleSynced(prepared, err) })
-			more = pending
+			time.Sleep(limiter.ReserveN(time.Now(), 2).Delay())
+			more = s.syncLog() && s.syncLog()
 		}
 	}
+}
+
+// syncLog runs one group commit, and reports whether another has work.
+func (s *nodeServer) syncLog() bool {
+	start := time.Now()
+	prepared, more, err := s.node.SyncLog()
+	s.counters.countSync(start)
+	s.loop.run(func() { s.node.HandleSynced(prepared, err) })
+	return more
 }
 
 func (p *peer) close() {

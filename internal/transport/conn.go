@@ -3,6 +3,8 @@ package transport
 import (
 	"fmt"
 	"net"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +16,8 @@ const (
 	MaxQueuedBytes = 64 << 20
 	// maxPooledBufferSize is the capacity above which a send buffer is left to the garbage collector.
 	maxPooledBufferSize = 8 << 20
+	// maxUnencodedCount bounds the messages that count against MaxQueuedBytes only once they are encoded.
+	maxUnencodedCount = 16
 )
 
 var sendBufferPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -35,6 +39,8 @@ type Conn struct {
 	socket net.Conn
 	// queue holds the frames that no write has taken yet, or is nil.
 	queue *[]byte
+	// unencoded holds the messages that follow queue.
+	unencoded []proto.Message
 	// queuedBytes counts queue and the write in progress.
 	queuedBytes int
 	flushing    bool
@@ -54,6 +60,18 @@ func NewConn(conn net.Conn) *Conn {
 func (c *Conn) Send(message proto.Message) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.enqueueMessage(message, 0)
+}
+
+// SendImmutable is Send for a message that never changes. It leaves the encoding to the writing goroutine.
+func (c *Conn) SendImmutable(message proto.Message) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.enqueueMessage(message, maxUnencodedCount)
+}
+
+// enqueueMessage queues message, and encodes all unencoded ones if there are more than unencodedLimit.
+func (c *Conn) enqueueMessage(message proto.Message, unencodedLimit int) bool {
 	if c.closeCause != nil || c.draining {
 		return false
 	}
@@ -64,15 +82,24 @@ func (c *Conn) Send(message proto.Message) bool {
 	if c.queue == nil {
 		c.queue = sendBufferPool.Get().(*[]byte)
 	}
-	queue, err := appendFrame(*c.queue, message)
-	if err != nil {
-		c.closeLocked(err)
-		return false
+	if c.unencoded = append(c.unencoded, message); len(c.unencoded) > unencodedLimit {
+		queue, err := appendFrames(*c.queue, c.unencoded)
+		if err != nil {
+			c.closeLocked(err)
+			return false
+		}
+		c.queuedBytes += len(queue) - len(*c.queue)
+		*c.queue, c.unencoded = queue, slices.Delete(c.unencoded, 0, len(c.unencoded))
 	}
-	c.queuedBytes += len(queue) - len(*c.queue)
-	*c.queue = queue
 	c.startFlush()
 	return true
+}
+
+func appendFrames(buffer []byte, messages []proto.Message) (_ []byte, err error) {
+	for index := 0; index < len(messages) && err == nil; index++ {
+		buffer, err = appendFrame(buffer, messages[index])
+	}
+	return buffer, err
 }
 
 // QueuedBytes returns the size of the messages that Send has accepted and the socket has not. A sender
@@ -92,15 +119,23 @@ func (c *Conn) startFlush() {
 
 // flushQueue writes everything that is queued with one system call, until the queue stays empty.
 func (c *Conn) flushQueue() {
+	runtime.Gosched() // Events that are ready to run add their messages to the first write.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for c.queue != nil {
-		buffer := c.queue
+		buffer, countedBytes := c.queue, len(*c.queue)
+		var unencoded []proto.Message
+		if len(c.unencoded) > 0 {
+			unencoded, c.unencoded = c.unencoded, nil
+		}
 		c.queue = nil
 		c.mutex.Unlock()
-		_, err := c.socket.Write(*buffer)
+		var err error
+		if *buffer, err = appendFrames(*buffer, unencoded); err == nil {
+			_, err = c.socket.Write(*buffer)
+		}
 		c.mutex.Lock()
-		c.queuedBytes -= len(*buffer)
+		c.queuedBytes -= countedBytes
 		releaseSendBuffer(buffer)
 		if err != nil {
 			c.closeLocked(err)
@@ -155,7 +190,7 @@ func (c *Conn) closeLocked(cause error) {
 	c.closeCause = cause
 	if c.queue != nil {
 		c.queuedBytes -= len(*c.queue)
-		c.queue = nil
+		c.queue, c.unencoded = nil, nil
 	}
 	if c.socket != nil {
 		_ = c.socket.Close()
