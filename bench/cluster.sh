@@ -4,10 +4,29 @@ readonly salvor=${SALVOR:-./salvor}
 directory=$(mktemp -d)
 readonly directory
 export SALVOR_CLUSTER=$directory/cluster.yaml
-trap '"$salvor" local down --dir "$directory" >/dev/null; rm -rf "$directory"' EXIT
+direct_pids=()
+trap '"$salvor" local down --dir "$directory" >/dev/null; kill "${direct_pids[@]}" 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 
 # run_local COMMAND ARGUMENT... runs `salvor local` on the cluster.
 run_local() { "$salvor" local "$1" --dir "$directory" "${@:2}" >/dev/null; }
+
+# restart_without_fault_layer replaces the local cluster's processes by ones that this script starts.
+restart_without_fault_layer() {
+	run_local down
+	local data name node_directories=("$directory"/n*/data)
+	local thread_count=$(($(nproc) / ${#node_directories[@]}))
+	for data in "$directory"/[mn]*/data; do
+		name=$(basename "$(dirname "$data")")
+		if [[ $name == m* ]]; then
+			"$salvor" meta --cluster "$SALVOR_CLUSTER" --name "$name" --data-dir "$data" &>>"$directory/$name/log" &
+		else
+			GOMAXPROCS=$((thread_count > 2 ? thread_count : 2)) "$salvor" node --cluster "$SALVOR_CLUSTER" --name "$name" \
+				--data-dir "$data" --shared-memory-dir "$directory/$name/mark" &>>"$directory/$name/log" &
+		fi
+		direct_pids+=($!)
+	done
+	until "$salvor" status &>/dev/null; do sleep 0.1; done
+}
 
 # list_pids PATTERN prints the IDs of the cluster's processes whose names match PATTERN.
 list_pids() { pgrep -f -- "--cluster $SALVOR_CLUSTER --name $1 "; }
@@ -25,6 +44,12 @@ get_max_megabytes() {
 # get_io_bytes PATTERN prints the bytes that they have read and written, on sockets and files.
 get_io_bytes() {
 	for pid in $(list_pids "$1"); do cat "/proc/$pid/io"; done | awk '/^[rw]char/ {bytes += $2} END {printf "%.0f\n", bytes}'
+}
+
+# get_disk_bytes PATTERN prints the bytes that they have caused the disk to write.
+get_disk_bytes() {
+	for pid in $(list_pids "$1"); do cat "/proc/$pid/io"; done |
+		awk '/^write_bytes/ {bytes += $2} /^cancelled_write_bytes/ {bytes -= $2} END {printf "%.0f\n", bytes}'
 }
 
 get_time() { date +%s.%N; }

@@ -43,33 +43,33 @@ func (n *Node) HandleRequests(connection uint64, batch *proto.RequestBatch) {
 		}
 		n.clients.pendingBytes += caller.Size
 		r := n.byPartition[request.Partition]
-		if status, detail := n.admitRequest(r, request, isolated); status == proto.StatusOK {
+		if refusal := n.admitRequest(r, request, isolated); refusal.Status == proto.StatusOK {
 			r.HandleRequest(caller, request)
 		} else {
-			replicaHost{n}.Respond(caller, proto.Response{Status: status, Detail: detail})
+			replicaHost{n}.Respond(caller, refusal)
 		}
 	}
 }
 
-// admitRequest returns the reason to refuse request, or StatusOK.
-func (n *Node) admitRequest(r *replica.Replica, request *proto.Request, isolated bool) (proto.Status, string) {
+// admitRequest returns the refusal of request, or a response with StatusOK.
+func (n *Node) admitRequest(r *replica.Replica, request *proto.Request, isolated bool) proto.Response {
 	if err := validateRequest(request, n.options.PartitionCount); err != nil {
-		return proto.StatusInvalid, err.Error()
+		return proto.Response{Status: proto.StatusInvalid, Detail: err.Error()}
 	}
 	isWrite := request.Operation.IsWrite()
 	switch limit := n.clients.replicaSizeLimit; {
 	case r == nil || !n.isActive() || n.stopDeadline != 0:
-		return proto.StatusWrongNode, "the node does not serve the partition"
+		return proto.Response{Status: proto.StatusWrongNode, Detail: "the node does not serve the partition"}
 	case isolated:
-		return proto.StatusTryAgain, "the node is isolated from the metadata service"
+		return proto.Response{Status: proto.StatusTryAgain, Detail: "the node is isolated from the metadata service"}
 	case n.clients.pendingBytes > maxPendingBytes:
-		return proto.StatusTryAgain, "the node is overloaded: too many pending requests"
+		return proto.Response{Status: proto.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: too many pending requests"}
 	case isWrite && limit != 0 && r.GetMemorySize() >= limit && r.HasUnflushedWrites(r.GetLastDecree()):
-		return proto.StatusTryAgain, "the node is overloaded: checkpoints lag behind the writes"
+		return proto.Response{Status: proto.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: checkpoints lag behind the writes"}
 	case isWrite && r.GetRole() == proto.RolePrimary && !n.HasSpace():
-		return proto.StatusTryAgain, "the primary's disk is full"
+		return proto.Response{Status: proto.StatusTryAgain, Detail: "the primary's disk is full"}
 	default:
-		return proto.StatusOK, ""
+		return proto.Response{}
 	}
 }
 

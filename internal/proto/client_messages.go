@@ -71,6 +71,8 @@ type Response struct {
 	Ballot Ballot
 	Decree Decree
 	Keys   [][]byte
+	// Overloaded, with StatusTryAgain, asks the client to send fewer requests at once.
+	Overloaded bool
 }
 
 // ResponseBatch carries responses from a node to a client.

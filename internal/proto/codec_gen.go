@@ -5988,8 +5988,8 @@ func (z *RequestBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendString(o, z.Detail)
@@ -6001,6 +6001,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Keys {
 		o = msgp.AppendBytes(o, z.Keys[za0001])
 	}
+	o = msgp.AppendBool(o, z.Overloaded)
 	return
 }
 
@@ -6102,6 +6103,14 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Overloaded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Overloaded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6120,6 +6129,7 @@ func (z *Response) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += msgp.BytesPrefixSize + len(z.Keys[za0001])
 	}
+	s += msgp.BoolSize
 	return
 }
 

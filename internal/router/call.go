@@ -86,6 +86,7 @@ func (c *Call) detach() {
 		return
 	}
 	c.link.callCount--
+	c.link.startFlush()
 	c.link, c.connection = nil, nil
 }
 

@@ -17,6 +17,10 @@ const (
 	// to another node when the write blocks.
 	maxBatchBytes    = 256 << 10
 	maxBatchRequests = 1024
+	// A write waits lingerTime for others while lingerFactor times as many calls are in flight as are queued. By
+	// Little's law that adds little to its latency, and it enlarges every message that it causes.
+	lingerFactor = 32
+	lingerTime   = 500 * time.Microsecond
 )
 
 var batchPool = sync.Pool{New: func() any { return new(proto.RequestBatch) }}
@@ -32,7 +36,8 @@ type nodeLink struct {
 	callCount int
 	// progressTime is the time of the last response, or at which callCount left zero.
 	progressTime time.Duration
-	// flushing is true while a goroutine runs flushQueue, which is whenever queue is not empty.
+	window       window
+	// flushing is true while a goroutine runs flushQueue, which is whenever getSendableCount is positive.
 	flushing bool
 	// connection is nil until a queued call needs one.
 	connection *connection
@@ -73,23 +78,49 @@ func (l *nodeLink) enqueueCall(call *Call, now time.Duration) {
 	l.queue.pushBack(&call.queueElement, call)
 	l.callCount++
 	if l.callCount == 1 {
-		l.progressTime = now
+		l.progressTime, l.window = now, window{}
 	}
-	if !l.flushing {
+	l.startFlush()
+}
+
+func (l *nodeLink) getInFlightCount() int {
+	if l.connection == nil {
+		return 0
+	}
+	return len(l.connection.inFlight)
+}
+
+// getSendableCount returns the most calls that the next batch may take from the queue.
+func (l *nodeLink) getSendableCount() int {
+	if l.queue.head == nil {
+		return 0
+	}
+	return l.window.getRoom(l.getInFlightCount(), maxBatchRequests)
+}
+
+func (l *nodeLink) startFlush() {
+	if !l.flushing && l.getSendableCount() > 0 {
 		l.flushing = true
 		go l.flushQueue()
 	}
 }
 
-// flushQueue dials and writes until the queue is empty. Calls that arrive during a write form the next batch.
+// flushQueue dials and writes until no call can be sent. Calls that arrive during a write form the next batch.
 func (l *nodeLink) flushQueue() {
 	l.router.mutex.Lock()
 	defer l.router.unlockAndNotify()
-	for l.queue.head != nil {
-		if l.connection == nil {
+	for hasLingered := false; l.getSendableCount() > 0; {
+		switch inFlightCount := l.getInFlightCount(); {
+		case l.connection == nil:
 			l.dialNode()
-		} else {
+		case !hasLingered && l.queue.head.call.isWrite() && (l.callCount-inFlightCount)*lingerFactor < inFlightCount:
+			l.router.unlockAndNotify()
+			time.Sleep(lingerTime)
+			l.router.mutex.Lock()
+			hasLingered = true
+		default:
 			l.writeBatch(l.connection)
+			hasLingered = false
 		}
 	}
 	l.flushing = false
@@ -123,7 +154,7 @@ func (l *nodeLink) dialNode() {
 func (l *nodeLink) writeBatch(connection *connection) {
 	router := l.router
 	batch := batchPool.Get().(*proto.RequestBatch)
-	for size := 0; l.queue.head != nil && size < maxBatchBytes && len(batch.Requests) < maxBatchRequests; {
+	for size, count := 0, l.getSendableCount(); l.queue.head != nil && size < maxBatchBytes && len(batch.Requests) < count; {
 		call := l.queue.head.call
 		l.queue.remove(&call.queueElement)
 		router.lastRequestID++
@@ -190,6 +221,7 @@ func (l *nodeLink) receiveResponses(connection *connection) {
 		l.connection = nil
 	}
 	l.settleConnection(connection)
+	l.startFlush()
 }
 
 func (l *nodeLink) handleResponses(connection *connection, responses []proto.Response) {
@@ -207,9 +239,13 @@ func (l *nodeLink) handleResponses(connection *connection, responses []proto.Res
 		switch call := connection.inFlight[response.ID]; {
 		case call == nil: // The call has ended, or has moved to another node.
 		case response.Status == proto.StatusOK:
+			l.window.noteSuccess()
 			router.removeCall(call)
 			successes = append(successes, success{call.callback, response})
 		default:
+			if response.Overloaded {
+				l.window.noteOverload(response.ID, router.lastRequestID, len(connection.inFlight))
+			}
 			class, cause := classifyStatus(response.Status, call.isWrite()), describeResponse(response)
 			if errors.Is(class, ErrTryAgain) {
 				router.scheduleRetry(call, cause, now)

@@ -130,7 +130,7 @@ func (r *Router) Submit(request Request, callback Callback) (*Call, error) {
 	if err := route.checkCall(call); err != nil {
 		return nil, err
 	}
-	if !r.hasCapacity(route, now) {
+	if !r.hasCapacity(route, now) || route.link != nil && route.link.isBacklogged(call, now) {
 		return nil, call.newError(ErrTryAgain, errOverloaded)
 	}
 	r.pendingBytes += call.getSize()
@@ -188,7 +188,7 @@ func (r *Router) Close() {
 	r.closed = true
 	r.cancel()
 	for len(r.timers) > 0 {
-		r.abortCall(r.timers[len(r.timers)-1], ErrClosed)
+		r.abortCall(r.timers[len(r.timers)-1].call, ErrClosed)
 	}
 	if r.timer != nil {
 		r.timer.Stop()

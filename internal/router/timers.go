@@ -17,26 +17,32 @@ const (
 var errNoResponse = errors.New("no response before the timeout")
 
 // callHeap orders calls by wakeTime. It implements heap.Interface.
-type callHeap []*Call
+type callHeap []heapElement
+
+// heapElement repeats its call's wakeTime, which spares each comparison a cache miss.
+type heapElement struct {
+	wakeTime time.Duration
+	call     *Call
+}
 
 func (h callHeap) Len() int           { return len(h) }
 func (h callHeap) Less(i, j int) bool { return h[i].wakeTime < h[j].wakeTime }
 
 func (h callHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
+	h[i].call.heapIndex, h[j].call.heapIndex = i, j
 }
 
 func (h *callHeap) Push(element any) {
 	call := element.(*Call)
 	call.heapIndex = len(*h)
-	*h = append(*h, call)
+	*h = append(*h, heapElement{call.wakeTime, call})
 }
 
 func (h *callHeap) Pop() any {
 	last := len(*h) - 1
-	call := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
+	call := (*h)[last].call
+	(*h)[last], *h = heapElement{}, (*h)[:last]
 	call.heapIndex = -1
 	return call
 }
@@ -51,7 +57,7 @@ func computeBackoff(elapsed time.Duration) time.Duration {
 func (r *Router) readClock() time.Duration { return time.Since(r.startTime) }
 
 func (r *Router) setWakeTime(call *Call, wakeTime, now time.Duration) {
-	call.wakeTime = wakeTime
+	call.wakeTime, r.timers[call.heapIndex].wakeTime = wakeTime, wakeTime
 	heap.Fix(&r.timers, call.heapIndex)
 	r.armTimer(now)
 }
@@ -79,7 +85,7 @@ func (r *Router) handleTimer() {
 	defer r.unlockAndNotify()
 	now := r.readClock()
 	for len(r.timers) > 0 && r.timers[0].wakeTime <= now {
-		if call := r.timers[0]; call.deadline <= now {
+		if call := r.timers[0].call; call.deadline <= now {
 			r.expireCall(call)
 		} else {
 			r.redispatchCall(call, now)
