@@ -15,6 +15,8 @@ const (
 	firstOpenDelay = 2 * time.Second
 	// readerDelay is how long one complete replica waits for a second before it becomes the lone reader.
 	readerDelay = 200 * time.Millisecond
+	// thirdAssemblerDelay is how long a mass recovery relies on two copies of a partition to become complete.
+	thirdAssemblerDelay = time.Second
 )
 
 // planSealed has a sealed partition assembled, and then serves it from one replica or opens it with two.
@@ -70,7 +72,10 @@ func (l *Leader) planSealed(record *proto.Record) {
 			l.proposeOpen(record, writable)
 		}
 	default:
-		added := l.addAssemblers(next, len(complete) > 0 || record.LastSeal().Position.Decree == 0)
+		// In a mass recovery, a third assembler would cost a record and a connection before the partition is writable.
+		hasEnough := len(writable)+assemblingCount >= 2 && l.isRecoveringMany() &&
+			!l.hasPassed(record.Partition, state.changedAt+thirdAssemblerDelay)
+		added := !hasEnough && l.addAssemblers(next, len(complete) > 0 || record.LastSeal().Position.Decree == 0)
 		switch {
 		case added:
 			l.proposeRecord(next, nil)
@@ -141,7 +146,7 @@ func (l *Leader) proposeOpen(record *proto.Record, writable []*proto.Copy) {
 		l.assignRole(next, next.FindCopy(member.Node), role)
 	}
 	setWriteSet(next)
-	if len(next.WriteSet) < proto.ReplicaCount {
+	if len(next.WriteSet) < proto.ReplicaCount && !l.isRecoveringMany() {
 		l.grantRole(next, proto.RoleLearner)
 	}
 	next.Sealed, next.Ballot, next.LeaseHolders = false, l.issueBallot(record), nil
