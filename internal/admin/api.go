@@ -33,6 +33,8 @@ const (
 
 // Request holds the parameters of all endpoints.
 type Request struct {
+	// Brief omits the drop histories from a diagnosis.
+	Brief bool `json:"brief,omitempty"`
 	Partition *proto.PartitionID `json:"partition,omitempty"`
 	Token     string             `json:"token,omitempty"`
 	Operator  string             `json:"operator,omitempty"`

@@ -20,7 +20,7 @@ const streamBufferSize = 256 << 10
 // it lists none. leader is Status.Leader.
 func (c *Client) CopyDiagnosis(ctx context.Context, leader string, output io.Writer) (isEmpty bool, err error) {
 	const emptyPrefix = `{"partitions":[]`
-	err = c.streamDiagnosis(ctx, leader, func(document *bufio.Reader) error {
+	err = c.streamDiagnosis(ctx, leader, Request{}, func(document *bufio.Reader) error {
 		prefix, err := document.Peek(len(emptyPrefix))
 		isEmpty = string(prefix) == emptyPrefix
 		if err == nil {
@@ -34,24 +34,20 @@ func (c *Client) CopyDiagnosis(ctx context.Context, leader string, output io.Wri
 // DiagnoseBriefly is Diagnose of all partitions without their drop histories, at a fraction of the cost
 // (journal/triage.md). leader is Status.Leader.
 func (c *Client) DiagnoseBriefly(ctx context.Context, leader string) (*Diagnosis, error) {
-	skipEvents := jsonv2.UnmarshalFromFunc(func(decoder *jsontext.Decoder, _ *[]Event) error {
-		_, err := decoder.ReadValue()
-		return err
-	})
 	diagnosis := Diagnosis{Partitions: make([]PartitionDiagnosis, 0, c.cluster.Partitions)}
-	return &diagnosis, c.streamDiagnosis(ctx, leader, func(document *bufio.Reader) error {
-		return jsonv2.UnmarshalRead(document, &diagnosis, jsonv2.WithUnmarshalers(skipEvents), jsontext.AllowDuplicateNames(true))
+	return &diagnosis, c.streamDiagnosis(ctx, leader, Request{Brief: true}, func(document *bufio.Reader) error {
+		return jsonv2.UnmarshalRead(document, &diagnosis, jsontext.AllowDuplicateNames(true))
 	})
 }
 
 // streamDiagnosis calls read once with the document, which may have tens of megabytes. Only if leader no longer
 // answers as the leader does it ask all members, and hold the whole document in memory.
-func (c *Client) streamDiagnosis(ctx context.Context, leader string, read func(document *bufio.Reader) error) error {
+func (c *Client) streamDiagnosis(ctx context.Context, leader string, request Request, read func(document *bufio.Reader) error) error {
 	streamContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The timeout ends with the response's header, because a pager may read the document slowly.
 	timer := time.AfterFunc(c.RequestTimeout, cancel)
-	response, err := c.requestDiagnosis(streamContext, leader)
+	response, err := c.requestDiagnosis(streamContext, leader, request)
 	timer.Stop()
 	var document io.Reader
 	if err == nil {
@@ -59,7 +55,7 @@ func (c *Client) streamDiagnosis(ctx context.Context, leader string, read func(d
 		document = response.Body
 	}
 	if err != nil || response.StatusCode != http.StatusOK {
-		body, err := callLeader[json.RawMessage](ctx, c, PathDiagnose, Request{})
+		body, err := callLeader[json.RawMessage](ctx, c, PathDiagnose, request)
 		if err != nil {
 			return err
 		}
@@ -71,9 +67,13 @@ func (c *Client) streamDiagnosis(ctx context.Context, leader string, read func(d
 	return nil
 }
 
-func (c *Client) requestDiagnosis(ctx context.Context, member string) (*http.Response, error) {
+func (c *Client) requestDiagnosis(ctx context.Context, member string, parameters Request) (*http.Response, error) {
 	index, _ := c.cluster.FindMeta(member) // An unknown name selects the first member, which declines unless it leads.
-	request, err := c.newRequest(ctx, c.cluster.Metas[index], PathDiagnose, []byte("{}"))
+	body, err := json.Marshal(parameters)
+	if err != nil {
+		return nil, err
+	}
+	request, err := c.newRequest(ctx, c.cluster.Metas[index], PathDiagnose, body)
 	if err != nil {
 		return nil, err
 	}

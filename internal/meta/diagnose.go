@@ -79,12 +79,25 @@ func (l *Leader) evaluateEvidence(record *proto.Record, savedCommitted proto.Dec
 
 // Diagnose evaluates one partition or, if partition is nil, each that is dead or has lost blocks.
 func (l *Leader) Diagnose(partition *proto.PartitionID, done func(admin.Diagnosis, error)) {
-	var partitions []proto.PartitionID
 	historyLimit := 0
+	if partition == nil {
+		historyLimit = listedDropHistoryLength
+	}
+	l.DiagnoseBriefly(partition, func(diagnosis admin.Diagnosis, err error) {
+		for index := range diagnosis.Partitions {
+			listed := &diagnosis.Partitions[index]
+			listed.DropHistory = l.getDropHistory(listed.ID, historyLimit)
+		}
+		done(diagnosis, err)
+	})
+}
+
+// DiagnoseBriefly is Diagnose without the drop histories, which are half of its size.
+func (l *Leader) DiagnoseBriefly(partition *proto.PartitionID, done func(admin.Diagnosis, error)) {
+	var partitions []proto.PartitionID
 	if partition != nil {
 		partitions = append(partitions, *partition)
 	} else {
-		historyLimit = listedDropHistoryLength
 		for index := range l.partitions {
 			if id := proto.PartitionID(index); l.getActiveServer(id) == nil || l.partitions[id].lostBlocksUntil > l.now {
 				partitions = append(partitions, id)
@@ -96,14 +109,14 @@ func (l *Leader) Diagnose(partition *proto.PartitionID, done func(admin.Diagnosi
 		for index := range findings {
 			found := &findings[index]
 			if partition != nil || found.decision.Loss != nil || l.getActiveServer(found.record.Partition) == nil {
-				diagnosis.Partitions = append(diagnosis.Partitions, l.describeFinding(found, historyLimit))
+				diagnosis.Partitions = append(diagnosis.Partitions, l.describeFinding(found))
 			}
 		}
 		done(diagnosis, err)
 	})
 }
 
-func (l *Leader) describeFinding(found *finding, historyLimit int) admin.PartitionDiagnosis {
+func (l *Leader) describeFinding(found *finding) admin.PartitionDiagnosis {
 	record, decision := found.record, &found.decision
 	// A node that was wiped or decommissioned has nothing to bring back.
 	waitingFor := slices.DeleteFunc(slices.Clone(decision.WaitingFor), func(node proto.NodeID) bool {
@@ -118,7 +131,7 @@ func (l *Leader) describeFinding(found *finding, historyLimit int) admin.Partiti
 	}
 	diagnosis := DescribeDecision(record, decision, l.GetNodeName)
 	diagnosis.State, diagnosis.Reason = l.GetPartitionState(record.Partition).String(), l.explainDecision(record, decision)
-	diagnosis.WaitingFor, diagnosis.DropHistory = l.getNodeNames(waitingFor), l.getDropHistory(record.Partition, historyLimit)
+	diagnosis.WaitingFor = l.getNodeNames(waitingFor)
 	diagnosis.Loss = describeLoss(l.completeLoss(record, decision.Loss), decision.Point)
 	return diagnosis
 }

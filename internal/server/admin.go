@@ -35,7 +35,11 @@ func (s *metaServer) newAdminHandler() http.Handler {
 		done(leader.GetTimings(), nil)
 	})
 	handleAdmin(mux, s, admin.PathDiagnose, func(leader *meta.Leader, request *admin.Request, done func(admin.Diagnosis, error)) {
-		leader.Diagnose(request.Partition, done)
+		if request.Brief {
+			leader.DiagnoseBriefly(request.Partition, done)
+		} else {
+			leader.Diagnose(request.Partition, done)
+		}
 	})
 	handleAdmin(mux, s, admin.PathRecover, func(leader *meta.Leader, request *admin.Request, done func(admin.Recovery, error)) {
 		leader.Recover(request.Partition, done)
