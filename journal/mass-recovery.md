@@ -24,16 +24,54 @@ incrementally, and by then completion waited for two more syncs for correctness.
 Small clusters never had the problem: at `baseline`, `drill power-event` with 40 nodes took 0.833, 0.795 and
 0.789 s, of which 0.6 s is the gaps between waves, with a per-partition p99 of 0.213, 0.185 and 0.181 s.
 
-Growth is still worse than linear on one machine: 0.2 s at 40 nodes, 3.4 s at 400, and 23 and 31 s at 1,000.
+Growth was still worse than linear on one machine: 0.2 s at 40 nodes, 3.4 s at 400, and 23 and 31 s at 1,000.
 
-## Open: the drill fails at 1,000 nodes
+## The drill failed at 1,000 nodes
 
-`drill bench/outage.yaml --nodes 1000 --partitions 120000`, seed 3853858632, on 5ea5c57. Fence (p50 9.3 s) and assemble
-(10.1 s) take two thirds of the 30.8 s; both wait for node syncs. Every partition was healthy at 31.2 s. Then
-`wait: healthy` probed all 120,000 partitions, and timed out after 2 min with 96,693 unacknowledged. The load's goodput
-in that phase was 2,903 of 10,000 operations/s, with a million timeouts. The history passed. An earlier run was
-interrupted in the same step.
+`drill bench/outage.yaml --nodes 1000 --partitions 120000`, seed 3853858632, on 5ea5c57. Every partition was healthy at
+31.2 s. Then `wait: healthy` wrote to all 120,000 partitions, and 96,693 acknowledged nothing in 2 min. The first
+guess was that the clients' retries kept the nodes past their peak. That collapse exists (`overload.md`), but
+whole-machine profiles showed four other causes here:
 
-The guess, not yet profiled: the probes' retries keep the nodes past their peak, where goodput falls, as in the
-overloaded throughput runs. The run used 72 CPU-minutes in the kernel and 51 in user space. The step and its timeout
-are unchanged; the candidate fix is to refuse work that cannot finish before its deadline.
+1. **Probes.** A primary probed each backup that had not advanced for 300 ms, and each probe forced an answer. With
+   syncs that slow, 23 cores went to messages for 10 s. A backup that commits wait for is now probed after a third of
+   the stall timeout, and a writer yields once before its first write, so ready events share it.
+2. **Handoffs.** From 30 s after the recovery the leader returned primaries to their preferred nodes: about 2,500 a
+   second, whatever each took. With the leader's queue seconds long, over a thousand partitions were down at any time.
+   They now run in batches of two for each node, each followed by a pause as long as itself.
+3. **The leader's queue.** Fence and assemble took 4.8 s each while the leader was a third busy. Two Raft entries of
+   4,096 plans were in flight, and a commit took over 100 ms on the saturated disk, so one pass over the partitions
+   took 5 s. A full entry now waits for no earlier one, up to 16. At 400 nodes this moved the wait from fence (251 and
+   306 ms before, 124 and 169 after) to seal (53 and 61, then 263 and 200), and gained nothing.
+4. **Snapshots.** A fixed 32 MiB log made three members write the whole state every 3 s. The limit is now four
+   times the snapshot's size.
+
+Together, and with a deferral of third copies that grows with the cluster, they took 1,000 nodes from 16.7 s and a
+failure to 8.1 and 8.2 s and a pass. They were not timed one by one.
+
+## Separating CPU, disk and leader
+
+400 nodes on 24 cores that other work disturbed, one run each, before any of these changes:
+
+| Time to writable, s | On disk | On tmpfs |
+| --- | --- | --- |
+| 10,000 operations/s | 3.80 | 2.07 |
+| 100 operations/s | 2.82 | 2.06 |
+
+So the disk cost up to 1.7 s, and the load mattered only through the disk. On tmpfs, half of the cores were idle and
+the leader's loop was three quarters busy, a quarter of that in encoding records for nodes. Each change, in order:
+
+| Change | Two runs, s |
+| --- | --- |
+| Syncs in pairs (`sync-pacing.md`) | 2.87, 2.74 |
+| One thread for each crowded local node | 2.30, 2.79 |
+| Instead, a timer slack of 1 ms: the runtime's monitor thread was 16% of the nodes' CPU time | 1.66, 2.55 |
+| Both | 2.05, 2.13 |
+| The leader's messages are encoded off its loop | 1.88, 1.96 |
+
+Half of the recovery's records only appointed an assembler. Leaving out the third one, and the learner at the
+opening, took the p99 in waves (tmpfs, TLS, alternately) from 1.52, 1.24, 1.35 and 1.33 s to 1.41, 1.00, 1.35 and 1.12 s.
+
+Lowering the machine's sync budget from 12,000 a second to 8,000 (2.86, 2.39 s against 1.86, 1.70) or 6,000 (in
+waves 2.70, 2.91, 4.09 against 3.16, 2.49, 3.28) did not help. What remains is the Raft commit: its log grows, so each
+sync also commits the file system's journal, and waits 100 to 400 ms behind 400 nodes' syncs. A preallocated Raft log is untried.

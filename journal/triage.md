@@ -17,7 +17,10 @@ Skipping fields gained no time: `encoding/json` scans the input once to validate
 guess was that parsing was all that remained. With no parsing at all, `--json` still spent 0.4 to 0.7 s in the kernel
 while it grew its buffer. Only streaming removed that.
 
-A summary computed on the leader would avoid the document altogether. It was not built, so the leader's 0.5 s remains.
+After one earlier recovery the answer has 54 MB, and `diagnose` took 1.09 to 1.19 s: 0.4 s in the leader's loop, 0.35 s of
+encoding and 0.5 s of decoding. Streaming the encoding too gained nothing alone (1.13 s). Half of the bytes were drop
+histories that the summary skips, so the tool now asks the leader to omit them. A summary computed on the leader would
+avoid the document altogether, and was not built.
 
 ## The power-on plan
 

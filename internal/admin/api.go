@@ -34,7 +34,7 @@ const (
 // Request holds the parameters of all endpoints.
 type Request struct {
 	// Brief omits the drop histories from a diagnosis.
-	Brief bool `json:"brief,omitempty"`
+	Brief     bool               `json:"brief,omitempty"`
 	Partition *proto.PartitionID `json:"partition,omitempty"`
 	Token     string             `json:"token,omitempty"`
 	Operator  string             `json:"operator,omitempty"`
