@@ -37,7 +37,7 @@ whole-machine profiles showed four other causes here:
    syncs that slow, 23 cores went to messages for 10 s. A backup that commits wait for is now probed after a third of
    the stall timeout, and a writer yields once before its first write, so ready events share it.
 2. **Handoffs.** From 30 s after the recovery the leader returned primaries to their preferred nodes: about 2,500 a
-   second, whatever each took. With the leader's queue seconds long, over a thousand partitions were down at any time.
+   second, whatever each took. With the leader's queue seconds long, 1,378 partitions were down when the step timed out.
    They now run in batches of two for each node, each followed by a pause as long as itself.
 3. **The leader's queue.** Fence and assemble took 4.8 s each while the leader was a third busy. Two Raft entries of
    4,096 plans were in flight, and a commit took over 100 ms on the saturated disk, so one pass over the partitions

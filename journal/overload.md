@@ -2,8 +2,8 @@
 
 **Problem.** Nine nodes on 24 cores served 549,000 of 600,000 offered writes/s, but only 287,000 and 315,000 of
 840,000. A node refuses what it cannot hold, and the client retried each refusal after a back-off of 1 to 100 ms. A
-profile showed the clients spending over a third of their time on retry timers, and the nodes a fifth on decoding
-requests that they refused, with the garbage collection that follows.
+profile showed the clients spending over a third of their time on retry timers, and the nodes a quarter on garbage
+collection.
 
 **Options.** Dropping expired requests on the node was the first plan. It would not have helped: nodes refuse at
 once, and the requests aged in the client. A fixed limit on requests in flight would let partitions that stall on a
