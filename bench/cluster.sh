@@ -28,6 +28,16 @@ restart_without_fault_layer() {
 	until "$salvor" status &>/dev/null; do sleep 0.1; done
 }
 
+# run_uniform_writes FLAG... prints the number of acknowledged writes.
+run_uniform_writes() {
+	"$salvor" load --no-history --read-share 0 --delete-share 0 --skew 0 --keys 100000000 "$@" 2>/dev/null | awk '$1 == "total" {printf "%.0f\n", $2 * $3}'
+}
+
+# wait_until_healthy PARTITIONS
+wait_until_healthy() {
+	until "$salvor" status --json | grep -q "\"healthy\":$1,"; do sleep 0.1; done
+}
+
 # list_pids PATTERN prints the IDs of the cluster's processes whose names match PATTERN.
 list_pids() { pgrep -f -- "--cluster $SALVOR_CLUSTER --name $1 "; }
 

@@ -5,10 +5,6 @@
 source "$(dirname "$0")/cluster.sh"
 readonly node_count=$1 partition_count=$2 idle_seconds=10
 
-wait_until_healthy() {
-	until "$salvor" status --json | grep -q "\"healthy\":$partition_count,"; do sleep 0.1; done
-}
-
 # measure_leader DESCRIPTION COMMAND... prints what the leader uses while COMMAND runs.
 measure_leader() {
 	local leader start cpu bytes
@@ -21,7 +17,7 @@ measure_leader() {
 
 recover_racks() {
 	run_local start r0 r1 r2 r3 r4
-	wait_until_healthy
+	wait_until_healthy "$partition_count"
 }
 
 run_local up --nodes "$node_count" --racks 8 --partitions "$partition_count"

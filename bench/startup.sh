@@ -11,16 +11,11 @@ get_megabytes() { du -sm "$directory/n0/data/$1" | cut -f1; }
 
 get_loopback_bytes() { awk '$1 == "lo:" {print $2}' /proc/net/dev; }
 
-# run_load FLAG... prints the number of acknowledged writes.
-run_load() {
-	"$salvor" load --no-history --read-share 0 --delete-share 0 --skew 0 --keys 100000000 "$@" 2>/dev/null | awk '$1 == "total" {print $2 * $3}'
-}
-
 run_local up --nodes 3 --racks 3 --partitions 360 "$@"
-run_load --rate 10000 --value-size 8192 --duration "${fill_seconds}s" >/dev/null
+run_uniform_writes --rate 10000 --value-size 8192 --duration "${fill_seconds}s" >/dev/null
 "$salvor" checkpoint >/dev/null 2>&1
 disk_bytes=$(get_disk_bytes 'n[0-9]+') loopback_bytes=$(get_loopback_bytes)
-write_count=$(run_load --rate 100000 --duration 18s)
+write_count=$(run_uniform_writes --rate 100000 --duration 18s)
 echo "$write_count writes, each $(calculate "($(get_disk_bytes 'n[0-9]+') - $disk_bytes) / $write_count" 0) B to disk" \
 	"and $(calculate "($(get_loopback_bytes) - $loopback_bytes) / $write_count" 0) B over loopback"
 for _ in 1 2 3; do

@@ -15,6 +15,14 @@ are one run each of `bench/throughput.sh 100 12000 2 25000 6`.
 | Writes per CPU-second | 2,278 | 2,221 |
 | p99 | 72 ms | 138 ms |
 
-Placement does not change the expected number of dead partitions, and at this load it barely changed CPU time.
-Bounded sets stay for 30 times rarer outages from three failures, and fewer connections. They give up rebuild
-sources. Rebuild speed and batch sizes were not measured.
+`bench/placement.sh` (64 nodes, 20 disturbed cores, alternately) adds batch size and rebuild speed:
+
+| | Bounded | Random |
+| --- | --- | --- |
+| Loopback packets for each write | 2.95, 2.97, 2.87 | 4.87, 4.98, 4.90 |
+| Writes per CPU-second | 5,090, 5,108, 5,733 | 4,673, 4,300, 4,583 |
+| Seconds to replace one node at 100 kB/s for each node | 11.5, 13.3, 13.4 | 4.0, 4.0, 4.2 |
+
+Placement does not change the expected number of dead partitions. Random placement replaces one node three times
+sooner, because every node is a source. That advantage ends in a mass outage, where every survivor is a source under
+either placement. Bounded sets stay for 30 times rarer outages from three failures, 40% fewer packets and fewer connections.
