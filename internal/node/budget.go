@@ -30,11 +30,19 @@ type budgetState struct {
 
 func (n *Node) tickBudget(now time.Duration) {
 	state := &n.budget
-	state.rate = state.controller.UpdateRate(now, state.assigned, n.env.Tables.TakeLimited())
+	inbound, outbound := n.env.Tables.GetBackgroundBytes()
+	state.rate = state.controller.UpdateRate(now, state.assigned, rebuild.Usage{InboundBytes: inbound, OutboundBytes: outbound})
 	n.env.Tables.SetBudget(state.rate, max(state.assigned.Floor, state.assigned.FixedRate))
 	n.env.CatchUpWindow = 0
 	if state.assigned.Active && !state.assigned.Paused {
 		n.env.CatchUpWindow = n.env.Tables.GetRequestSize()
+	}
+}
+
+// updateBudgetIfDue lets the controller answer a queue before the next tick.
+func (n *Node) updateBudgetIfDue() {
+	if now := n.driver.Now(); n.budget.controller.IsUpdateDue(now) && n.isActive() {
+		n.tickBudget(now)
 	}
 }
 

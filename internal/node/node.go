@@ -229,6 +229,7 @@ func (n *Node) Flush() {
 		return
 	}
 	n.advanceStop()
+	n.updateBudgetIfDue()
 	for _, r := range n.flushQueue {
 		r.Marks &^= markFlush
 		r.Flush()

@@ -18,15 +18,17 @@ const (
 	allocationSlack = 64 << 10
 )
 
-// fillValue sets every field under value to random content, with two elements in each slice.
+// fillValue sets every encoded field under value to random content, with two elements in each slice.
 func fillValue(value reflect.Value, random *rand.Rand) {
 	switch value.Kind() {
 	case reflect.Pointer:
 		value.Set(reflect.New(value.Type().Elem()))
 		fillValue(value.Elem(), random)
 	case reflect.Struct:
-		for _, field := range value.Fields() {
-			fillValue(field, random)
+		for description, field := range value.Fields() {
+			if description.Tag.Get("msg") != "-" {
+				fillValue(field, random)
+			}
 		}
 	case reflect.Slice, reflect.Array:
 		if value.Kind() == reflect.Slice {

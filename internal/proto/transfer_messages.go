@@ -49,4 +49,8 @@ type BlockReply struct {
 	Extents []Extent
 	// Declined is set when the holder's budget did not admit the request. It says nothing about the blocks.
 	Declined bool
+	// Striped lets the sender use any of several connections. It is not encoded.
+	Striped bool `msg:"-"`
+	// Buffer is the pooled memory that the Extents of a received reply refer to, or nil. It is not encoded.
+	Buffer *[]byte `msg:"-"`
 }

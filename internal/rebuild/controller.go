@@ -20,39 +20,73 @@ const (
 	initialRate = 1 << 20
 	minRate     = 128 << 10
 	maxRate     = 1 << 40
-	// The rate grows in each interval by growthGain times its relative distance from the rate at which a
-	// queue last formed. It grows by minGrowth within slowZone of that rate, so it seldom passes it.
-	slowZone                         = 0.1
-	growthGain, minGrowth, maxGrowth = 0.2, 0.002, 0.07
-	// queueBackoff follows a standing queue, once in each drainTime. tailBackoff applies in each interval
-	// while the p99 exceeds the budget.
-	queueBackoff, tailBackoff = 0.8, 0.99
-	drainTime                 = 300 * time.Millisecond
-	// ceilingDecay bounds the fall of the ceiling for one queue, which may have another cause.
-	ceilingDecay = 0.9
+	// The rate grows while the node uses limitedShare of it, by at most maxGrowth in one interval.
+	limitedShare, maxGrowth = 0.88, 0.07
+	// The gain is the rate's relative growth per second. It starts at maxGain, falls to minGain with a queue, and
+	// doubles in each gainDoublingTime of growth. The rate thus meets a constant capacity once in about ten seconds.
+	minGain, maxGain = 0.001, 2.5
+	gainDoublingTime = 2 * time.Second
+	// A queue below ceilingShare of the ceiling probably has another cause, so it doubles the gain, up to
+	// recoveryGain. The ceiling falls by ceilingDecay for it, in case the capacity has fallen.
+	ceilingShare, ceilingDecay, recoveryGain = 0.95, 0.97, 0.2
+
 	// minQueueDelay is the least rise of the lower quartile that counts as a queue.
 	minQueueDelay = 200 * time.Microsecond
+	// While the node uses less than unusedShare of its rate, a queue counts only once it has lasted for repeatTime.
+	unusedShare = 0.65
+	// After a queue the rate is headroomShare of the throughput during that queue, which is the capacity. One queue
+	// leaves at least minBackoffShare of the rate.
+	headroomShare, minBackoffShare = 0.9, 0.65
+	// Below fineGain the rate approaches the capacity so slowly that it is the better estimate. It then falls to
+	// fineBackoffShare, unless the last queue was within repeatTime.
+	fineGain, fineBackoffShare = 0.5, 0.93
+	repeatTime                 = 300 * time.Millisecond
+	// A queue drains at drainShare of the rate for minDrainTime, plus twice its own length.
+	drainShare   = 0.7
+	minDrainTime = 40 * time.Millisecond
+	// tailDecay is the rate's relative fall per second while the p99 exceeds the budget.
+	tailDecay = 0.02
+	// The time in which the p99 exceeds the budget counts 1/tailTimeDivisor towards a probe.
+	tailTimeDivisor = 10
 
 	// When probeDelay of backing off has not helped, the node stops copying for one window, at most once in each
 	// probeInterval. That shows the latency without its rebuild under the present load, for probeLifetime.
 	probeDelay, probeInterval, probeLifetime = time.Second, 10 * time.Second, time.Minute
-	// maxProbeDuration ends a probe whose window lacks samples.
-	maxProbeDuration = 3 * time.Second
+	// A probe's window starts after probeSettleTime. maxProbeDuration ends one that lacks samples.
+	probeSettleTime, maxProbeDuration = 150 * time.Millisecond, 3 * time.Second
 )
+
+// Usage is the total of a node's background bytes in each direction.
+type Usage struct{ InboundBytes, OutboundBytes int64 }
+
+// usageMark is the Usage at one time.
+type usageMark struct {
+	Usage
+	time time.Duration
+}
+
+// getRateSince returns the bytes per second of the busier direction.
+func (m usageMark) getRateSince(start usageMark) float64 {
+	return float64(max(m.InboundBytes-start.InboundBytes, m.OutboundBytes-start.OutboundBytes)) / max(m.time-start.time, 1).Seconds()
+}
 
 // Controller finds one node's rate: the bytes per second that background work may use in each direction.
 // The zero value is ready for use.
+//
+// It decides after every few writes, so exceeding the capacity delays about the same small number of writes at any load.
 type Controller struct {
-	latency latencyMonitor
-	rate    float64
-	// ceiling is the rate at which a queue last formed, or 0.
-	ceiling     float64
-	backedOffAt time.Duration
+	latency    latencyMonitor
+	rate, gain float64
+	// ceiling is the highest throughput of the recent queues, or 0.
+	ceiling float64
+	// updated is the start of the interval. queueStart is that of the first one with a queue, if isQueueSuspected.
+	updated, queueStart  usageMark
+	isQueueSuspected     bool
+	startedAt, drainedAt time.Duration
 	// excessTime grows while the latency exceeds the budget, and shrinks otherwise. rateBeforeExcess is the rate
 	// at which it was last 0.
 	excessTime       time.Duration
 	rateBeforeExcess float64
-	updatedAt        time.Duration
 	isInConflict     bool
 
 	// probed is the result of the probe that started at probedAt.
@@ -64,18 +98,21 @@ type Controller struct {
 // AddSample records the latency of one live write.
 func (c *Controller) AddSample(latency time.Duration) { c.latency.addSample(latency) }
 
+// IsUpdateDue reports whether enough samples have arrived for UpdateRate to decide.
+func (c *Controller) IsUpdateDue(now time.Duration) bool { return c.latency.isIntervalComplete(now) }
+
 // GetP99 returns the recent write p99, or 0 without writes.
-func (c *Controller) GetP99() time.Duration { return getQuantile(c.latency.recentP99s, 0.5) }
+func (c *Controller) GetP99() time.Duration { return c.latency.recentP99 }
 
 // IsInConflict reports whether the floor holds the rate up while the latency exceeds its budget.
 func (c *Controller) IsInConflict() bool { return c.isInConflict }
 
-// UpdateRate ends an interval of about 100 ms, and returns the rate for the next. wasLimited tells whether the
-// node used most of its rate in that interval.
-func (c *Controller) UpdateRate(now time.Duration, budget proto.Budget, wasLimited bool) int64 {
+// UpdateRate returns the rate from now on. The node calls it when IsUpdateDue, and every 100 ms.
+func (c *Controller) UpdateRate(now time.Duration, budget proto.Budget, usage Usage) int64 {
+	mark := usageMark{usage, now}
 	quartile, window := c.latency.endInterval(now, !budget.Active || budget.Paused)
 	if !budget.Active || budget.Paused || budget.FixedRate > 0 || c.rate == 0 {
-		*c = Controller{latency: c.latency, rate: initialRate, probedAt: now - probeInterval, updatedAt: now}
+		*c = Controller{latency: c.latency, rate: initialRate, gain: maxGain, startedAt: now, probedAt: now - probeInterval, updated: mark}
 	}
 	switch {
 	case budget.Paused:
@@ -84,58 +121,96 @@ func (c *Controller) UpdateRate(now time.Duration, budget proto.Budget, wasLimit
 		return budget.FixedRate
 	case !budget.Active:
 	case c.isProbing && (window.p99 != 0 || now-c.probedAt >= maxProbeDuration):
-		c.probed, c.isProbing, c.excessTime, c.updatedAt = window, false, 0, now
-		c.rate, c.latency.recentP99s = max(c.rate, min(c.rateBeforeExcess, c.ceiling)*queueBackoff), c.latency.recentP99s[:0]
+		c.probed, c.isProbing, c.excessTime, c.updated = window, false, 0, mark
+		c.rate, c.gain = max(c.rate, c.rateBeforeExcess*minBackoffShare), fineGain
+		c.latency.clearRecentP99()
 	case c.isProbing:
-	case c.latency.isIdle(now):
-		c.excessTime = 0
-		if wasLimited {
-			c.rate *= 2
-		}
 	case quartile != 0:
-		c.followLatency(now, quartile, budget, wasLimited)
+		c.followLatency(mark, quartile, budget.LatencyFactor)
+		c.updated = mark
+	case c.latency.isIdle(now) && now > c.updated.time:
+		if c.isLimited(mark) {
+			c.rate *= math.Exp2(min(float64(now-c.updated.time)/float64(sparseInterval), 1))
+		}
+		c.excessTime, c.gain, c.updated = 0, maxGain, mark
 	}
 	floor := float64(max(budget.Floor, minRate))
 	c.isInConflict = c.excessTime >= probeDelay && c.rate <= floor*(1+maxGrowth) && budget.Floor > minRate
 	c.rate = min(max(c.rate, floor), maxRate)
-	if c.isProbing {
+	switch {
+	case c.isProbing:
 		return minRate
+	case now < c.drainedAt:
+		return int64(max(c.rate*drainShare, floor))
 	}
 	return int64(c.rate)
 }
 
-func (c *Controller) followLatency(now, quartile time.Duration, budget proto.Budget, wasLimited bool) {
-	baseline, elapsed := c.latency.getBaseline(), min(now-c.updatedAt, drainTime)
+func (c *Controller) isLimited(mark usageMark) bool {
+	return mark.getRateSince(c.updated) >= limitedShare*c.rate
+}
+
+// followLatency ends an interval whose writes have the lower quartile.
+func (c *Controller) followLatency(mark usageMark, quartile time.Duration, latencyFactor float64) {
+	baseline, now := c.latency.baseline, mark.time
+	elapsed := min(now-c.updated.time, idleTimeout)
 	// Other nodes copy during a probe, so its p99 must not widen the allowed queue.
-	allowedRise := time.Duration((budget.LatencyFactor - 1) * float64(cmp.Or(baseline.p99, c.probed.p99)))
-	c.updatedAt = now
+	allowedDelay := max(time.Duration((latencyFactor-1)*float64(cmp.Or(baseline.p99, c.probed.p99))), minQueueDelay)
 	if now-c.probedAt < probeLifetime {
 		baseline = latencySummary{max(baseline.quartile, c.probed.quartile), max(baseline.p99, c.probed.p99)}
 	}
 	if c.excessTime == 0 {
 		c.rateBeforeExcess = c.rate
 	}
-	// A standing queue delays every write, so a few samples reveal it long before the p99 does.
+	// A standing queue delays every write, so a few samples reveal it long before the p99 does. It lasts for a
+	// second interval, and a pause of one process does not.
+	// The quartile also drifts with the live load, which is accepted up to another allowedDelay.
+	queueDelay := quartile - min(max(c.latency.recentQuartile, baseline.quartile), baseline.quartile+allowedDelay)
+	wasSuspected := c.isQueueSuspected
+	c.isQueueSuspected = false
 	switch {
 	case baseline.p99 == 0:
 		c.excessTime = probeDelay
-	case quartile-baseline.quartile > max(allowedRise, minQueueDelay):
+	case now < c.drainedAt:
 		c.excessTime += elapsed
-		if now-c.backedOffAt >= drainTime {
-			c.rate, c.ceiling, c.backedOffAt = c.rate*queueBackoff, max(c.rate, c.ceiling*ceilingDecay), now
-		}
-	case float64(c.GetP99()) > budget.LatencyFactor*float64(baseline.p99):
-		c.excessTime += elapsed / recentWindowCount
-		c.rate *= tailBackoff
+	case queueDelay > allowedDelay && !wasSuspected:
+		c.isQueueSuspected, c.queueStart = true, c.updated
+	case queueDelay > allowedDelay && mark.getRateSince(c.queueStart) < unusedShare*c.rate && now-c.queueStart.time < repeatTime:
+		c.isQueueSuspected = true
+	case queueDelay > allowedDelay:
+		c.excessTime += now - c.queueStart.time
+		c.backOff(mark, queueDelay)
+	case now-c.startedAt > recentWindowCount*windowDuration && float64(c.GetP99()) > latencyFactor*float64(baseline.p99):
+		c.excessTime += elapsed / tailTimeDivisor
+		c.rate *= 1 - tailDecay*elapsed.Seconds()
 	default:
 		c.excessTime = max(0, c.excessTime-elapsed)
-		if wasLimited {
-			c.rate *= 1 + min(max(growthGain*(math.Abs(c.rate/c.ceiling-1)-slowZone), minGrowth), maxGrowth)
+		if c.isLimited(mark) {
+			c.rate *= 1 + min(c.gain*elapsed.Seconds(), maxGrowth)
+			c.gain = min(c.gain*math.Exp2(float64(elapsed)/float64(gainDoublingTime)), maxGain)
 		}
 	}
 	c.excessTime = min(c.excessTime, 2*probeDelay)
 	if c.excessTime >= probeDelay && now-c.probedAt >= probeInterval {
 		c.isProbing, c.probedAt = true, now
-		c.latency.restartWindow(now + drainTime/2)
+		c.latency.restartWindow(now + probeSettleTime)
 	}
+}
+
+// backOff sets the rate below the capacity that a queue of queueDelay has revealed.
+func (c *Controller) backOff(mark usageMark, queueDelay time.Duration) {
+	capacity := c.rate
+	if c.gain < fineGain && mark.time-c.drainedAt > repeatTime {
+		c.rate *= fineBackoffShare
+	} else {
+		capacity = min(mark.getRateSince(c.queueStart), c.rate)
+		c.rate = max(headroomShare*capacity, minBackoffShare*c.rate)
+	}
+	if capacity >= ceilingShare*c.ceiling {
+		c.gain = minGain
+	} else {
+		c.gain = min(2*c.gain, recoveryGain)
+	}
+	c.ceiling = max(capacity, ceilingDecay*c.ceiling)
+	c.drainedAt = mark.time + minDrainTime + min(2*queueDelay, repeatTime)
 }

@@ -6,9 +6,10 @@ import (
 )
 
 const (
-	// An interval yields a lower quartile once it has minIntervalSampleCount samples. It ignores those beyond
-	// the maximum.
-	minIntervalSampleCount, maxIntervalSampleCount = 8, 256
+	// An interval ends once it has lasted minInterval and has intervalSampleCount samples, or has lasted
+	// sparseInterval and has half as many. It ignores the samples beyond the maximum.
+	minInterval, sparseInterval                 = 15 * time.Millisecond, 100 * time.Millisecond
+	intervalSampleCount, maxIntervalSampleCount = 16, 256
 	// A window ends once it has lasted windowDuration and has minWindowSampleCount samples.
 	windowDuration       = time.Second
 	minWindowSampleCount = 20
@@ -23,10 +24,15 @@ type latencySummary struct{ quartile, p99 time.Duration }
 
 // latencyMonitor summarizes the latency of the live writes in which a node takes part.
 type latencyMonitor struct {
-	interval, window                []time.Duration
-	windowStart, idleAt             time.Duration
-	recentP99s                      []time.Duration
-	baselineQuartiles, baselineP99s []time.Duration
+	interval, window                   []time.Duration
+	intervalStart, windowStart, idleAt time.Duration
+	recentP99s                         []time.Duration
+	baselineQuartiles, baselineP99s    []time.Duration
+	// recentP99 is the median of recentP99s, or 0 while they are too few. baseline summarizes the windows without a rebuild.
+	recentP99 time.Duration
+	baseline  latencySummary
+	// recentQuartile is that of the last window.
+	recentQuartile time.Duration
 }
 
 func (m *latencyMonitor) addSample(latency time.Duration) {
@@ -37,9 +43,9 @@ func (m *latencyMonitor) addSample(latency time.Duration) {
 
 func (m *latencyMonitor) isIdle(now time.Duration) bool { return now >= m.idleAt }
 
-// getBaseline takes the upper quartile of the p99s, because most of a tail's samples lie in its worse windows.
-func (m *latencyMonitor) getBaseline() latencySummary {
-	return latencySummary{getQuantile(m.baselineQuartiles, 0.5), getQuantile(m.baselineP99s, 0.75)}
+func (m *latencyMonitor) isIntervalComplete(now time.Duration) bool {
+	count, elapsed := len(m.interval), now-m.intervalStart
+	return count >= intervalSampleCount && elapsed >= minInterval || count >= intervalSampleCount/2 && elapsed >= sparseInterval
 }
 
 // restartWindow begins a window that excludes the intervals that end by start.
@@ -47,27 +53,35 @@ func (m *latencyMonitor) restartWindow(start time.Duration) {
 	m.window, m.windowStart = m.window[:0], start
 }
 
-// endInterval returns the lower quartile since the last result, and the summary of the window if that ends too.
-// Each is zero for too few samples. isBaseline tells that no rebuild is copying.
+func (m *latencyMonitor) clearRecentP99() { m.recentP99s, m.recentP99 = m.recentP99s[:0], 0 }
+
+// endInterval returns the lower quartile of a complete interval, and the summary of the window if that ends too.
+// Each is zero otherwise. isBaseline tells that no rebuild is copying.
 func (m *latencyMonitor) endInterval(now time.Duration, isBaseline bool) (quartile time.Duration, window latencySummary) {
-	if len(m.interval) < minIntervalSampleCount {
+	if !m.isIntervalComplete(now) {
 		if m.isIdle(now) {
-			m.recentP99s = m.recentP99s[:0]
+			m.clearRecentP99()
 		}
 		return 0, window
 	}
-	quartile = getQuantile(m.interval, 0.25)
+	slices.Sort(m.interval)
+	quartile = m.interval[len(m.interval)/4]
 	if now > m.windowStart {
 		m.window = append(m.window, m.interval...)
 	}
-	m.interval, m.idleAt = m.interval[:0], now+idleTimeout
+	m.interval, m.intervalStart, m.idleAt = m.interval[:0], now, now+idleTimeout
 	if now-m.windowStart >= windowDuration && len(m.window) >= minWindowSampleCount {
 		slices.Sort(m.window)
 		window = latencySummary{m.window[len(m.window)/4], m.window[len(m.window)*99/100]}
-		m.recentP99s = appendBounded(m.recentP99s, window.p99, recentWindowCount)
+		m.recentQuartile, m.recentP99s = window.quartile, appendBounded(m.recentP99s, window.p99, recentWindowCount)
+		if len(m.recentP99s) == recentWindowCount {
+			m.recentP99 = getQuantile(m.recentP99s, 0.5)
+		}
 		if isBaseline {
 			m.baselineP99s = appendBounded(m.baselineP99s, window.p99, baselineWindowCount)
 			m.baselineQuartiles = appendBounded(m.baselineQuartiles, window.quartile, baselineWindowCount)
+			// Most of a tail's samples lie in its worse windows.
+			m.baseline = latencySummary{getQuantile(m.baselineQuartiles, 0.5), getQuantile(m.baselineP99s, 0.75)}
 		}
 		m.restartWindow(now)
 	}
@@ -78,12 +92,7 @@ func appendBounded(values []time.Duration, value time.Duration, maxCount int) []
 	return append(slices.Delete(values, 0, max(0, len(values)+1-maxCount)), value)
 }
 
-// getQuantile returns 0 for no values. share is below 1.
+// getQuantile requires a value, and a share below 1.
 func getQuantile(values []time.Duration, share float64) time.Duration {
-	if len(values) == 0 {
-		return 0
-	}
-	sorted := slices.Clone(values)
-	slices.Sort(sorted)
-	return sorted[int(share*float64(len(sorted)))]
+	return slices.Sorted(slices.Values(values))[int(share*float64(len(values)))]
 }

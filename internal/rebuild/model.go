@@ -14,12 +14,19 @@ import (
 )
 
 const (
-	modelInterval = 100 * time.Millisecond
+	modelInterval = 20 * time.Millisecond
+	// The floors change once in each modelReportInterval, as they do with the heartbeats.
+	modelReportInterval = 300 * time.Millisecond
+	// modelControlTime is a tick until the nodes apply the budget, and another until the last learner is promoted.
+	modelControlTime = 200 * time.Millisecond
+	// modelRequestOverhead is the bytes of a request and of its reply's header, for each modelMinRequestSize of blocks
+	// or each millisecond of the link.
+	modelRequestOverhead, modelMinRequestSize = 160, 16 << 10
 	// modelWarmUp is the time in which the controllers measure their baselines.
 	modelWarmUp = 5 * time.Second
 	// modelMaxBacklog is the queue that the transfer windows allow on one link.
 	modelMaxBacklog     = 100 * time.Millisecond
-	modelMaxSampleCount = 32
+	modelMaxSampleCount = intervalSampleCount
 	modelMaxDuration    = 24 * time.Hour
 	maxModelNodeCount   = 10_000
 	maxModelPartitions  = 1 << 20
@@ -60,7 +67,6 @@ type modelLink struct{ allowance, used, backlog, total float64 }
 type modelNode struct {
 	controller        Controller
 	inbound, outbound modelLink
-	wasLimited        bool
 	copies            []*modelCopy
 }
 
@@ -86,34 +92,42 @@ func (m Model) Run() (ModelResult, error) {
 	if spare <= 0 || m.WriteRate < 0 {
 		return ModelResult{}, fmt.Errorf("%d writes/s of %d bytes leave nothing of %d bytes/s", m.WriteRate, m.WriteSize, m.Bandwidth)
 	}
+	spare /= 1 + modelRequestOverhead/max(modelMinRequestSize, float64(m.Bandwidth)/1000)
 	nodes, result := m.assignCopies()
+	var demand Demand
 	random := rand.New(rand.NewPCG(1, 1))
 	for elapsed := -modelWarmUp; elapsed < modelMaxDuration; elapsed += modelInterval {
-		demand := make(Demand, len(nodes))
-		for index := range nodes {
-			for _, pending := range nodes[index].copies {
-				demand.AddCopy(proto.NodeID(index), *pending.sources, int64(pending.remaining), m.Deadline, elapsed)
-				if pending.isSecond {
-					result.TwoCopiesSeconds = (elapsed + modelInterval).Seconds()
-				}
-			}
+		if demand == nil || elapsed%modelReportInterval == 0 {
+			demand = m.getDemand(nodes, elapsed)
 		}
 		if !slices.ContainsFunc(nodes, func(node modelNode) bool { return len(node.copies) > 0 }) {
 			for index := range nodes {
 				result.LimitingBytes = max(result.LimitingBytes, int64(nodes[index].inbound.total), int64(nodes[index].outbound.total))
 			}
-			result.Seconds = max(elapsed, modelInterval).Seconds()
+			result.Seconds = (max(elapsed, 0) + modelControlTime).Seconds()
 			result.Utilization = float64(result.LimitingBytes) / spare / result.Seconds
 			return result, nil
 		}
 		m.updateRates(nodes, demand, elapsed, spare, random)
 		if elapsed >= 0 {
 			order := random.Perm(len(nodes))
-			transferCopies(nodes, order, true)
+			if transferCopies(nodes, order, true) {
+				result.TwoCopiesSeconds = (elapsed + modelControlTime).Seconds()
+			}
 			transferCopies(nodes, order, false)
 		}
 	}
 	return result, errors.New("the modelled rebuild does not finish within 24 hours")
+}
+
+func (m Model) getDemand(nodes []modelNode, elapsed time.Duration) Demand {
+	demand := make(Demand, len(nodes))
+	for index := range nodes {
+		for _, pending := range nodes[index].copies {
+			demand.AddCopy(proto.NodeID(index), *pending.sources, int64(pending.remaining), m.Deadline, elapsed)
+		}
+	}
+	return demand
 }
 
 // assignCopies returns the surviving nodes, with the copies that the scheduler assigns to them.
@@ -168,7 +182,7 @@ func (m Model) updateRates(nodes []modelNode, demand Demand, elapsed time.Durati
 			delays[index] += time.Duration(link.backlog / float64(m.Bandwidth) * float64(time.Second))
 		}
 	}
-	sampleCount := min(int(float64(m.WriteRate)*modelInterval.Seconds())/len(nodes), modelMaxSampleCount)
+	sampleCount := min(int(float64(m.WriteRate)*proto.ReplicaCount*modelInterval.Seconds())/len(nodes), modelMaxSampleCount)
 	for index := range nodes {
 		node := &nodes[index]
 		for range sampleCount {
@@ -179,16 +193,16 @@ func (m Model) updateRates(nodes []modelNode, demand Demand, elapsed time.Durati
 		if budget.Active {
 			budget.Floor = demand[index].GetFloor()
 		}
-		rate := node.controller.UpdateRate(elapsed+modelWarmUp, budget, node.wasLimited)
+		rate := node.controller.UpdateRate(elapsed+modelWarmUp, budget, Usage{int64(node.inbound.total), int64(node.outbound.total)})
 		for _, link := range []*modelLink{&node.inbound, &node.outbound} {
 			link.allowance = min(float64(rate)*modelInterval.Seconds(), capacity+spare*modelMaxBacklog.Seconds()-link.backlog)
 		}
-		node.wasLimited = false
 	}
 }
 
-// transferCopies lets each target, in order, pull its second copies or its others from all their sources.
-func transferCopies(nodes []modelNode, order []int, isSecond bool) {
+// transferCopies lets each target, in order, pull its second copies or its others from all their sources. It
+// reports whether one finished.
+func transferCopies(nodes []modelNode, order []int, isSecond bool) (hasFinished bool) {
 	for _, index := range order {
 		target := &nodes[index]
 		target.copies = slices.DeleteFunc(target.copies, func(pending *modelCopy) bool {
@@ -202,13 +216,12 @@ func transferCopies(nodes []modelNode, order []int, isSecond bool) {
 				pending.remaining -= size
 				source.outbound.used += size
 				target.inbound.used += size
-				source.wasLimited = source.wasLimited || size < share
 			}
-			target.wasLimited = target.wasLimited || target.inbound.allowance-target.inbound.used < 1
 			if pending.remaining < 1 {
-				*pending.sources = append(*pending.sources, proto.NodeID(index))
+				*pending.sources, hasFinished = append(*pending.sources, proto.NodeID(index)), true
 			}
 			return pending.remaining < 1
 		})
 	}
+	return hasFinished
 }

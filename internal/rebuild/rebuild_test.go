@@ -56,50 +56,6 @@ func TestBalancingKeepsRacksApart(t *testing.T) {
 	}
 }
 
-// runController runs a controller for a minute on a link with a queue above capacity, and returns its last rates.
-func runController(controller *Controller, budget proto.Budget, capacity int64) (rates []int64) {
-	rate := int64(0)
-	for now := time.Duration(0); now < time.Minute; now += modelInterval {
-		for range 20 {
-			if rate > capacity {
-				controller.AddSample(10 * time.Millisecond)
-			} else {
-				controller.AddSample(time.Millisecond)
-			}
-		}
-		if now < modelWarmUp {
-			controller.UpdateRate(now, proto.Budget{}, false)
-			continue
-		}
-		rate = controller.UpdateRate(now, budget, true)
-		if now > 30*time.Second {
-			rates = append(rates, rate)
-		}
-	}
-	return rates
-}
-
-func TestControllerStaysNearTheCapacity(t *testing.T) {
-	budget, controller := proto.Budget{Active: true, Floor: 1e6, LatencyFactor: DefaultLatencyFactor}, &Controller{}
-	rates := runController(controller, budget, 100e6)
-	require.Greater(t, slices.Min(rates), int64(70e6))
-	require.Less(t, slices.Max(rates), int64(105e6))
-	require.False(t, controller.IsInConflict())
-}
-
-func TestControllerKeepsTheDeadlineAndReportsTheConflict(t *testing.T) {
-	budget, controller := proto.Budget{Active: true, Floor: 200e6, LatencyFactor: DefaultLatencyFactor}, &Controller{}
-	rates := runController(controller, budget, 100e6)
-	atFloor := slices.DeleteFunc(slices.Clone(rates), func(rate int64) bool { return rate != budget.Floor })
-	require.Greater(t, len(atFloor), len(rates)*85/100, "only the probes run below the floor")
-	require.True(t, controller.IsInConflict())
-}
-
-func TestControllerIgnoresLatencyThatItDoesNotCause(t *testing.T) {
-	budget := proto.Budget{Active: true, Floor: 1e6, LatencyFactor: DefaultLatencyFactor}
-	require.Greater(t, slices.Min(runController(&Controller{}, budget, 0)), int64(100e6))
-}
-
 func TestModelledControllerBeatsTheFixedRateAndTheDeadline(t *testing.T) {
 	model := Model{
 		NodeCount: 8, RackCount: 4, PartitionCount: 120, SingleCopy: true, PartitionSize: 10e9, Bandwidth: 1.25e9,

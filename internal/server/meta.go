@@ -204,7 +204,7 @@ func (s *metaServer) serveNode(conn *transport.Conn, peerName string) {
 	})
 	var node proto.NodeID
 	var identified bool
-	receiveMessages(conn, &s.loop, func(message proto.Message) {
+	receiveMessages(conn.Receive, &s.loop, func(message proto.Message) {
 		if refusal := s.checkNodeClaim(peerName, message); refusal != nil {
 			conn.Send(refusal)
 			conn.CloseAfterFlush(closeTimeout)
@@ -240,7 +240,7 @@ func (s *metaServer) serveNode(conn *transport.Conn, peerName string) {
 }
 
 func (s *metaServer) serveSubscriber(conn *transport.Conn) {
-	receiveMessages(conn, &s.loop, func(message proto.Message) {
+	receiveMessages(conn.Receive, &s.loop, func(message proto.Message) {
 		request, isRequest := message.(*proto.RoutingRequest)
 		switch {
 		case !isRequest:

@@ -75,7 +75,7 @@ func (m *metaLinks) serveLink(ctx context.Context, link *metaLink, conn *transpo
 	defer context.AfterFunc(ctx, func() { conn.CloseAfterFlush(closeTimeout) })()
 	loop := &m.server.loop
 	loop.run(func() { link.conn = conn })
-	receiveMessages(conn, loop, func(message proto.Message) {
+	receiveMessages(conn.Receive, loop, func(message proto.Message) {
 		if announcement, isRedirect := message.(*proto.Redirect); isRedirect {
 			m.setTerm(link, announcement.Term)
 			return

@@ -39,8 +39,9 @@ type NodeOptions struct {
 
 // peer is the outbound connections to one node.
 type peer struct {
-	address    proto.NodeAddress
-	live, bulk *transport.Link
+	address proto.NodeAddress
+	live    *transport.Link
+	bulk    *transport.BulkLink
 }
 
 // nodeServer implements node.Driver. Its loop guards node, peers and clients.
@@ -195,10 +196,11 @@ func (s *nodeServer) syncLog() bool {
 }
 
 func (p *peer) close() {
-	for _, link := range []*transport.Link{p.live, p.bulk} {
-		if link != nil {
-			link.Close()
-		}
+	if p.live != nil {
+		p.live.Close()
+	}
+	if p.bulk != nil {
+		p.bulk.Close()
 	}
 }
 
@@ -235,7 +237,7 @@ func (s *nodeServer) SendBulk(to proto.NodeID, message proto.Message) {
 		return
 	}
 	if target.bulk == nil {
-		target.bulk = s.endpoint.NewLink(target.address.Name, target.address.Address, transport.ChannelBulk, func() {})
+		target.bulk = s.endpoint.NewBulkLink(target.address.Name, target.address.Address)
 	}
 	target.bulk.Send(message)
 }
@@ -264,8 +266,12 @@ func (s *nodeServer) serveConn(raw net.Conn, peerName string, channel transport.
 		var from proto.NodeID
 		var known bool
 		s.loop.run(func() { from, known = s.peersByName[peerName] })
+		receive := conn.Receive
+		if channel == transport.ChannelBulk {
+			receive = conn.ReceiveBulk
+		}
 		if known {
-			receiveMessages(conn, &s.loop, func(message proto.Message) { s.node.HandlePeerMessage(from, message) })
+			receiveMessages(receive, &s.loop, func(message proto.Message) { s.node.HandlePeerMessage(from, message) })
 		}
 	}
 }
@@ -276,7 +282,7 @@ func (s *nodeServer) serveClient(conn *transport.Conn) {
 		s.lastClient++
 		id, s.clients[s.lastClient] = s.lastClient, conn
 	})
-	receiveMessages(conn, &s.loop, func(message proto.Message) {
+	receiveMessages(conn.Receive, &s.loop, func(message proto.Message) {
 		if batch, isBatch := message.(*proto.RequestBatch); isBatch {
 			s.node.HandleRequests(id, batch)
 		}
@@ -284,10 +290,10 @@ func (s *nodeServer) serveClient(conn *transport.Conn) {
 	s.loop.run(func() { delete(s.clients, id) })
 }
 
-// receiveMessages runs handle on loop for each message, until conn closes.
-func receiveMessages(conn *transport.Conn, loop *eventLoop, handle func(proto.Message)) {
+// receiveMessages runs handle on loop for each message, until receive fails.
+func receiveMessages(receive func() (proto.Message, error), loop *eventLoop, handle func(proto.Message)) {
 	for {
-		message, err := conn.Receive()
+		message, err := receive()
 		if err != nil {
 			return
 		}

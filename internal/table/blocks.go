@@ -31,9 +31,9 @@ func (h *handle) checkSpan(span Span) error {
 
 // ReadExtents returns the readable blocks of span for another node, and the bad blocks that it met. A
 // complete file's blocks below a bad page are returned as unverified, because the receiver may have the
-// page.
+// page. The extents refer to buffer, which has the size of span.
 func (s *Store) ReadExtents(
-	partition proto.PartitionID, file *proto.TableFile, span Span,
+	partition proto.PartitionID, file *proto.TableFile, span Span, buffer []byte,
 ) (extents []proto.Extent, bad []int64, err error) {
 	complete := s.GetPresence(GetKey(partition, file)) == proto.FileComplete
 	err = s.useFile(partition, file, false, func(h *handle) error {
@@ -42,7 +42,7 @@ func (s *Store) ReadExtents(
 		}
 		v := verifier{handle: h}
 		extentEnd := int64(-1)
-		return v.readBlocks(span.First, make([]byte, span.Count*file.BlockSize), func(block int64, data []byte, err error) error {
+		return v.readBlocks(span.First, buffer, func(block int64, data []byte, err error) error {
 			corruption := AsCorruption(err)
 			if corruption != nil {
 				bad = append(bad, corruption.Block)

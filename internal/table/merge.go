@@ -32,6 +32,8 @@ type Merge struct {
 	nextID  proto.FileID
 	writer  *writer
 	result  Compaction
+	// mergedBytes counts the keys and values written since the last TakeByteCounts.
+	mergedBytes int64
 }
 
 // NewMerge prepares a merge of inputs, which are consecutive files of manifest. The output files take id
@@ -60,6 +62,16 @@ func (s *Store) newMerge(partition proto.PartitionID, manifest *proto.Manifest, 
 
 // GetResult returns the result of a finished merge.
 func (m *Merge) GetResult() Compaction { return m.result }
+
+// TakeByteCounts estimates the bytes of tables that the merge has read and written since the last call. It leaves out
+// the records that newer ones replace.
+func (m *Merge) TakeByteCounts() (readBytes, writtenBytes int64) {
+	writtenBytes, m.mergedBytes = m.mergedBytes, 0
+	if !m.result.isFlush {
+		readBytes = writtenBytes
+	}
+	return readBytes, writtenBytes
+}
 
 // AddGap makes the merge skip a lost block of an input, and hide the block's keys in older layers. It
 // reports false if that was already so.
@@ -131,6 +143,7 @@ func (m *Merge) writeRecord(record *source) (err error) {
 		}
 		m.nextID.Part++
 	}
+	m.mergedBytes += int64(len(record.key) + len(record.value))
 	if err := m.writer.addRecord(record.key, record.value, record.deleted); err != nil || !m.writer.isFull() {
 		return err
 	}

@@ -37,8 +37,10 @@ type peer struct {
 	window        int64
 	timeout       time.Duration
 	lastReplyTime time.Duration
-	// lastRebuildTime is when it was last sent a rebuild request.
-	lastRebuildTime time.Duration
+	// lastRebuildRequest is the node's count of rebuild requests when this peer was last sent one.
+	lastRebuildRequest int64
+	// rebuildDelay is the smoothed time from a rebuild request to its reply, with the wait for the peer's budget.
+	rebuildDelay time.Duration
 	// suspected is set from a timeout until the next reply.
 	suspected bool
 }

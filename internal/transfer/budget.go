@@ -10,12 +10,12 @@ import (
 
 const (
 	// A rebuild request carries requestDuration of the rate, which bounds how long it delays a live write.
-	requestDuration       = 2 * time.Millisecond
+	requestDuration       = time.Millisecond
 	minRebuildRequestSize = 16 << 10
 	// The rebuild requests in flight to one peer carry at most peerWindowDuration of the rate.
 	peerWindowDuration = 50 * time.Millisecond
-	// burstDuration is the unused time that a pacer keeps, which absorbs late timers.
-	burstDuration = 4 * time.Millisecond
+	// burstDuration of the rate may pass at once, which absorbs late timers.
+	burstDuration = 2 * time.Millisecond
 	// maxDebt bounds how long other background bytes hold a rebuild at its floor.
 	maxDebt = time.Second
 	// A holder declines a request that has waited for maxServeDelay, well before that request times out.
@@ -27,9 +27,9 @@ const (
 // advance floorTime and wait, and they wait for the earlier of the two.
 type pacer struct {
 	rateTime, floorTime time.Duration
-	// usedTime is the time that the bytes since the last TakeLimited took at the rate.
-	usedTime time.Duration
-	timerSet bool
+	totalBytes          int64
+	// resumeTime is when the newest timer expires, or 0 after that.
+	resumeTime time.Duration
 }
 
 // waitingRequest is a rebuild request that awaits this node's outbound budget.
@@ -44,7 +44,7 @@ type budget struct {
 	// rate and floor are in bytes per second. A rate of 0 stops the rebuild.
 	rate, floor       int64
 	inbound, outbound pacer
-	takenAt           time.Duration
+	window            inboundWindow
 	// waiting holds the requests for second copies, and then the others, each in order of arrival.
 	waiting []waitingRequest
 }
@@ -66,22 +66,19 @@ func (m *Manager) SetBudget(rate, floor int64) {
 	m.serveWaitingRequests()
 }
 
-// TakeLimited reports whether a direction has used most of its budget since the last call.
-func (m *Manager) TakeLimited() bool {
-	b, now := &m.budget, m.host.Now()
-	wasLimited := max(b.inbound.usedTime, b.outbound.usedTime) > (now-b.takenAt)*3/4
-	b.inbound.usedTime, b.outbound.usedTime, b.takenAt = 0, 0, now
-	return wasLimited
+// GetBackgroundBytes returns the totals that have counted against the budget.
+func (m *Manager) GetBackgroundBytes() (inbound, outbound int64) {
+	return m.budget.inbound.totalBytes, m.budget.outbound.totalBytes
 }
 
 // GetRequestSize returns the size of a rebuild request at the present rate.
 func (m *Manager) GetRequestSize() int64 { return m.budget.getRequestSize() }
 
 // ChargeInbound counts background bytes that the node received by another path.
-func (m *Manager) ChargeInbound(size int64) { m.chargeBytes(&m.budget.inbound, size, false) }
+func (m *Manager) ChargeInbound(size int64) { m.chargeRate(&m.budget.inbound, size) }
 
 // ChargeOutbound counts background bytes that the node sent by another path, or read for a scrub.
-func (m *Manager) ChargeOutbound(size int64) { m.chargeBytes(&m.budget.outbound, size, false) }
+func (m *Manager) ChargeOutbound(size int64) { m.chargeRate(&m.budget.outbound, size) }
 
 // ListCopies returns the rebuild bytes that each partition has yet to receive, by partition.
 func (m *Manager) ListCopies() (copies []proto.PartitionBytes) {
@@ -101,6 +98,12 @@ func getTransferTime(size, rate int64) time.Duration {
 	return time.Duration(float64(size) / float64(max(rate, 1)) * float64(time.Second))
 }
 
+// isRebuilding reports whether the node has requested or served rebuild bytes within maxDebt.
+func (b *budget) isRebuilding(now time.Duration) bool {
+	floorTime := max(b.inbound.floorTime, b.outbound.floorTime)
+	return floorTime != 0 && now-floorTime < maxDebt
+}
+
 func (b *budget) getBytesIn(duration time.Duration) int64 {
 	return int64(float64(b.rate) * duration.Seconds())
 }
@@ -109,33 +112,37 @@ func (b *budget) getRequestSize() int64 {
 	return min(max(b.getBytesIn(requestDuration), minRebuildRequestSize), maxRequestSize)
 }
 
-// chargeBytes counts size background bytes against one direction. A negative size is a refund.
-func (m *Manager) chargeBytes(direction *pacer, size int64, isRebuild bool) {
-	now := m.host.Now()
-	advance := func(from time.Duration, rate int64) time.Duration {
-		return min(max(from, now-burstDuration)+getTransferTime(size, rate), now+maxDebt)
-	}
-	direction.rateTime = advance(direction.rateTime, m.budget.rate)
-	direction.usedTime += getTransferTime(size, m.budget.rate)
-	if isRebuild && size > 0 {
-		direction.floorTime = advance(direction.floorTime, m.budget.floor)
-	}
+// chargeRate counts size background bytes against one direction.
+func (m *Manager) chargeRate(direction *pacer, size int64) {
+	now, duration := m.host.Now(), getTransferTime(size, m.budget.rate)
+	direction.rateTime = min(max(direction.rateTime, now)+duration, now+maxDebt)
+	direction.totalBytes += size
 }
 
-// hasBudget reports whether rebuild bytes may pass now. If they may later, it calls resume then.
-func (m *Manager) hasBudget(direction *pacer, resume func()) bool {
+// chargeFloor counts size rebuild bytes against the floor of one direction.
+func (m *Manager) chargeFloor(direction *pacer, size int64) {
+	now := m.host.Now()
+	direction.floorTime = min(max(direction.floorTime, now-burstDuration)+getTransferTime(size, m.budget.floor), now+maxDebt)
+}
+
+// hasBudget reports whether rebuild bytes may pass now: after rateDelay, or sooner if they are below the floor.
+// If they may later, it calls resume then.
+func (m *Manager) hasBudget(direction *pacer, rateDelay time.Duration, resume func()) bool {
 	if m.budget.rate == 0 {
 		return false
 	}
-	delay := min(direction.rateTime, direction.floorTime) - m.host.Now()
-	if delay <= 0 {
+	now := m.host.Now()
+	resumeTime := min(now+rateDelay, direction.floorTime)
+	if resumeTime <= now {
 		return true
 	}
-	if !direction.timerSet {
-		direction.timerSet = true
-		m.host.RunAfter(delay, func() {
-			direction.timerSet = false
-			resume()
+	if direction.resumeTime == 0 || resumeTime < direction.resumeTime-requestDuration {
+		direction.resumeTime = resumeTime
+		m.host.RunAfter(resumeTime-now, func() {
+			if direction.resumeTime == resumeTime {
+				direction.resumeTime = 0
+				resume()
+			}
 		})
 	}
 	return false
@@ -155,7 +162,7 @@ func (m *Manager) queueRequest(from proto.NodeID, request *proto.BlockRequest) {
 }
 
 func (m *Manager) serveWaitingRequests() {
-	for b := &m.budget; len(b.waiting) > 0 && m.hasBudget(&b.outbound, m.serveWaitingRequests); {
+	for b := &m.budget; len(b.waiting) > 0 && m.hasBudget(&b.outbound, b.outbound.rateTime-burstDuration-m.host.Now(), m.serveWaitingRequests); {
 		next := b.waiting[0]
 		b.waiting = slices.Delete(b.waiting, 0, 1)
 		m.serveRequest(next.from, next.request)

@@ -66,7 +66,7 @@ func (p *pull) hasAbandoned(h *holder) bool {
 }
 
 // probeHolders asks for the file's presence on the holders that have not answered, and on those that
-// lacked the file if includeAbsent is set.
+// lacked the file if includeAbsent is set. A rebuild asks all without the complete file, so new copies become sources.
 func (m *Manager) probeHolders(p *pull, now time.Duration, includeAbsent bool) {
 	if now >= p.nextListingTime {
 		p.nextListingTime = now + fastProbeInterval
@@ -75,7 +75,8 @@ func (m *Manager) probeHolders(p *pull, now time.Duration, includeAbsent bool) {
 		}
 	}
 	for _, h := range p.holders {
-		if h.answered && (h.presence != proto.FileAbsent || !includeAbsent) || now < h.nextProbeTime || p.hasAbandoned(h) {
+		mayChange := includeAbsent && h.presence == proto.FileAbsent || p.urgency.isRebuild() && h.presence != proto.FileComplete
+		if h.answered && !mayChange || now < h.nextProbeTime || p.hasAbandoned(h) {
 			continue
 		}
 		if !h.probing {
@@ -90,7 +91,8 @@ func (m *Manager) probeHolders(p *pull, now time.Duration, includeAbsent bool) {
 }
 
 // selectHolder returns the best holder that may have span: one with the complete file, and then the one
-// with the most window space. Equal holders take turns in a rebuild. It returns nil if there is none.
+// with the most window space. Among equal holders it prefers the one that answers rebuild requests soonest. It
+// returns nil if there is none.
 func (m *Manager) selectHolder(p *pull, span *pendingSpan) *holder {
 	class := p.urgency.getClass()
 	var best *holder
@@ -101,7 +103,8 @@ func (m *Manager) selectHolder(p *pull, span *pendingSpan) *holder {
 		if best == nil || cmp.Or(
 			cmp.Compare(h.presence, best.presence),
 			cmp.Compare(m.getFreeWindow(h.peer, class), m.getFreeWindow(best.peer, class)),
-			cmp.Compare(best.peer.lastRebuildTime, h.peer.lastRebuildTime),
+			cmp.Compare(m.budget.window.getExpectedDelay(best.peer), m.budget.window.getExpectedDelay(h.peer)),
+			cmp.Compare(best.peer.lastRebuildRequest, h.peer.lastRebuildRequest),
 		) > 0 {
 			best = h
 		}

@@ -26,7 +26,7 @@ var ErrOverloaded = errors.New("too many table reads are queued")
 // Host is the node that runs a Manager.
 type Host interface {
 	Now() time.Duration
-	// SendBulk may drop the message.
+	// SendBulk may drop the message, and has encoded it when it returns.
 	SendBulk(to proto.NodeID, message proto.Message)
 	// Go runs work on another goroutine, and then done on the event loop.
 	Go(work func(), done func())

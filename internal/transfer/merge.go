@@ -34,6 +34,10 @@ func (m *Manager) runMerge(job *mergeJob) {
 		finished, err = job.merge.Advance()
 		return err
 	}, func(err error) {
+		// A merge never waits for the budget, since writes depend on it. The rebuild yields instead, down to its floor.
+		readBytes, writtenBytes := job.merge.TakeByteCounts()
+		m.ChargeOutbound(readBytes)
+		m.ChargeInbound(writtenBytes)
 		switch {
 		case finished:
 			job.done(job.merge.GetResult(), nil)

@@ -121,13 +121,15 @@ func (m *Manager) stopPull(p *pull, err error) {
 // because it is small and releases log space.
 func (m *Manager) advancePulls() {
 	now := m.host.Now()
-	for _, urgency := range [...]Urgency{Recovery, Checkpoint, CatchUp, SecondCopy, Rebuild} {
+	for _, urgency := range [...]Urgency{Recovery, Checkpoint, CatchUp} {
 		for _, p := range m.pulls {
 			if p.urgency == urgency {
 				m.advancePull(p, now)
 			}
 		}
 	}
+	m.advanceRebuildPulls(SecondCopy, now)
+	m.advanceRebuildPulls(Rebuild, now)
 	m.pulls = slices.DeleteFunc(m.pulls, func(p *pull) bool { return p.finished })
 }
 
@@ -140,7 +142,7 @@ func (m *Manager) advancePull(p *pull, now time.Duration) {
 	}
 	for index := 0; index < len(p.pending) && !p.pageInFlight; {
 		if p.urgency.isRebuild() {
-			if !m.hasBudget(&m.budget.inbound, m.advancePulls) {
+			if !m.hasInboundBudget(now) {
 				break
 			}
 			m.probeHolders(p, now, false)
@@ -175,16 +177,15 @@ func (m *Manager) sendRequest(p *pull, span *pendingSpan, h *holder, now time.Du
 	part := *span
 	part.Count = min(span.Count, maxRequestSize/p.layout.BlockSize)
 	if p.urgency.isRebuild() {
+		if m.budget.isBacklogged(p, h.peer, now) {
+			return false
+		}
 		part.Count = min(part.Count, max(1, m.budget.getRequestSize()/p.layout.BlockSize))
 	}
 	admission, admitted := m.admitRequest(h.peer, p.urgency, part.Count*p.layout.BlockSize)
 	if !admitted {
 		return false
 	}
-	if p.urgency.isRebuild() {
-		h.peer.lastRebuildTime = now
-	}
-	m.chargeBytes(&m.budget.inbound, part.Count*p.layout.BlockSize, p.urgency.isRebuild())
 	// Pages are taken from the end, root first. The payload is taken from the start, for sequential I/O.
 	p.pageInFlight = p.includesPage(span.Span)
 	if p.pageInFlight {
@@ -194,9 +195,12 @@ func (m *Manager) sendRequest(p *pull, span *pendingSpan, h *holder, now time.Du
 	}
 	span.Count -= part.Count
 	p.inFlightCount++
-	p.requests = append(p.requests, &request{
-		span: part, holder: h, admission: admission, sendTime: now, timeout: h.peer.timeout, timeoutCount: h.timeoutCount,
-	})
+	r := &request{span: part, holder: h, admission: admission, sendTime: now, timeout: h.peer.timeout, timeoutCount: h.timeoutCount}
+	p.requests = append(p.requests, r)
+	if p.urgency.isRebuild() {
+		m.budget.window.addRequest(r)
+		m.chargeFloor(&m.budget.inbound, admission.size)
+	}
 	m.host.SendBulk(h.node, &proto.BlockRequest{
 		ID: p.id, Partition: p.partition, File: p.file, First: part.First, Count: part.Count, Urgent: p.urgency == Recovery,
 		Priority: p.urgency.getPriority(),
@@ -241,6 +245,7 @@ func (p *pull) requeueSpan(span pendingSpan) {
 
 func (m *Manager) endRequest(p *pull, r *request) {
 	m.releaseAdmission(r.admission)
+	m.budget.window.removeRequest(r)
 	p.inFlightCount--
 	if p.includesPage(r.span.Span) {
 		p.pageInFlight = false

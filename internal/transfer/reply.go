@@ -3,6 +3,7 @@ package transfer
 import (
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/bufferpool"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/table"
 )
@@ -44,14 +45,18 @@ func (m *Manager) handleReply(from proto.NodeID, reply *proto.BlockReply) {
 	r := p.requests[index]
 	p.requests = slices.Delete(p.requests, index, index+1)
 	if reply.Declined {
-		m.chargeBytes(&m.budget.inbound, -reply.Count*p.layout.BlockSize, true)
 		m.endRequest(p, r)
 		p.requeueSpan(r.span)
 		m.advancePulls()
 		return
 	}
 	h.peer.recordLatency(now-r.sendTime, r.admission.size)
+	if r.admission.class == rebuildClass {
+		m.budget.window.removeRequest(r)
+		m.budget.window.recordRoundTrip(h.peer, now-r.sendTime)
+	}
 	for _, extent := range reply.Extents {
+		m.ChargeInbound(int64(len(extent.Data)))
 		if p.urgency.isRebuild() {
 			m.stats.RebuildBytesReceived += int64(len(extent.Data))
 		}
@@ -63,6 +68,7 @@ func (m *Manager) handleReply(from proto.NodeID, reply *proto.BlockReply) {
 	}
 	outcomes := make([]blockOutcome, reply.Count)
 	m.getTransferPool(p.urgency == Recovery).submit(func() error { return m.storeExtents(p, reply, outcomes) }, func(err error) {
+		bufferpool.Put(reply.Buffer)
 		m.endRequest(p, r)
 		if err != nil {
 			m.stopPull(p, err)

@@ -12,6 +12,8 @@ import (
 const (
 	// throttledScrubRate is the bytes per second that all throttled scrubs of a node share.
 	throttledScrubRate = 4 << 20
+	// During a rebuild they take 1/scrubShareDivisor of the budget, and at least minScrubRate.
+	scrubShareDivisor, minScrubRate = 32, 64 << 10
 	// throttledScrubBurst is how far the throttled scrubs may run ahead of that rate. It exceeds a tick.
 	throttledScrubBurst = 200 * time.Millisecond
 	throttledChunkSize  = 512 << 10
@@ -210,7 +212,11 @@ func (m *Manager) admitScrubBytes(size int64) bool {
 	if m.scrubTime > now+throttledScrubBurst {
 		return false
 	}
-	m.scrubTime = max(m.scrubTime, now) + time.Duration(size)*time.Second/throttledScrubRate
+	rate := int64(throttledScrubRate)
+	if m.budget.isRebuilding(now) {
+		rate = min(rate, max(m.budget.rate/scrubShareDivisor, minScrubRate))
+	}
+	m.scrubTime = max(m.scrubTime, now) + getTransferTime(size, rate)
 	m.ChargeOutbound(size)
 	return true
 }

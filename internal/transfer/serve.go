@@ -3,6 +3,7 @@ package transfer
 import (
 	"log/slog"
 
+	"github.com/pinecrest-freight/salvor/internal/bufferpool"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/table"
 )
@@ -36,15 +37,21 @@ func (m *Manager) serveRequest(from proto.NodeID, request *proto.BlockRequest) {
 	if err != nil || !layout.ContainsSpan(span) || span.Count > maxRequestSize/file.BlockSize || pool.isFull() {
 		return
 	}
-	m.chargeBytes(&m.budget.outbound, span.Count*file.BlockSize, request.Priority > 0)
+	m.ChargeOutbound(span.Count * file.BlockSize)
 	if request.Priority > 0 {
+		m.chargeFloor(&m.budget.outbound, span.Count*file.BlockSize)
+		// Only a rate of hundreds of megabytes per second has requests of this size.
+		reply.Striped = span.Count*file.BlockSize > maxRequestSize/2
 		m.stats.RebuildBytesSent += span.Count * file.BlockSize
 	}
 	var bad []int64
+	var buffer *[]byte
 	pool.submit(func() (err error) {
-		reply.Extents, bad, err = m.store.ReadExtents(partition, file, span)
+		buffer = bufferpool.Get(int(span.Count * file.BlockSize))
+		reply.Extents, bad, err = m.store.ReadExtents(partition, file, span, *buffer)
 		return err
 	}, func(err error) {
+		defer bufferpool.Put(buffer)
 		// The only corruption that fails the whole read is an absent file.
 		if table.AsCorruption(err) != nil {
 			reply.Presence = proto.FileAbsent

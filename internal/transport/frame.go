@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pinecrest-freight/salvor/internal/bufferpool"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
@@ -45,6 +46,8 @@ type frameReader struct {
 	unread     []byte
 	chunks     []*[chunkSize]byte
 	idleBuffer []byte
+	// allocate, if not nil, supplies the buffer of a payload whose size suits the buffer pool.
+	allocate func(length int) []byte
 }
 
 // readFrame returns the verified payload of the next frame, in a new buffer of exactly its size.
@@ -85,6 +88,9 @@ func (r *frameReader) fillHeader() error {
 
 // readPayload collects length bytes in chunks as they arrive, and only then allocates the result.
 func (r *frameReader) readPayload(length int) ([]byte, error) {
+	if r.allocate != nil && length >= bufferpool.MinSize && length <= bufferpool.MaxSize {
+		return r.readAllocatedPayload(length)
+	}
 	parts := make([][]byte, 0, 4)
 	for len(r.unread) < length {
 		parts = append(parts, r.unread)

@@ -21,7 +21,7 @@ const (
 
 // layers lists the packages from the bottom up. A package imports only from earlier layers. Test files are exempt.
 var layers = [][]string{
-	{"proto", "vfs"},
+	{"proto", "vfs", "bufferpool"},
 	{"config", "recovery", "placement", "wal", "table", "quarantine", "consensus"},
 	{"transfer", "credentials", "rebuild"},
 	{"replica", "transport", "admin"},
