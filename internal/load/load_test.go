@@ -198,6 +198,8 @@ func TestRunSendsNothingThatItCannotRecord(t *testing.T) {
 	require.Zero(t, memory.decree)
 }
 
+const refusedPassword = "refused-password"
+
 // serveRESP serves memory on loopback, and returns the address.
 func serveRESP(t *testing.T, memory *memoryStore) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -207,6 +209,10 @@ func serveRESP(t *testing.T, memory *memoryStore) string {
 		operation, exists := map[string]client.Operation{
 			"GET": client.OperationGet, "PUT": client.OperationSet, "DEL": client.OperationDelete,
 		}[strings.ToUpper(string(command.Args[0]))]
+		if bytes.Contains(command.Raw, []byte(refusedPassword)) {
+			connection.WriteError("WRONGPASS invalid password")
+			return
+		}
 		if !exists {
 			connection.WriteError("ERR unknown command")
 			return
@@ -243,6 +249,13 @@ func TestRESPStoreSkipsStoppedNodesAndClassifiesErrors(t *testing.T) {
 	require.Equal(t, map[string]int{"READONLY": 142, "UNKNOWN": 78}, session.runAndReadBack(t).Total.Errors)
 	require.NoError(t, checkSessions(t, session).GetError())
 	require.Contains(t, session.output.String(), `"receipt":[0,1,`)
+}
+
+func TestRESPStoreNamesARefusedPassword(t *testing.T) {
+	session := newTestSession(t, "", newRESPStore([]string{serveRESP(t, newMemoryStore())}, nil, refusedPassword))
+	errorCounts, err := session.TryReads(t.Context(), []string{"a", "b"})
+	require.NoError(t, err)
+	require.Equal(t, map[string]int{"WRONGPASS": 2}, errorCounts)
 }
 
 func TestPickerFollowsTheWorkload(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -153,7 +152,7 @@ func convertReply(command *redis.Cmd) client.Result {
 	case errors.Is(err, redis.Nil):
 		return client.Result{}
 	case err != nil:
-		return client.Result{Err: convertError(err)}
+		return client.Result{Err: convertRESPError(err)}
 	case command.Name() == "get":
 		if value, ok := reply.(string); ok {
 			return client.Result{Value: []byte(value), Found: true}
@@ -168,13 +167,4 @@ func convertReply(command *redis.Cmd) client.Result {
 		}
 	}
 	return client.Result{Err: fmt.Errorf("%w: %s has a reply of unexpected type %T", client.ErrUnknown, command.Name(), command.Val())}
-}
-
-func convertError(err error) error {
-	for _, class := range errorClasses {
-		if errors.As(err, new(redis.Error)) && strings.HasPrefix(err.Error(), class.prefix+" ") {
-			return fmt.Errorf("%w: %w", class.err, err)
-		}
-	}
-	return fmt.Errorf("%w: %w", client.ErrUnknown, err)
 }

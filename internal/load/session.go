@@ -39,10 +39,10 @@ type Options struct {
 	History io.Writer
 }
 
-// Validate returns an error that names each option outside its range.
+// Validate returns an error that names an option outside its range.
 func (o Options) Validate() error {
 	if o.ClientCount < 0 || o.ClientCount > maxClientCount {
-		return fmt.Errorf("client count is %d, expected at most %d", o.ClientCount, maxClientCount)
+		return fmt.Errorf("client count is %d, expected 0 to %d", o.ClientCount, maxClientCount)
 	}
 	if len(o.Keyspace) > maxKeyspaceLength {
 		return fmt.Errorf("keyspace has %d bytes, expected at most %d", len(o.Keyspace), maxKeyspaceLength)

@@ -9,9 +9,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/history"
 )
 
-// PrefixUnsent is an operation that the generator did not send, because it was a whole timeout late.
-const PrefixUnsent = "UNSENT"
-
 // Latency summarizes the successful operations of one kind, in milliseconds from their scheduled times.
 type Latency struct {
 	Count int64   `json:"count"`
@@ -44,21 +41,21 @@ type Report struct {
 	Series []Summary `json:"series"`
 }
 
-// tally holds results. Latencies are in microseconds.
-type tally struct {
+// results holds latencies in microseconds, and error counts by prefix.
+type results struct {
 	writes, reads *hdrhistogram.Histogram
 	errors        map[string]int
 }
 
-func newTally() tally {
+func newResults() results {
 	newHistogram := func() *hdrhistogram.Histogram { return hdrhistogram.New(1, time.Hour.Microseconds(), 2) }
-	return tally{newHistogram(), newHistogram(), map[string]int{}}
+	return results{newHistogram(), newHistogram(), map[string]int{}}
 }
 
 // shard holds one generator's results until they are collected.
 type shard struct {
 	mutex sync.Mutex
-	tally
+	results
 }
 
 func (s *shard) addResult(current *call, timeout time.Duration) {
@@ -67,7 +64,7 @@ func (s *shard) addResult(current *call, timeout time.Duration) {
 	defer s.mutex.Unlock()
 	switch {
 	case current.err != nil && current.Return-current.Call >= int64(timeout):
-		s.errors[PrefixTimeout]++
+		s.errors[prefixTimeout]++
 	case current.err != nil:
 		s.errors[classifyError(current.err).prefix]++
 	case current.Value == history.CorruptValue:
@@ -82,14 +79,14 @@ func (s *shard) addResult(current *call, timeout time.Duration) {
 func (s *shard) addUnsent(count int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.errors[PrefixUnsent] += count
+	s.errors[prefixUnsent] += count
 }
 
-// period is a tally since a start time.
+// period is the results since a start time.
 type period struct {
 	name  string
 	start int64
-	tally
+	results
 }
 
 // statistics collects the shards into the current interval, the current phase and the total.
@@ -102,9 +99,9 @@ type statistics struct {
 }
 
 func newStatistics(shardCount int) *statistics {
-	s := &statistics{total: period{tally: newTally()}, interval: period{tally: newTally()}, phase: period{tally: newTally()}}
+	s := &statistics{total: period{results: newResults()}, interval: period{results: newResults()}, phase: period{results: newResults()}}
 	for range shardCount {
-		s.shards = append(s.shards, &shard{tally: newTally()})
+		s.shards = append(s.shards, &shard{results: newResults()})
 	}
 	return s
 }
@@ -147,12 +144,12 @@ func (s *statistics) endRun() *Report {
 // endPeriod summarizes ended, and restarts it empty.
 func (s *statistics) endPeriod(ended *period) Summary {
 	for _, current := range s.shards {
-		empty := newTally()
+		empty := newResults()
 		current.mutex.Lock()
-		collected := current.tally
-		current.tally = empty
+		collected := current.results
+		current.results = empty
 		current.mutex.Unlock()
-		for _, target := range []tally{s.total.tally, s.interval.tally, s.phase.tally} {
+		for _, target := range []results{s.total.results, s.interval.results, s.phase.results} {
 			target.writes.Merge(collected.writes)
 			target.reads.Merge(collected.reads)
 			for prefix, count := range collected.errors {
@@ -167,7 +164,7 @@ func (s *statistics) endPeriod(ended *period) Summary {
 		Goodput: float64(ended.writes.TotalCount()+ended.reads.TotalCount()) / seconds,
 		Writes:  summarizeLatency(ended.writes), Reads: summarizeLatency(ended.reads), Errors: ended.errors,
 	}
-	ended.start, ended.tally = now, newTally()
+	ended.start, ended.results = now, newResults()
 	return summary
 }
 

@@ -4,9 +4,9 @@
 // its latency counts from that time. A value is text that identifies its put and verifies itself:
 //
 //	0        16         32     40
-//	+--------+----------+------+--------------------------------------+
+//	+--------+----------+------+---------------------------------------+
 //	| writer | sequence | size | filler that the first 40 bytes select |    numbers are hexadecimal
-//	+--------+----------+------+--------------------------------------+
+//	+--------+----------+------+---------------------------------------+
 package load
 
 import (
@@ -46,7 +46,7 @@ type Workload struct {
 	Timeout time.Duration `yaml:"timeout"`
 }
 
-// DefaultWorkload returns the workload of a command or scenario that changes nothing.
+// DefaultWorkload returns the workload of a command or scenario that sets no parameter.
 func DefaultWorkload() Workload {
 	return Workload{Rate: 5000, KeyCount: 100_000, Skew: 1.1, ReadShare: 0.3, DeleteShare: 0.02, ValueSize: 256, Timeout: 5 * time.Second}
 }
