@@ -2,9 +2,7 @@ package drill
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -93,7 +91,7 @@ func (d *drill) surveyDisk(name string) (*diskSurvey, error) {
 		if strings.HasPrefix(sector.File, "tables/") {
 			survey.tableSectors[sector.File] = append(survey.tableSectors[sector.File], sector)
 		} else if strings.HasPrefix(sector.File, "log/") {
-			content, err := readSector(fileSystem, sector)
+			content, err := fault.ReadSector(fileSystem, sector)
 			if err != nil {
 				return nil, err
 			}
@@ -103,15 +101,6 @@ func (d *drill) surveyDisk(name string) (*diskSurvey, error) {
 		}
 	}
 	return survey, nil
-}
-
-func readSector(fileSystem vfs.FS, sector fault.Sector) ([]byte, error) {
-	file, err := fileSystem.Open(sector.File)
-	if err != nil {
-		return nil, err
-	}
-	content, err := io.ReadAll(io.NewSectionReader(file, sector.Offset, vfs.SectorSize))
-	return content, errors.Join(err, file.Close())
 }
 
 func (d *drill) chooseLogSectors(survey *diskSurvey, firstSequence, endSequence uint64, count int) []fault.Sector {

@@ -55,25 +55,6 @@ func (d device) collectUnsyncedRecords(segments []segment) ([]record, error) {
 	return unsynced, err
 }
 
-// scanUndoLog calls visit, newest first, for each change in segments that is not durable at cutoff.
-func (d device) scanUndoLog(segments []segment, cutoff time.Duration, visit func(record) error) error {
-	scan := newDurabilityScan(cutoff)
-	for _, s := range slices.Backward(segments) {
-		records, err := d.readSegment(s)
-		if err != nil {
-			return err
-		}
-		for _, r := range slices.Backward(records) {
-			if scan.needsUndo(r) {
-				if err := visit(r); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	return nil
-}
-
 // installBase atomically replaces the segments up to base.number, then removes what only they needed.
 func (d device) installBase(base segment, records []record) error {
 	var encoded []byte

@@ -39,7 +39,7 @@ func TestCorruptChangesExactlyTheReportedSectors(t *testing.T) {
 	readSectors := func() map[Sector][]byte {
 		contents := map[Sector][]byte{}
 		for _, sector := range allSectors {
-			content, err := getRawFiles(disk.FS()).readSector(sector)
+			content, err := ReadSector(disk.FS(), sector)
 			require.NoError(t, err)
 			contents[sector] = content
 		}

@@ -50,7 +50,7 @@ func CutPower(dataDirectory, stateDirectory string, cut PowerCut) error {
 	}
 	return withStoppedDevice(dataDirectory, stateDirectory, func(d device) error {
 		cutTime := readSystemClock()
-		// An honest disk keeps a sync that completed between KilledAt and the delivery of the signal.
+		// Without LoseSynced, the disk keeps a sync that completed between KilledAt and the delivery of the signal.
 		if cut.LoseSynced > 0 && !cut.KilledAt.IsZero() {
 			cutTime -= time.Since(cut.KilledAt)
 		}

@@ -173,7 +173,7 @@ func (l *Layer) runCompaction() {
 		case <-expiry:
 		case <-newSegment:
 		}
-		delay, err := l.fileSystem.log.compact()
+		delay, err := l.fileSystem.log.compactSegments()
 		if err != nil {
 			slog.Warn("cannot compact the fault layer's undo log", "error", err)
 		}

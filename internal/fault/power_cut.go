@@ -59,14 +59,14 @@ func (d device) cutPower(cut PowerCut, now time.Duration) error {
 		}
 		// Writes after the cutoff are reverted whole; those before it can tear.
 		if cut.Torn && r.time <= cutoff && content.random == nil {
-			if err := content.finish(); err != nil {
+			if err := content.closeFiles(); err != nil {
 				return err
 			}
 			content.random = rand.New(rand.NewPCG(cut.Seed, 0))
 		}
 		return content.revertRecord(r)
 	})
-	if err := errors.Join(err, content.finish()); err != nil {
+	if err := errors.Join(err, content.closeFiles()); err != nil {
 		return err
 	}
 	if err := d.restoreNames(durableInodes, paths); err != nil {

@@ -3,7 +3,6 @@ package fault
 import (
 	"encoding/binary"
 	"fmt"
-	"path"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -82,46 +81,4 @@ func decodeRecords(data []byte) ([]record, error) {
 		data = data[size:]
 	}
 	return records, nil
-}
-
-// durabilityScan classifies records, which it must be given newest first.
-type durabilityScan struct {
-	cutoff time.Duration // later syncs do not count
-	// The highest durable sequence number of each inode and directory.
-	files       map[uint64]uint64
-	directories map[string]uint64
-}
-
-func newDurabilityScan(cutoff time.Duration) *durabilityScan {
-	return &durabilityScan{cutoff: cutoff, files: map[uint64]uint64{}, directories: map[string]uint64{}}
-}
-
-// needsUndo reports whether r is a change that is not durable at the cutoff.
-func (s *durabilityScan) needsUndo(r record) bool {
-	switch r.kind {
-	case kindContent:
-		return r.sequence > s.files[r.inode]
-	case kindName, kindUnlink:
-		if r.sequence > s.directories[path.Dir(string(r.payload))] {
-			return true
-		}
-		if r.kind == kindUnlink {
-			s.markFileDurable(r.inode, r.sequence)
-		}
-	case kindNewInode:
-		s.markFileDurable(r.inode, r.sequence)
-	case kindFileSync:
-		if r.time <= s.cutoff {
-			s.markFileDurable(r.inode, r.syncedThrough)
-		}
-	case kindDirectorySync:
-		if directory := string(r.payload); r.time <= s.cutoff {
-			s.directories[directory] = max(s.directories[directory], r.syncedThrough)
-		}
-	}
-	return false
-}
-
-func (s *durabilityScan) markFileDurable(inode, sequence uint64) {
-	s.files[inode] = max(s.files[inode], sequence)
 }

@@ -49,9 +49,9 @@ func (c *contentRollback) revertRecord(r record) error {
 	return rollback.restoreRange(r.offset, r.offset+r.length, r.payload)
 }
 
-// finish sets the size of each file so far, and closes it. The files are independent, so the order of
+// closeFiles sets the size of each file so far, and closes it. The files are independent, so the order of
 // the map has no effect.
-func (c *contentRollback) finish() error {
+func (c *contentRollback) closeFiles() error {
 	var err error
 	for _, rollback := range c.files {
 		err = errors.Join(err, rollback.restoreSize(), rollback.file.Close())

@@ -63,6 +63,11 @@ func ListSectors(fileSystem vfs.FS) ([]Sector, error) {
 	return sectors, nil
 }
 
+// ReadSector returns the bytes of a sector, or none if its file is missing or ends before it.
+func ReadSector(fileSystem vfs.FS, sector Sector) ([]byte, error) {
+	return getRawFiles(fileSystem).readSector(sector)
+}
+
 func (r rawFiles) useFile(name string, action func(vfs.File) error) error {
 	file, err := r.fileSystem.Open(path.Join(r.root, name))
 	if err != nil {

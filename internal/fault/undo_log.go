@@ -74,7 +74,7 @@ func (d device) readSegment(s segment) ([]record, error) {
 type undoLog struct {
 	device device
 	now    func() time.Duration
-	// onNewSegment is called under mutex. It is the owner's cue to schedule a compaction.
+	// onNewSegment is called under mutex. The owner then schedules a compaction.
 	onNewSegment func()
 
 	mutex        sync.Mutex
@@ -143,9 +143,9 @@ func (l *undoLog) startSegment(now time.Duration) error {
 	return nil
 }
 
-// compact runs compactUndoLog concurrently with appends. It reads the clock under mutex: a process that
+// compactSegments runs compactUndoLog concurrently with appends. It reads the clock under mutex: a process that
 // was paused inside appendRecords would otherwise resume writing to a segment that has expired.
-func (l *undoLog) compact() (delay time.Duration, err error) {
+func (l *undoLog) compactSegments() (delay time.Duration, err error) {
 	l.mutex.Lock()
 	now := l.now()
 	if now >= l.current.start+segmentSpan {

@@ -83,8 +83,8 @@ func (c *Cluster) launchProcess(name string) error {
 	}
 	// The child inherits the timer slack of this thread. Zero selects the default.
 	var timerSlack time.Duration
-	if c.isCrowdedNode(name) {
-		timerSlack = crowdedTimerSlack
+	if c.isOversubscribedNode(name) {
+		timerSlack = nodeTimerSlack
 	}
 	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0); err != nil {
 		return fmt.Errorf("set the timer slack: %w", err)
@@ -97,7 +97,7 @@ func (c *Cluster) launchProcess(name string) error {
 	if err != nil {
 		return fmt.Errorf("launch %s: %w", c.executable, err)
 	}
-	if c.isCrowdedNode(name) {
+	if c.isOversubscribedNode(name) {
 		lowerPriority(pid)
 	}
 	if err := c.writePIDFile(name, pid); err != nil {
@@ -107,17 +107,17 @@ func (c *Cluster) launchProcess(name string) error {
 }
 
 const (
-	// A cluster of more than crowdedNodeCount nodes is crowded (journal/mass-recovery.md).
-	crowdedNodeCount = 64
-	// nodeNiceness keeps whole cores for the metadata leader and the clients while crowded nodes are busy.
+	// A cluster of more than maxSmallNodeCount nodes oversubscribes the cores (journal/mass-recovery.md).
+	maxSmallNodeCount = 64
+	// nodeNiceness keeps whole cores for the metadata leader and the clients while the nodes are busy.
 	nodeNiceness = 15
-	// crowdedTimerSlack slows the Go runtime's monitor thread, which otherwise wakes every 20 µs in each busy node.
-	crowdedTimerSlack = time.Millisecond
+	// nodeTimerSlack slows the Go runtime's monitor thread, which otherwise wakes every 20 µs in each busy node.
+	nodeTimerSlack = time.Millisecond
 )
 
-func (c *Cluster) isCrowdedNode(name string) bool {
+func (c *Cluster) isOversubscribedNode(name string) bool {
 	_, isNode := c.Config.FindNode(name)
-	return isNode && len(c.Config.Nodes) > crowdedNodeCount
+	return isNode && len(c.Config.Nodes) > maxSmallNodeCount
 }
 
 // lowerPriority lowers the priority of a process and of its scheduler autogroup. A refusal only costs speed.
@@ -138,7 +138,7 @@ func (c *Cluster) buildCommand(name string) (arguments, environment []string) {
 		arguments = append(arguments, "--shared-memory-dir", c.sharedMemoryDirectory(name))
 		environment = slices.DeleteFunc(environment, func(variable string) bool { return strings.HasPrefix(variable, "GOMAXPROCS=") })
 		threadCount := max(2, runtime.GOMAXPROCS(0)/len(c.Config.Nodes))
-		if c.isCrowdedNode(name) {
+		if c.isOversubscribedNode(name) {
 			threadCount = 1 // A second thread would be woken for each message, and find no idle core.
 		}
 		environment = append(environment, fmt.Sprintf("GOMAXPROCS=%d", threadCount))
