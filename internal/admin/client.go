@@ -16,6 +16,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/credentials"
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 )
 
 // ErrNoLeader means that no metadata member answered as the leader in time. The request may have been applied.
@@ -146,7 +147,7 @@ func (c *Client) postWithRetries(ctx context.Context, member config.Meta, path s
 		if ctx.Err() != nil {
 			return nil, fmt.Errorf("no answer within %s", c.RequestTimeout)
 		}
-		if time.Now().After(deadline) || waitForDuration(ctx, retryInterval) != nil {
+		if time.Now().After(deadline) || sleep.ForDuration(ctx, retryInterval) != nil {
 			return nil, err
 		}
 	}
@@ -197,13 +198,4 @@ func (c *Client) postRequest(ctx context.Context, member config.Meta, path strin
 		return nil, fmt.Errorf("%s (it follows %s)", failure.Message, failure.Leader)
 	}
 	return nil, errors.New(failure.Message)
-}
-
-func waitForDuration(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

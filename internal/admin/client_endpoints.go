@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 )
 
 // GetStatus returns the cluster's summary.
@@ -86,7 +87,7 @@ func (c *Client) Drain(ctx context.Context, node string, progress func(*DrainSta
 			return state, err
 		}
 		progress(state)
-		if err := waitForDuration(ctx, pollInterval); err != nil {
+		if err := sleep.ForDuration(ctx, pollInterval); err != nil {
 			return nil, err
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 )
 
 const pollInterval = 50 * time.Millisecond
@@ -31,7 +33,7 @@ func (c *Client) WaitForStatus(ctx context.Context, isExpected func(*Status) boo
 		case ctx.Err() == nil:
 			return err
 		}
-		if err := waitForDuration(ctx, pollInterval); err != nil {
+		if err := sleep.ForDuration(ctx, pollInterval); err != nil {
 			return fmt.Errorf("%w; %s", err, lastAnswer)
 		}
 	}
@@ -71,7 +73,7 @@ func runTask(
 		if state.Done {
 			return state, nil
 		}
-		if err := waitForDuration(ctx, interval); err != nil {
+		if err := sleep.ForDuration(ctx, interval); err != nil {
 			return state, err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 )
 
 // RecoverAll applies every proven recovery. It returns once nothing is in progress, and either nothing is
@@ -65,7 +66,7 @@ func (c *Client) followRecovery(
 		if time.Since(lastAdvance) > c.StallTimeout {
 			return total, nil
 		}
-		if err := waitForDuration(ctx, pollInterval); err != nil {
+		if err := sleep.ForDuration(ctx, pollInterval); err != nil {
 			return total, err
 		}
 	}

@@ -167,7 +167,7 @@ func printUpResult(command *cobra.Command, cluster *local.Cluster, directory str
 	for _, node := range cluster.Config.Nodes {
 		addresses = append(addresses, node.ClientAddress)
 	}
-	document := map[string]any{"cluster_file": cluster.ClusterFile(), "client_addresses": addresses}
+	document := map[string]any{"cluster_file": cluster.GetClusterFile(), "client_addresses": addresses}
 	return printResult(command, document, func(output io.Writer) {
 		fmt.Fprintf(output, "%s and %s are healthy after %.1fs.\n",
 			formatCount(len(addresses), "node"), formatCount(cluster.Config.Partitions, "partition"), elapsed.Seconds())
@@ -178,7 +178,7 @@ func printUpResult(command *cobra.Command, cluster *local.Cluster, directory str
 		} else {
 			fmt.Fprintf(output, "  Connect:  redis-cli -u redis://%s\n", addresses[0])
 		}
-		fmt.Fprintf(output, "  Operate:  %s\n", suggester{clusterFile: cluster.ClusterFile()}.formatCommand("status"))
+		fmt.Fprintf(output, "  Operate:  %s\n", suggester{clusterFile: cluster.GetClusterFile()}.formatCommand("status"))
 		fmt.Fprintf(output, "  Stop:     salvor local down --dir %s\n", quoteArgument(directory))
 	})
 }

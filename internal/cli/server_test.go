@@ -29,7 +29,7 @@ func TestNonLoopbackListenerNeedsCredentials(t *testing.T) {
 func TestServerRefusesAnUnknownNameAndALockedDirectory(t *testing.T) {
 	cluster, err := local.Create(t.TempDir(), local.Options{})
 	require.NoError(t, err)
-	t.Setenv(clusterVariable, cluster.ClusterFile())
+	t.Setenv(clusterVariable, cluster.GetClusterFile())
 	directory := t.TempDir()
 	require.Equal(t, exitUsage, runCommandLine(t, "node", "--name", "m0", "--data-dir", directory).exitCode)
 	require.Equal(t, exitUsage, runCommandLine(t, "meta", "--name", "n0", "--data-dir", directory).exitCode)
@@ -45,7 +45,7 @@ func TestServerRefusesAnUnknownNameAndALockedDirectory(t *testing.T) {
 func TestServerRefusesTheDirectoryOfTheOtherRole(t *testing.T) {
 	cluster, err := local.Create(t.TempDir(), local.Options{Metas: 1})
 	require.NoError(t, err)
-	t.Setenv(clusterVariable, cluster.ClusterFile())
+	t.Setenv(clusterVariable, cluster.GetClusterFile())
 	_, nodeDirectories := exportDisks(t)
 	require.Contains(t, runCommandLine(t, "meta", "--name", "m0", "--data-dir", nodeDirectories[0]).stderr,
 		"holds the data of 'salvor node'")

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 )
 
 const (
@@ -32,9 +34,7 @@ func (i *instance) watchLeader() {
 				}
 			}
 		}
-		select {
-		case <-time.After(delay):
-		case <-i.ctx.Done():
+		if sleep.ForDuration(i.ctx, delay) != nil {
 			return
 		}
 	}

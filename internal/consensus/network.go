@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 )
 
 const (
@@ -29,9 +31,7 @@ const (
 // with the elapsed time, so it adds at most an eighth to the wait for a member that is starting.
 func retryUntil(ctx context.Context, maxDelay time.Duration, attempt func() bool) bool {
 	for start := time.Now(); !attempt(); {
-		select {
-		case <-time.After(min(minRetryDelay+time.Since(start)/8, maxDelay)):
-		case <-ctx.Done():
+		if sleep.ForDuration(ctx, min(minRetryDelay+time.Since(start)/8, maxDelay)) != nil {
 			return false
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 )
 
 const (
@@ -62,10 +64,7 @@ func (t transport) AppendEntries(
 	id raft.ServerID, peer raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
 ) error {
 	if request.PrevLogEntry == 0 && len(request.Entries) == 0 {
-		select {
-		case <-time.After(heartbeatInterval - time.Since(t.instance.startTime)%heartbeatInterval):
-		case <-t.instance.ctx.Done():
-		}
+		_ = sleep.ForDuration(t.instance.ctx, heartbeatInterval-time.Since(t.instance.startTime)%heartbeatInterval)
 		return t.Transport.AppendEntries(id, peer, request, response) // the library caps this backoff
 	}
 	size := 0

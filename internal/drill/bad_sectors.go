@@ -78,7 +78,7 @@ func (d *drill) damageSurvivably(names []string, damage *badSectorsStep) error {
 }
 
 func (d *drill) surveyDisk(name string) (*diskSurvey, error) {
-	fileSystem, err := vfs.NewOS(d.cluster.DataDirectory(name))
+	fileSystem, err := vfs.NewOS(d.cluster.GetDataDirectory(name))
 	if err != nil {
 		return nil, err
 	}

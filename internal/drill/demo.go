@@ -12,6 +12,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/local"
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 	"github.com/pinecrest-freight/salvor/internal/triage"
 )
 
@@ -69,7 +70,7 @@ func (d *demo) runStages(ctx context.Context) error {
 		{"Recover", d.recoverPartitions},
 		{"Verify every acknowledged write", d.announceVerification},
 	} {
-		if err := waitForDuration(ctx, d.Pause); err != nil {
+		if err := sleep.ForDuration(ctx, d.Pause); err != nil {
 			return err
 		}
 		d.printLine("\n== %d. %s\n", index+2, stage.title)

@@ -14,6 +14,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/load"
 	"github.com/pinecrest-freight/salvor/internal/local"
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 )
 
 const (
@@ -159,11 +160,11 @@ func (d *drill) runUnderLoad(ctx context.Context, script func(context.Context, *
 		return err
 	}
 	defer historyFile.Close()
-	if d.probeClient, err = client.Open(ctx, d.cluster.ClusterFile()); err != nil {
+	if d.probeClient, err = client.Open(ctx, d.cluster.GetClusterFile()); err != nil {
 		return err
 	}
 	defer d.probeClient.Close()
-	d.session, err = load.Open(ctx, d.cluster.ClusterFile(), load.Options{
+	d.session, err = load.Open(ctx, d.cluster.GetClusterFile(), load.Options{
 		Workload: d.scenario.Load, Seed: d.options.Seed, Keyspace: "drill", Protocol: d.options.Protocol, History: historyFile,
 	})
 	if err != nil {
@@ -202,15 +203,6 @@ func (d *drill) runWithTimeout(ctx context.Context, action func(context.Context)
 	return action(ctx)
 }
 
-func waitForDuration(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
-}
-
 // waitUntil polls check until it returns nil or the scenario's timeout passes, and then returns its last error.
 func (d *drill) waitUntil(ctx context.Context, interval time.Duration, check func(context.Context) error) error {
 	return d.runWithTimeout(ctx, func(ctx context.Context) error {
@@ -223,7 +215,7 @@ func (d *drill) waitUntil(ctx context.Context, interval time.Duration, check fun
 			if ctx.Err() == nil || lastErr == nil {
 				lastErr = err
 			}
-			if waitForDuration(ctx, interval) != nil {
+			if sleep.ForDuration(ctx, interval) != nil {
 				return fmt.Errorf("after %v: %w", d.scenario.Timeout, lastErr)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/fault"
 	"github.com/pinecrest-freight/salvor/internal/local"
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
@@ -77,7 +78,7 @@ func (d *drill) startInWaves(ctx context.Context, names []string, start *startSt
 	waveCount := min(max(1, start.Waves), len(racks))
 	for index := range waveCount {
 		if index > 0 {
-			if err := waitForDuration(ctx, start.Gap); err != nil {
+			if err := sleep.ForDuration(ctx, start.Gap); err != nil {
 				return err
 			}
 		}
@@ -123,7 +124,7 @@ func (d *drill) saveImages(names ...string) error {
 		if err := os.RemoveAll(d.getImageDirectory(name)); err != nil {
 			return err
 		}
-		if err := os.CopyFS(d.getImageDirectory(name), os.DirFS(d.cluster.DataDirectory(name))); err != nil {
+		if err := os.CopyFS(d.getImageDirectory(name), os.DirFS(d.cluster.GetDataDirectory(name))); err != nil {
 			return fmt.Errorf("save an image of %s: %w", name, err)
 		}
 	}
@@ -135,7 +136,7 @@ func (d *drill) restoreImages(names ...string) error {
 		return err
 	}
 	for _, name := range names {
-		if err := os.CopyFS(d.cluster.DataDirectory(name), os.DirFS(d.getImageDirectory(name))); err != nil {
+		if err := os.CopyFS(d.cluster.GetDataDirectory(name), os.DirFS(d.getImageDirectory(name))); err != nil {
 			return fmt.Errorf("restore the image of %s, which needs an earlier save_image step: %w", name, err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/load"
 	"github.com/pinecrest-freight/salvor/internal/local"
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 	"github.com/pinecrest-freight/salvor/internal/triage"
 )
 
@@ -46,7 +47,7 @@ type measurement struct {
 // waitUntilSettled returns the partitions once the metadata service has acted on every stopped node.
 func (d *drill) waitUntilSettled(ctx context.Context) (partitions []admin.Partition, err error) {
 	// Until a stopped primary's lease has expired, its partitions are dead even if a backup survives.
-	if err := waitForDuration(ctx, time.Until(d.lastStopTime.Add(d.cluster.Config.Settings.Lease*5/4))); err != nil {
+	if err := sleep.ForDuration(ctx, time.Until(d.lastStopTime.Add(d.cluster.Config.Settings.Lease*5/4))); err != nil {
 		return nil, err
 	}
 	err = d.waitUntil(ctx, settleInterval, func(ctx context.Context) error {

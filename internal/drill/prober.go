@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 )
 
 const (
@@ -84,7 +85,7 @@ func (p *prober) probeUntilWritable(ctx context.Context) {
 					current.handleResult)
 			}
 		}
-		if waitForDuration(ctx, max(minSweepInterval, time.Duration(len(remaining))*probeSpacing)-time.Since(start)) != nil {
+		if sleep.ForDuration(ctx, max(minSweepInterval, time.Duration(len(remaining))*probeSpacing)-time.Since(start)) != nil {
 			return
 		}
 		p.longestSweep = max(p.longestSweep, time.Since(start))

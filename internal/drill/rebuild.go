@@ -11,6 +11,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/load"
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 )
 
 // Throttles of a rebuild step.
@@ -82,7 +83,7 @@ func (d *drill) preloadData(ctx context.Context, preload *preloadStep) error {
 	workload := d.scenario.Load
 	workload.ValueSize = preloadValueSize
 	workload.KeyCount = int(preload.PartitionSize) * d.cluster.Config.Partitions / preloadValueSize
-	session, err := load.Open(ctx, d.cluster.ClusterFile(), load.Options{Workload: workload, Keyspace: "preload"})
+	session, err := load.Open(ctx, d.cluster.GetClusterFile(), load.Options{Workload: workload, Keyspace: "preload"})
 	if err != nil {
 		return err
 	}
@@ -109,7 +110,7 @@ func (d *drill) measureRebuild(ctx context.Context, s *rebuildStep) error {
 		return err
 	}
 	d.session.StartPhase(phasePaused)
-	if err := waitForDuration(ctx, s.Baseline); err != nil {
+	if err := sleep.ForDuration(ctx, s.Baseline); err != nil {
 		return err
 	}
 	before, err := d.admin.GetStatus(ctx)
@@ -142,7 +143,7 @@ func (d *drill) measureRebuild(ctx context.Context, s *rebuildStep) error {
 	})
 	d.session.StartPhase(phaseRebuilt)
 	// Nodes report their counters in heartbeats.
-	if err = cmp.Or(err, waitForDuration(ctx, d.cluster.Config.Settings.Lease)); err != nil {
+	if err = cmp.Or(err, sleep.ForDuration(ctx, d.cluster.Config.Settings.Lease)); err != nil {
 		return err
 	}
 	after, err := d.admin.GetStatus(ctx)

@@ -11,6 +11,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/history"
 	"github.com/pinecrest-freight/salvor/internal/load"
 	"github.com/pinecrest-freight/salvor/internal/local"
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 )
 
 // readBackTimeout is how long a failed final read is retried.
@@ -134,7 +135,7 @@ func (d *drill) completeReport(ctx context.Context, historyPath string) error {
 
 func (d *drill) addFinalStatus(ctx context.Context) error {
 	// Nodes report their counters in heartbeats.
-	if err := waitForDuration(ctx, d.cluster.Config.Settings.Lease/2); err != nil {
+	if err := sleep.ForDuration(ctx, d.cluster.Config.Settings.Lease/2); err != nil {
 		return err
 	}
 	status, err := d.admin.GetStatus(ctx)
@@ -161,7 +162,7 @@ func (d *drill) findCrash() error {
 		return err
 	}
 	for _, name := range names {
-		log, err := os.ReadFile(d.cluster.LogFile(name))
+		log, err := os.ReadFile(d.cluster.GetLogFile(name))
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 )
 
 func (d *drill) runSteps(ctx context.Context, steps []step) error {
@@ -29,7 +30,7 @@ func (d *drill) runStep(ctx context.Context, s step) error {
 		d.session.StartPhase(s.Phase)
 		return nil
 	case s.Sleep != 0:
-		return waitForDuration(ctx, s.Sleep)
+		return sleep.ForDuration(ctx, s.Sleep)
 	case s.Fill != nil:
 		return d.session.Fill(ctx, d.scenario.Timeout)
 	case s.Select != nil:

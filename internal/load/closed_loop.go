@@ -10,6 +10,7 @@ import (
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/history"
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 )
 
 const retryInterval = 200 * time.Millisecond
@@ -61,7 +62,9 @@ func (s *Session) applyToKeys(ctx context.Context, template history.Operation, k
 	failed, err := sender.sendToKeys(ctx, template, keys)
 	isTransient := func(current call) bool { return !errors.Is(current.err, client.ErrDamaged) }
 	for deadline := time.Now().Add(retryTimeout); err == nil && slices.ContainsFunc(failed, isTransient) && time.Now().Before(deadline); {
-		time.Sleep(retryInterval)
+		if err := sleep.ForDuration(ctx, retryInterval); err != nil {
+			return nil, err
+		}
 		keys = nil
 		for _, current := range failed {
 			keys = append(keys, current.Key)

@@ -50,14 +50,14 @@ func Create(directory string, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	defer registry.Close()
-	cluster.Config, err = config.Load(cluster.ClusterFile())
+	cluster.Config, err = config.Load(cluster.GetClusterFile())
 	if errors.Is(err, fs.ErrNotExist) {
 		err = cluster.createFiles(options, registry)
 	} else if err == nil {
 		err = cluster.checkAgreement(options)
 	}
 	if err == nil {
-		err = registry.addCluster(cluster.Config.ID, cluster.ClusterFile())
+		err = registry.addCluster(cluster.Config.ID, cluster.GetClusterFile())
 	}
 	if err != nil {
 		return nil, err
@@ -71,7 +71,7 @@ func Open(directory string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster.Config, err = config.Load(cluster.ClusterFile())
+	cluster.Config, err = config.Load(cluster.GetClusterFile())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no %s; create a cluster with 'salvor local up'", directory, clusterFileName)
 	} else if err != nil {
@@ -88,22 +88,24 @@ func newCluster(directory string, options Options) (*Cluster, error) {
 	return &Cluster{directory: directory, executable: options.Executable, foreground: options.Foreground}, err
 }
 
-// ClusterFile returns the path of the cluster file.
-func (c *Cluster) ClusterFile() string { return filepath.Join(c.directory, clusterFileName) }
+// GetClusterFile returns the path of the cluster file.
+func (c *Cluster) GetClusterFile() string { return filepath.Join(c.directory, clusterFileName) }
 
-// DataDirectory returns the path of a process's data directory.
-func (c *Cluster) DataDirectory(name string) string { return filepath.Join(c.directory, name, "data") }
+// GetDataDirectory returns the path of a process's data directory.
+func (c *Cluster) GetDataDirectory(name string) string {
+	return filepath.Join(c.directory, name, "data")
+}
 
-// LogFile returns the path of a process's log.
-func (c *Cluster) LogFile(name string) string { return filepath.Join(c.directory, name, "log") }
+// GetLogFile returns the path of a process's log.
+func (c *Cluster) GetLogFile(name string) string { return filepath.Join(c.directory, name, "log") }
 
-func (c *Cluster) faultDirectory(name string) string {
+func (c *Cluster) getFaultDirectory(name string) string {
 	return filepath.Join(c.directory, name, "faults")
 }
 
-func (c *Cluster) pidFile(name string) string { return filepath.Join(c.directory, name, "pid") }
+func (c *Cluster) getPIDFile(name string) string { return filepath.Join(c.directory, name, "pid") }
 
-func (c *Cluster) sharedMemoryDirectory(name string) string {
+func (c *Cluster) getSharedMemoryDirectory(name string) string {
 	return filepath.Join(config.GetSharedMemoryDirectory(c.Config.ID), name)
 }
 
@@ -126,12 +128,12 @@ func (c *Cluster) createFiles(options Options, registry *portRegistry) error {
 		return err
 	}
 	if options.TLS {
-		c.Config.EnableCredentials(c.ClusterFile())
+		c.Config.EnableCredentials(c.GetClusterFile())
 		if err := credentials.Create(c.Config); err != nil {
 			return err
 		}
 	}
-	return c.Config.Save(c.ClusterFile())
+	return c.Config.Save(c.GetClusterFile())
 }
 
 // acquireLock waits for an exclusive lock on a directory, which lasts until Close.

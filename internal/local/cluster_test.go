@@ -92,7 +92,7 @@ func TestStoppedClustersShareNoPort(t *testing.T) {
 func TestDeletedClusterReleasesItsSharedMemory(t *testing.T) {
 	deleted, err := Create(t.TempDir(), Options{})
 	require.NoError(t, err)
-	require.NoError(t, os.MkdirAll(deleted.sharedMemoryDirectory("n0"), 0o700))
+	require.NoError(t, os.MkdirAll(deleted.getSharedMemoryDirectory("n0"), 0o700))
 	require.NoError(t, os.RemoveAll(deleted.directory))
 	createTestCluster(t, Options{})
 	require.NoDirExists(t, config.GetSharedMemoryDirectory(deleted.Config.ID))

@@ -18,7 +18,7 @@ import (
 const waitTimeout, waitInterval = time.Minute, 5 * time.Millisecond
 
 func countLogLines(cluster *Cluster, name, text string) int {
-	log, _ := os.ReadFile(cluster.LogFile(name))
+	log, _ := os.ReadFile(cluster.GetLogFile(name))
 	return strings.Count(string(log), text)
 }
 
@@ -67,7 +67,7 @@ func TestProcessLifecycle(t *testing.T) {
 	requireRunning(t, cluster, "m0", "n2")
 	require.Zero(t, countLogLines(cluster, "n0", "stopped gracefully"))
 	require.Equal(t, 1, countLogLines(cluster, "n1", "stopped gracefully"))
-	require.DirExists(t, cluster.sharedMemoryDirectory("n0"))
+	require.DirExists(t, cluster.getSharedMemoryDirectory("n0"))
 
 	require.NoError(t, cluster.Start(TargetNodes))
 	waitForLogLines(t, cluster, "n0", "ready", 2)
@@ -80,22 +80,22 @@ func TestProcessLifecycle(t *testing.T) {
 
 func TestReusedPIDAndZombieAreNotRunning(t *testing.T) {
 	cluster := createTestCluster(t, Options{})
-	require.NoError(t, os.MkdirAll(cluster.DataDirectory("n0"), 0o755))
+	require.NoError(t, os.MkdirAll(cluster.GetDataDirectory("n0"), 0o755))
 	unrelated := exec.Command("sleep", "60")
 	require.NoError(t, unrelated.Start())
 	require.NoError(t, cluster.writePIDFile("n0", unrelated.Process.Pid))
 	requireRunning(t, cluster, "n0")
-	genuine, err := os.ReadFile(cluster.pidFile("n0"))
+	genuine, err := os.ReadFile(cluster.getPIDFile("n0"))
 	require.NoError(t, err)
 
 	fields := strings.Fields(string(genuine))
 	for _, stale := range []string{fmt.Sprintln(fields[0], 1, fields[2]), fmt.Sprintln(fields[0], fields[1], "earlier-boot"), ""} {
-		require.NoError(t, os.WriteFile(cluster.pidFile("n0"), []byte(stale), 0o644))
+		require.NoError(t, os.WriteFile(cluster.getPIDFile("n0"), []byte(stale), 0o644))
 		requireRunning(t, cluster)
 		require.NoError(t, cluster.Kill("n0"))
 	}
 
-	require.NoError(t, os.WriteFile(cluster.pidFile("n0"), genuine, 0o644))
+	require.NoError(t, os.WriteFile(cluster.getPIDFile("n0"), genuine, 0o644))
 	requireRunning(t, cluster, "n0")
 	require.NoError(t, cluster.Kill("n0"))
 	requireRunning(t, cluster)
@@ -105,7 +105,7 @@ func TestReusedPIDAndZombieAreNotRunning(t *testing.T) {
 func TestForegroundProcessesDieWithTheLauncher(t *testing.T) {
 	cluster := createTestCluster(t, Options{})
 	require.ErrorContains(t, exec.Command(cluster.executable, "launcher", cluster.directory).Run(), "killed")
-	require.FileExists(t, cluster.pidFile("n5"))
+	require.FileExists(t, cluster.getPIDFile("n5"))
 	require.Eventually(t, func() bool {
 		running, err := cluster.ListRunning(TargetAll)
 		return err == nil && len(running) == 0

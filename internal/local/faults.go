@@ -30,8 +30,8 @@ func (c *Cluster) CutPower(cut fault.PowerCut, targets ...string) error {
 		return RunForEach(names, func(name string) error {
 			ownCut := cut
 			ownCut.Seed = deriveSeed(cut.Seed, name)
-			return errors.Join(os.RemoveAll(c.sharedMemoryDirectory(name)),
-				fault.CutPower(c.DataDirectory(name), c.faultDirectory(name), ownCut))
+			return errors.Join(os.RemoveAll(c.getSharedMemoryDirectory(name)),
+				fault.CutPower(c.GetDataDirectory(name), c.getFaultDirectory(name), ownCut))
 		})
 	})
 }
@@ -47,7 +47,8 @@ func (c *Cluster) Wipe(targets ...string) error {
 			return fmt.Errorf("%s is running; stop or kill every target before a wipe", running[0].name)
 		}
 		return RunForEach(names, func(name string) error {
-			return errors.Join(os.RemoveAll(c.sharedMemoryDirectory(name)), fault.Wipe(c.DataDirectory(name), c.faultDirectory(name)))
+			return errors.Join(os.RemoveAll(c.getSharedMemoryDirectory(name)),
+				fault.Wipe(c.GetDataDirectory(name), c.getFaultDirectory(name)))
 		})
 	})
 }
@@ -60,7 +61,7 @@ func (c *Cluster) Corrupt(corruption fault.Corruption, targets ...string) (map[s
 		return RunForEach(names, func(name string) error {
 			ownCorruption := corruption
 			ownCorruption.Seed = deriveSeed(corruption.Seed, name)
-			sectors, err := fault.Corrupt(c.DataDirectory(name), c.faultDirectory(name), ownCorruption)
+			sectors, err := fault.Corrupt(c.GetDataDirectory(name), c.getFaultDirectory(name), ownCorruption)
 			mutex.Lock()
 			defer mutex.Unlock()
 			damaged[name] = sectors
@@ -147,7 +148,7 @@ func (c *Cluster) Heal(targets ...string) error {
 func (c *Cluster) updateConditions(targets []string, update func(name string, conditions *fault.Conditions)) error {
 	return c.applyToTargets(targets, func(names []string) error {
 		return RunForEach(names, func(name string) error {
-			return fault.UpdateConditions(c.faultDirectory(name), func(conditions *fault.Conditions) { update(name, conditions) })
+			return fault.UpdateConditions(c.getFaultDirectory(name), func(conditions *fault.Conditions) { update(name, conditions) })
 		})
 	})
 }

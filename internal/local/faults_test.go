@@ -11,7 +11,9 @@ import (
 )
 
 func readConditions(t *testing.T, cluster *Cluster, name string) (current fault.Conditions) {
-	require.NoError(t, fault.UpdateConditions(cluster.faultDirectory(name), func(conditions *fault.Conditions) { current = *conditions }))
+	require.NoError(t, fault.UpdateConditions(cluster.getFaultDirectory(name), func(conditions *fault.Conditions) {
+		current = *conditions
+	}))
 	return current
 }
 
@@ -19,21 +21,21 @@ func TestPowerCutLosesSharedMemoryAndUnsyncedFiles(t *testing.T) {
 	cluster := startTestCluster(t)
 	require.NoError(t, cluster.CutPower(fault.PowerCut{}, "n0", "m0"))
 	requireRunning(t, cluster, "n1", "n2")
-	require.FileExists(t, filepath.Join(cluster.DataDirectory("n0"), "synced"))
-	require.NoFileExists(t, filepath.Join(cluster.DataDirectory("n0"), "unsynced"))
-	require.NoDirExists(t, cluster.sharedMemoryDirectory("n0"))
-	require.FileExists(t, filepath.Join(cluster.DataDirectory("n1"), "unsynced"))
-	require.DirExists(t, cluster.sharedMemoryDirectory("n1"))
+	require.FileExists(t, filepath.Join(cluster.GetDataDirectory("n0"), "synced"))
+	require.NoFileExists(t, filepath.Join(cluster.GetDataDirectory("n0"), "unsynced"))
+	require.NoDirExists(t, cluster.getSharedMemoryDirectory("n0"))
+	require.FileExists(t, filepath.Join(cluster.GetDataDirectory("n1"), "unsynced"))
+	require.DirExists(t, cluster.getSharedMemoryDirectory("n1"))
 }
 
 func TestWipeChangesNothingWhileATargetRuns(t *testing.T) {
 	cluster := startTestCluster(t)
 	require.NoError(t, cluster.Kill("n0"))
 	require.ErrorContains(t, cluster.Wipe("n0", "n1"), "n1 is running")
-	require.FileExists(t, filepath.Join(cluster.DataDirectory("n0"), "synced"))
+	require.FileExists(t, filepath.Join(cluster.GetDataDirectory("n0"), "synced"))
 	require.NoError(t, cluster.Wipe("n0"))
-	require.NoFileExists(t, filepath.Join(cluster.DataDirectory("n0"), "synced"))
-	require.NoDirExists(t, cluster.sharedMemoryDirectory("n0"))
+	require.NoFileExists(t, filepath.Join(cluster.GetDataDirectory("n0"), "synced"))
+	require.NoDirExists(t, cluster.getSharedMemoryDirectory("n0"))
 }
 
 func TestOneSeedDamagesEachTargetDifferently(t *testing.T) {

@@ -71,7 +71,7 @@ func (c *Cluster) launchProcess(name string) error {
 		return err
 	}
 	defer input.Close()
-	log, err := os.OpenFile(c.LogFile(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	log, err := os.OpenFile(c.GetLogFile(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
@@ -132,10 +132,10 @@ func (c *Cluster) buildCommand(name string) (arguments, environment []string) {
 	if isNode {
 		arguments[1] = "node"
 	}
-	arguments = append(arguments, "--cluster", c.ClusterFile(), "--name", name,
-		"--data-dir", c.DataDirectory(name), "--fault-dir", c.faultDirectory(name))
+	arguments = append(arguments, "--cluster", c.GetClusterFile(), "--name", name,
+		"--data-dir", c.GetDataDirectory(name), "--fault-dir", c.getFaultDirectory(name))
 	if isNode {
-		arguments = append(arguments, "--shared-memory-dir", c.sharedMemoryDirectory(name))
+		arguments = append(arguments, "--shared-memory-dir", c.getSharedMemoryDirectory(name))
 		environment = slices.DeleteFunc(environment, func(variable string) bool { return strings.HasPrefix(variable, "GOMAXPROCS=") })
 		threadCount := max(2, runtime.GOMAXPROCS(0)/len(c.Config.Nodes))
 		if c.isOversubscribedNode(name) {

@@ -81,7 +81,7 @@ func (c *Cluster) writePIDFile(name string, pid int) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(c.pidFile(name), fmt.Appendln(nil, pid, startTime, bootID), 0o644)
+	return os.WriteFile(c.getPIDFile(name), fmt.Appendln(nil, pid, startTime, bootID), 0o644)
 }
 
 // findProcess returns the named process, or nil if it has exited.
@@ -90,7 +90,7 @@ func (c *Cluster) findProcess(name string) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, err := os.ReadFile(c.pidFile(name))
+	text, err := os.ReadFile(c.getPIDFile(name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/sleep"
 )
 
 const exitPollInterval = 200 * time.Millisecond
@@ -26,7 +27,7 @@ func (c *Cluster) Up(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = os.Stat(c.pidFile(c.Config.Metas[0].Name))
+	_, err = os.Stat(c.getPIDFile(c.Config.Metas[0].Name))
 	isRestart := err == nil
 	if isRestart {
 		if err := c.Heal(); err != nil {
@@ -84,10 +85,7 @@ func (c *Cluster) waitUntilServing(parent context.Context, needsRecovery bool) e
 func (c *Cluster) watchForExit(ctx context.Context, cancel context.CancelCauseFunc) error {
 	defer cancel(nil)
 	for ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case <-time.After(exitPollInterval):
-		}
+		_ = sleep.ForDuration(ctx, exitPollInterval) // The loop's condition reads ctx.
 		_, exited, err := c.findProcesses(c.listProcesses())
 		if err != nil {
 			return err
@@ -101,7 +99,7 @@ func (c *Cluster) watchForExit(ctx context.Context, cancel context.CancelCauseFu
 
 func (c *Cluster) formatLogTail(name string) string {
 	const maxByteCount, maxLineCount = 8 << 10, 20
-	log, err := os.Open(c.LogFile(name))
+	log, err := os.Open(c.GetLogFile(name))
 	if err != nil {
 		return err.Error()
 	}
