@@ -75,6 +75,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	if err != nil {
 		return fmt.Errorf("open the shared memory mark: %w", err)
 	}
+	go reserveDescriptors()
 	// Collections are rare while memory is plentiful, and keep the heap near what the settings allow.
 	debug.SetGCPercent(nodeGCPercent)
 	debug.SetMemoryLimit(int64(4*cluster.Settings.MemoryTableSize+cluster.Settings.CacheSize) + baseMemorySize)
