@@ -30,11 +30,14 @@ type budgetState struct {
 
 func (n *Node) tickBudget(now time.Duration) {
 	state := &n.budget
+	// The leader learns of a rebuild only from the next heartbeat.
+	budget := state.assigned
+	budget.Active = budget.Active || n.env.Tables.IsRebuilding()
 	inbound, outbound := n.env.Tables.GetBackgroundBytes()
-	state.rate = state.controller.UpdateRate(now, state.assigned, rebuild.Usage{InboundBytes: inbound, OutboundBytes: outbound})
-	n.env.Tables.SetBudget(state.rate, max(state.assigned.Floor, state.assigned.FixedRate))
+	state.rate = state.controller.UpdateRate(now, budget, rebuild.Usage{InboundBytes: inbound, OutboundBytes: outbound})
+	n.env.Tables.SetBudget(state.rate, max(budget.Floor, budget.FixedRate))
 	n.env.CatchUpWindow = 0
-	if state.assigned.Active && !state.assigned.Paused {
+	if budget.Active && !budget.Paused {
 		n.env.CatchUpWindow = n.env.Tables.GetRequestSize()
 	}
 }

@@ -17,14 +17,14 @@ const (
 	DefaultDeadline      = time.Hour
 	DefaultLatencyFactor = 1.2
 
-	initialRate = 1 << 20
+	initialRate = 4 << 20
 	minRate     = 128 << 10
 	maxRate     = 1 << 40
 	// The rate grows while the node uses limitedShare of it, by at most maxGrowth in one interval.
 	limitedShare, maxGrowth = 0.88, 0.07
 	// The gain is the rate's relative growth per second. It starts at maxGain, falls to minGain with a queue, and
 	// doubles in each gainDoublingTime of growth. The rate thus meets a constant capacity once in about ten seconds.
-	minGain, maxGain = 0.001, 2.5
+	minGain, maxGain = 0.001, 1.5
 	gainDoublingTime = 2 * time.Second
 	// A queue below ceilingShare of the ceiling probably has another cause, so it doubles the gain, up to
 	// recoveryGain. The ceiling falls by ceilingDecay for it, in case the capacity has fallen.
@@ -36,7 +36,7 @@ const (
 	unusedShare = 0.65
 	// After a queue the rate is headroomShare of the throughput during that queue, which is the capacity. One queue
 	// leaves at least minBackoffShare of the rate.
-	headroomShare, minBackoffShare = 0.9, 0.65
+	headroomShare, minBackoffShare = 0.92, 0.65
 	// Below fineGain the rate approaches the capacity so slowly that it is the better estimate. It then falls to
 	// fineBackoffShare, unless the last queue was within repeatTime.
 	fineGain, fineBackoffShare = 0.5, 0.93
@@ -46,6 +46,8 @@ const (
 	minDrainTime = 40 * time.Millisecond
 	// tailDecay is the rate's relative fall per second while the p99 exceeds the budget.
 	tailDecay = 0.02
+	// tailDelay is when the recent p99 no longer covers the first search for the capacity.
+	tailDelay = (recentWindowCount + 1) * windowDuration
 	// The time in which the p99 exceeds the budget counts 1/tailTimeDivisor towards a probe.
 	tailTimeDivisor = 10
 
@@ -180,7 +182,7 @@ func (c *Controller) followLatency(mark usageMark, quartile time.Duration, laten
 	case queueDelay > allowedDelay:
 		c.excessTime += now - c.queueStart.time
 		c.backOff(mark, queueDelay)
-	case now-c.startedAt > recentWindowCount*windowDuration && float64(c.GetP99()) > latencyFactor*float64(baseline.p99):
+	case now-c.startedAt > tailDelay && float64(c.GetP99()) > latencyFactor*float64(baseline.p99):
 		c.excessTime += elapsed / tailTimeDivisor
 		c.rate *= 1 - tailDecay*elapsed.Seconds()
 	default:
@@ -203,7 +205,9 @@ func (c *Controller) backOff(mark usageMark, queueDelay time.Duration) {
 	if c.gain < fineGain && mark.time-c.drainedAt > repeatTime {
 		c.rate *= fineBackoffShare
 	} else {
-		capacity = min(mark.getRateSince(c.queueStart), c.rate)
+		// The usage includes the bytes that are still in the queue.
+		elapsed := mark.time - c.queueStart.time
+		capacity = min(mark.getRateSince(c.queueStart), c.rate) * float64(elapsed) / float64(elapsed+min(queueDelay, elapsed/4))
 		c.rate = max(headroomShare*capacity, minBackoffShare*c.rate)
 	}
 	if capacity >= ceilingShare*c.ceiling {

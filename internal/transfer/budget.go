@@ -71,6 +71,12 @@ func (m *Manager) GetBackgroundBytes() (inbound, outbound int64) {
 	return m.budget.inbound.totalBytes, m.budget.outbound.totalBytes
 }
 
+// IsRebuilding reports whether the node has requested or served rebuild bytes in the last second or two.
+func (m *Manager) IsRebuilding() bool {
+	floorTime := max(m.budget.inbound.floorTime, m.budget.outbound.floorTime)
+	return floorTime != 0 && m.host.Now()-floorTime < maxDebt
+}
+
 // GetRequestSize returns the size of a rebuild request at the present rate.
 func (m *Manager) GetRequestSize() int64 { return m.budget.getRequestSize() }
 
@@ -96,12 +102,6 @@ func (m *Manager) ListCopies() (copies []proto.PartitionBytes) {
 
 func getTransferTime(size, rate int64) time.Duration {
 	return time.Duration(float64(size) / float64(max(rate, 1)) * float64(time.Second))
-}
-
-// isRebuilding reports whether the node has requested or served rebuild bytes within maxDebt.
-func (b *budget) isRebuilding(now time.Duration) bool {
-	floorTime := max(b.inbound.floorTime, b.outbound.floorTime)
-	return floorTime != 0 && now-floorTime < maxDebt
 }
 
 func (b *budget) getBytesIn(duration time.Duration) int64 {

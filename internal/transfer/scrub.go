@@ -213,7 +213,7 @@ func (m *Manager) admitScrubBytes(size int64) bool {
 		return false
 	}
 	rate := int64(throttledScrubRate)
-	if m.budget.isRebuilding(now) {
+	if m.IsRebuilding() {
 		rate = min(rate, max(m.budget.rate/scrubShareDivisor, minScrubRate))
 	}
 	m.scrubTime = max(m.scrubTime, now) + getTransferTime(size, rate)
