@@ -182,7 +182,9 @@ func (s *nodeServer) runSyncs(ctx context.Context, limiter *rate.Limiter) {
 		}
 		for more := true; more; {
 			time.Sleep(limiter.ReserveN(time.Now(), 2).Delay())
-			more = s.syncLog() && s.syncLog()
+			if more = s.syncLog(); more {
+				more = s.syncLog()
+			}
 		}
 	}
 }
