@@ -15,6 +15,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	// The tests build the binary. This import makes a change of its code invalidate their cached result.
+	_ "github.com/pinecrest-freight/salvor/internal/cli"
 )
 
 const (
