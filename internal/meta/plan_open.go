@@ -28,7 +28,9 @@ func (l *Leader) planOpen(record *proto.Record) {
 			healthy = append(healthy, holder)
 		}
 	}
-	wholeIndex := slices.IndexFunc(healthy, func(backup *proto.Copy) bool { return state.findRequest(proto.ChangeWholeCopy, backup) != nil })
+	wholeIndex := slices.IndexFunc(healthy, func(backup *proto.Copy) bool {
+		return state.findRequest(proto.ChangeWholeCopy, backup) != nil
+	})
 	cause, _ := l.findFailure(state, primary)
 	switch {
 	case cause != "":

@@ -65,7 +65,7 @@ func (n *Node) admitRequest(r *replica.Replica, request *proto.Request, isolated
 	case n.clients.pendingBytes > maxPendingBytes:
 		return proto.Response{Status: proto.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: too many pending requests"}
 	case isWrite && limit != 0 && r.GetMemorySize() >= limit && r.HasUnflushedWrites(r.GetLastDecree()):
-		return proto.Response{Status: proto.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: checkpoints lag behind the writes"}
+		return proto.Response{Status: proto.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: its checkpoints lag"}
 	case isWrite && r.GetRole() == proto.RolePrimary && !n.HasSpace():
 		return proto.Response{Status: proto.StatusTryAgain, Detail: "the primary's disk is full"}
 	default:

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -89,6 +90,17 @@ func TestApprovalNamesTheCertificatesOperator(t *testing.T) {
 	_, err := c.openAdminClient("ada").Approve(t.Context(), 0, "token", "bob")
 	require.NoError(t, errors.Join(err, stop()))
 	require.Equal(t, "ada", <-operators)
+}
+
+func TestLeaderLogsChangesWithTheirOperator(t *testing.T) {
+	c := startTestCluster(t, true)
+	require.NoError(t, credentials.Issue(c.Cluster, time.Hour, credentials.Identity{Role: credentials.RoleOperator, Name: "ada"}))
+	_, err := c.openAdminClient("ada").SetRebuild(t.Context(), admin.RebuildChange{Paused: new(true)})
+	require.NoError(t, err)
+	log, err := os.ReadFile(c.logFile.Name())
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(log), "operator command"))
+	require.Regexp(t, `operator command.*`+admin.PathSetRebuild+`.*ada.*paused`, string(log))
 }
 
 func TestGoClientWritesWithTheDefaultCredentialOnly(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/credentials"
@@ -16,6 +17,9 @@ const maxAdminRequestSize = 1 << 20
 
 // errMalformed marks a request that lacks a parameter.
 var errMalformed = errors.New("the request lacks a required parameter")
+
+// auditedPaths lists the commands that the leader logs when they succeed.
+var auditedPaths = []string{admin.PathApprove, admin.PathDecommission, admin.PathSetRebuild, admin.PathRebuildMeta}
 
 // adminOperation starts an operation on the event loop, and calls done once, at once or later.
 type adminOperation[Result any] func(leader *meta.Leader, request *admin.Request, done func(Result, error))
@@ -123,6 +127,10 @@ func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, ope
 				return
 			}
 			operation(leader, &request, func(value Result, err error) {
+				if err == nil && slices.Contains(auditedPaths, path) {
+					parameters, _ := json.Marshal(request) // It was decoded from JSON.
+					s.logger.Info("operator command", "path", path, "request", string(parameters))
+				}
 				result = value
 				finished <- err
 			})

@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -25,10 +27,16 @@ type testCluster struct {
 	t         *testing.T
 	file      string
 	listeners map[string]net.Listener
+	// logFile receives the log of every process.
+	logFile *os.File
 }
 
 func newTestCluster(t *testing.T, usesTLS bool) *testCluster {
 	c := &testCluster{Cluster: config.NewCluster(4), t: t, listeners: map[string]net.Listener{}}
+	var err error
+	c.logFile, err = os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = c.logFile.Close() })
 	c.Settings.LogSize, c.Settings.MemoryTableSize = 16<<20, 4<<20
 	c.AddLoopbackProcesses(1, 3, 3, func(int) int {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -48,7 +56,7 @@ func newTestCluster(t *testing.T, usesTLS bool) *testCluster {
 func (c *testCluster) startProcess(name string, wrapFS func(vfs.FS) vfs.FS) {
 	fileSystem, err := vfs.NewOS(c.t.TempDir())
 	require.NoError(c.t, err)
-	process := Process{Cluster: c.Cluster, Name: name, FS: fileSystem, Logger: slog.New(slog.DiscardHandler)}
+	process := Process{Cluster: c.Cluster, Name: name, FS: fileSystem, Logger: slog.New(slog.NewTextHandler(c.logFile, nil))}
 	if wrapFS != nil {
 		process.FS = wrapFS(fileSystem)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"runtime/debug"
 	"time"
@@ -37,6 +38,7 @@ type metaServer struct {
 	exitSignal
 	cluster *config.Cluster
 	name    string
+	logger  *slog.Logger
 
 	loop    eventLoop
 	member  *consensus.Member
@@ -55,7 +57,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	cluster, endpoint := options.Cluster, options.newEndpoint()
 	debug.SetGCPercent(metaGCPercent)
 	s := &metaServer{
-		systemClock: systemClock{time.Now()}, cluster: cluster, name: options.Name, exitSignal: make(exitSignal, 1),
+		systemClock: systemClock{time.Now()}, cluster: cluster, name: options.Name, logger: options.Logger, exitSignal: make(exitSignal, 1),
 		nodeConns: make(map[*transport.Conn]struct{}), nodes: make(map[proto.NodeID]*transport.Conn),
 		subscribers: make(map[*transport.Conn]bool),
 	}
