@@ -110,11 +110,9 @@ func (m Model) Run() (ModelResult, error) {
 		}
 		m.updateRates(nodes, demand, elapsed, spare, random)
 		if elapsed >= 0 {
-			order := random.Perm(len(nodes))
-			if transferCopies(nodes, order, true) {
+			if transferInterval(nodes, float64(m.FixedRate) <= spare, random) {
 				result.TwoCopiesSeconds = (elapsed + modelControlTime).Seconds()
 			}
-			transferCopies(nodes, order, false)
 		}
 	}
 	return result, errors.New("the modelled rebuild does not finish within 24 hours")
@@ -200,13 +198,28 @@ func (m Model) updateRates(nodes []modelNode, demand Demand, elapsed time.Durati
 	}
 }
 
-// transferCopies lets each target, in order, pull its second copies or its others from all their sources. It
-// reports whether one finished.
-func transferCopies(nodes []modelNode, order []int, isSecond bool) (hasFinished bool) {
+// transferInterval moves the bytes of one interval, and reports whether a second copy finished. Second copies overtake
+// only in the budgets' queues. Without a budget below the bandwidth, requests queue on the links, which all copies share.
+func transferInterval(nodes []modelNode, isPaced bool, random *rand.Rand) bool {
+	order, selectAll := random.Perm(len(nodes)), func(*modelCopy) bool { return true }
+	if isPaced {
+		hasFinished := transferCopies(nodes, order, func(pending *modelCopy) bool { return pending.isSecond })
+		return transferCopies(nodes, order, selectAll) || hasFinished
+	}
+	for index := range nodes {
+		copies := nodes[index].copies
+		random.Shuffle(len(copies), func(a, b int) { copies[a], copies[b] = copies[b], copies[a] })
+	}
+	return transferCopies(nodes, order, selectAll)
+}
+
+// transferCopies lets each target, in order, pull its selected copies from all their sources. It reports whether a
+// second copy finished.
+func transferCopies(nodes []modelNode, order []int, isSelected func(*modelCopy) bool) (hasFinished bool) {
 	for _, index := range order {
 		target := &nodes[index]
 		target.copies = slices.DeleteFunc(target.copies, func(pending *modelCopy) bool {
-			if pending.isSecond != isSecond || target.inbound.used >= target.inbound.allowance {
+			if !isSelected(pending) || target.inbound.used >= target.inbound.allowance {
 				return false
 			}
 			for position, id := range *pending.sources {
@@ -218,7 +231,7 @@ func transferCopies(nodes []modelNode, order []int, isSecond bool) (hasFinished 
 				target.inbound.used += size
 			}
 			if pending.remaining < 1 {
-				*pending.sources, hasFinished = append(*pending.sources, proto.NodeID(index)), true
+				*pending.sources, hasFinished = append(*pending.sources, proto.NodeID(index)), hasFinished || pending.isSecond
 			}
 			return pending.remaining < 1
 		})
