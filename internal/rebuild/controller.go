@@ -32,6 +32,9 @@ const (
 
 	// minQueueDelay is the least rise of the lower quartile that counts as a queue.
 	minQueueDelay = 200 * time.Microsecond
+	// Nor does a rise of up to jitterFactor times those without a rebuild, which widens the allowed queue by at most
+	// maxJitterWidening.
+	jitterFactor, maxJitterWidening = 1.25, 3
 	// While the node uses less than unusedShare of its rate, a queue counts only once it has lasted for repeatTime.
 	unusedShare = 0.65
 	// After a queue the rate is headroomShare of the throughput during that queue, which is the capacity. One queue
@@ -51,8 +54,9 @@ const (
 	// The time in which the p99 exceeds the budget counts 1/tailTimeDivisor towards a probe.
 	tailTimeDivisor = 10
 
-	// When probeDelay of backing off has not helped, the node stops copying for one window, at most once in each
-	// probeInterval. That shows the latency without its rebuild under the present load, for probeLifetime.
+	// When probeDelay of backing off has not helped, or the rate has been at the floor for probeInterval, the node stops
+	// copying for one window, at most once in each probeInterval. That shows the latency without its rebuild under the
+	// present load, for probeLifetime.
 	probeDelay, probeInterval, probeLifetime = time.Second, 10 * time.Second, time.Minute
 	// A probe's window starts after probeSettleTime. maxProbeDuration ends one that lacks samples.
 	probeSettleTime, maxProbeDuration = 150 * time.Millisecond, 3 * time.Second
@@ -89,7 +93,9 @@ type Controller struct {
 	// at which it was last 0.
 	excessTime       time.Duration
 	rateBeforeExcess float64
-	isInConflict     bool
+	// aboveFloorAt is when the rate was last clearly above the floor.
+	aboveFloorAt time.Duration
+	isInConflict bool
 
 	// probed is the result of the probe that started at probedAt.
 	probed    latencySummary
@@ -114,7 +120,8 @@ func (c *Controller) UpdateRate(now time.Duration, budget proto.Budget, usage Us
 	mark := usageMark{usage, now}
 	quartile, window := c.latency.endInterval(now, !budget.Active || budget.Paused)
 	if !budget.Active || budget.Paused || budget.FixedRate > 0 || c.rate == 0 {
-		*c = Controller{latency: c.latency, rate: initialRate, gain: maxGain, startedAt: now, probedAt: now - probeInterval, updated: mark}
+		*c = Controller{latency: c.latency, rate: initialRate, gain: maxGain, updated: mark}
+		c.startedAt, c.aboveFloorAt, c.probedAt = now, now, now-probeInterval
 	}
 	switch {
 	case budget.Paused:
@@ -138,6 +145,9 @@ func (c *Controller) UpdateRate(now time.Duration, budget proto.Budget, usage Us
 	}
 	floor := float64(max(budget.Floor, minRate))
 	c.isInConflict = c.excessTime >= probeDelay && c.rate <= floor*(1+maxGrowth) && budget.Floor > minRate
+	if c.rate > floor*(1+maxGrowth) {
+		c.aboveFloorAt = now
+	}
 	c.rate = min(max(c.rate, floor), maxRate)
 	switch {
 	case c.isProbing:
@@ -159,8 +169,9 @@ func (c *Controller) followLatency(mark usageMark, quartile time.Duration, laten
 	// Other nodes copy during a probe, so its p99 must not widen the allowed queue.
 	allowedDelay := max(time.Duration((latencyFactor-1)*float64(cmp.Or(baseline.p99, c.probed.p99))), minQueueDelay)
 	if now-c.probedAt < probeLifetime {
-		baseline = latencySummary{max(baseline.quartile, c.probed.quartile), max(baseline.p99, c.probed.p99)}
+		baseline = latencySummary{max(baseline.quartile, c.probed.quartile), max(baseline.p99, c.probed.p99), max(baseline.jitter, c.probed.jitter)}
 	}
+	allowedDelay = min(max(allowedDelay, time.Duration(jitterFactor*float64(baseline.jitter))), maxJitterWidening*allowedDelay)
 	if c.excessTime == 0 {
 		c.rateBeforeExcess = c.rate
 	}
@@ -193,7 +204,7 @@ func (c *Controller) followLatency(mark usageMark, quartile time.Duration, laten
 		}
 	}
 	c.excessTime = min(c.excessTime, 2*probeDelay)
-	if c.excessTime >= probeDelay && now-c.probedAt >= probeInterval {
+	if (c.excessTime >= probeDelay || now-c.aboveFloorAt >= probeInterval) && now-c.probedAt >= probeInterval {
 		c.isProbing, c.probedAt = true, now
 		c.latency.restartWindow(now + probeSettleTime)
 	}

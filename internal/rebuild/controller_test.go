@@ -107,3 +107,13 @@ func TestControllerIgnoresLatencyThatItDoesNotCause(t *testing.T) {
 	link := (&testLink{floor: 1e6, getOtherDelay: func(time.Duration) time.Duration { return 2 * testLatency }}).run()
 	require.Greater(t, link.getMeanRate(30*time.Second, testDuration), 0.8*testCapacity)
 }
+
+func TestControllerLeavesTheFloorDespiteJitterThatItDoesNotCause(t *testing.T) {
+	link := (&testLink{floor: 10e6, getOtherDelay: func(elapsed time.Duration) time.Duration {
+		if elapsed%(700*time.Millisecond) < 50*time.Millisecond {
+			return testLatency / 3
+		}
+		return 0
+	}}).run()
+	require.Greater(t, link.getMeanRate(30*time.Second, testDuration), 0.8*testCapacity)
+}

@@ -20,14 +20,17 @@ const (
 )
 
 // latencySummary is the lower quartile and the p99 of some writes.
-type latencySummary struct{ quartile, p99 time.Duration }
+// jitter is the highest rise of that quartile in two consecutive intervals.
+type latencySummary struct{ quartile, p99, jitter time.Duration }
 
 // latencyMonitor summarizes the latency of the live writes in which a node takes part.
 type latencyMonitor struct {
 	interval, window                   []time.Duration
 	intervalStart, windowStart, idleAt time.Duration
-	recentP99s                         []time.Duration
-	baselineQuartiles, baselineP99s    []time.Duration
+	recentP99s, baselineJitters        []time.Duration
+	// lastQuartile is that of the last interval. peakQuartile is the window's highest of two consecutive ones.
+	lastQuartile, peakQuartile      time.Duration
+	baselineQuartiles, baselineP99s []time.Duration
 	// recentP99 is the median of recentP99s, or 0 while they are too few. baseline summarizes the windows without a rebuild.
 	recentP99 time.Duration
 	baseline  latencySummary
@@ -50,7 +53,7 @@ func (m *latencyMonitor) isIntervalComplete(now time.Duration) bool {
 
 // restartWindow begins a window that excludes the intervals that end by start.
 func (m *latencyMonitor) restartWindow(start time.Duration) {
-	m.window, m.windowStart = m.window[:0], start
+	m.window, m.windowStart, m.peakQuartile = m.window[:0], start, 0
 }
 
 func (m *latencyMonitor) clearRecentP99() { m.recentP99s, m.recentP99 = m.recentP99s[:0], 0 }
@@ -67,12 +70,14 @@ func (m *latencyMonitor) endInterval(now time.Duration, isBaseline bool) (quarti
 	slices.Sort(m.interval)
 	quartile = m.interval[len(m.interval)/4]
 	if now > m.windowStart {
-		m.window = append(m.window, m.interval...)
+		m.window, m.peakQuartile = append(m.window, m.interval...), max(m.peakQuartile, min(quartile, m.lastQuartile))
 	}
+	m.lastQuartile = quartile
 	m.interval, m.intervalStart, m.idleAt = m.interval[:0], now, now+idleTimeout
 	if now-m.windowStart >= windowDuration && len(m.window) >= minWindowSampleCount {
 		slices.Sort(m.window)
-		window = latencySummary{m.window[len(m.window)/4], m.window[len(m.window)*99/100]}
+		window = latencySummary{quartile: m.window[len(m.window)/4], p99: m.window[len(m.window)*99/100]}
+		window.jitter = m.peakQuartile - window.quartile
 		m.recentQuartile, m.recentP99s = window.quartile, appendBounded(m.recentP99s, window.p99, recentWindowCount)
 		if len(m.recentP99s) == recentWindowCount {
 			m.recentP99 = getQuantile(m.recentP99s, 0.5)
@@ -80,8 +85,9 @@ func (m *latencyMonitor) endInterval(now time.Duration, isBaseline bool) (quarti
 		if isBaseline {
 			m.baselineP99s = appendBounded(m.baselineP99s, window.p99, baselineWindowCount)
 			m.baselineQuartiles = appendBounded(m.baselineQuartiles, window.quartile, baselineWindowCount)
+			m.baselineJitters = appendBounded(m.baselineJitters, window.jitter, baselineWindowCount)
 			// Most of a tail's samples lie in its worse windows.
-			m.baseline = latencySummary{getQuantile(m.baselineQuartiles, 0.5), getQuantile(m.baselineP99s, 0.75)}
+			m.baseline = latencySummary{getQuantile(m.baselineQuartiles, 0.5), getQuantile(m.baselineP99s, 0.75), getQuantile(m.baselineJitters, 0.5)}
 		}
 		m.restartWindow(now)
 	}
