@@ -74,10 +74,16 @@ func (c *connection) readReply() (reply, error) {
 }
 
 // encodeValue pads a unique identifier, so that tables have many blocks and a mixed or truncated value is detected.
-func encodeValue(identifier string) string { return strings.Repeat(identifier+"\x00\r\n", 16) }
+func encodeValue(key, identifier string) string {
+	repeatCount := 16
+	if strings.HasPrefix(key, overloadKeyPrefix) {
+		repeatCount = 1024
+	}
+	return strings.Repeat(identifier+"\x00\r\n", repeatCount)
+}
 
-func decodeValue(value string) string {
-	if identifier, _, _ := strings.Cut(value, "\x00"); encodeValue(identifier) == value {
+func decodeValue(key, value string) string {
+	if identifier, _, _ := strings.Cut(value, "\x00"); encodeValue(key, identifier) == value {
 		return identifier
 	} else if value == "" {
 		return ""
@@ -87,7 +93,7 @@ func decodeValue(value string) string {
 
 func encodeCommand(op operation) []string {
 	if op.Command == "PUT" || op.Command == "SET" {
-		return []string{op.Command, op.Key, encodeValue(op.Value)}
+		return []string{op.Command, op.Key, encodeValue(op.Key, op.Value)}
 	}
 	return []string{op.Command, op.Key}
 }
@@ -103,9 +109,9 @@ func applyReply(op *operation, result reply, err error) {
 	case result.Type == '-':
 		op.Outcome, op.Error = refused, result.Text
 	case op.Command == "GET" && result.Type == '$':
-		op.Value = decodeValue(result.Text)
+		op.Value = decodeValue(op.Key, result.Text)
 	case op.Command == "MGET" && len(result.Elements) == 1:
-		op.Value = decodeValue(result.Elements[0].Text)
+		op.Value = decodeValue(op.Key, result.Elements[0].Text)
 	case op.Command == "PUT" && len(result.Elements) == 3:
 		op.Receipt = &receipt{}
 		text := result.Elements[0].Text + " " + result.Elements[1].Text + " " + result.Elements[2].Text

@@ -21,23 +21,26 @@ import (
 const (
 	nodeCount        = 8
 	rackCount        = 4
-	partitionCount   = 24
+	partitionCount   = 24 // The default, and the most partitions whose seals are recorded.
 	isolationTimeout = 6 * time.Second
 	conditionTimeout = 60 * time.Second
 )
 
 // cluster drives one local cluster through the salvor binary.
 type cluster struct {
-	t          *testing.T
-	binary     string
-	directory  string
-	mode       string
-	random     *rand.Rand
-	nodes      []string
-	addresses  map[string]string
-	generation int
-	transcript bytes.Buffer
-	stopLoad   func()
+	t                     *testing.T
+	binary, currentBinary string // They differ only before an upgrade.
+	directory             string
+	mode                  string
+	random                *rand.Rand
+	nodes                 []string
+	addresses             map[string]string
+	generation            int
+	transcript            bytes.Buffer
+	stopLoad              func()
+	keyCount              int
+	// uniqueKeys were each written once, whatever the outcome. Every restoreService reads them.
+	uniqueKeys []string
 
 	pipelineCount atomic.Int64
 	mutex         sync.Mutex // Guards record.Operations while the load runs.
@@ -47,22 +50,23 @@ type cluster struct {
 type statusOutput struct {
 	Leader string
 	Nodes  []struct {
-		Name          string
-		ClientAddress string `json:"client_address"`
+		Name            string
+		ClientAddress   string `json:"client_address"`
+		Alive, Draining bool
 	}
 	Partitions map[string]int
 	Alarms     []any
 }
 
 type partitionOutput struct {
-	ID              uint64
-	State, Primary  string
-	Replicas        []string
-	Verdict, Reason string
-	RecoveryPoint   *position `json:"recovery_point"`
-	WaitingFor      []string  `json:"waiting_for"`
-	Loss            *lossReport
-	Survivors       []struct{ Node string }
+	ID               uint64
+	State, Primary   string
+	Replicas, Copies []string
+	Verdict, Reason  string
+	RecoveryPoint    *position `json:"recovery_point"`
+	WaitingFor       []string  `json:"waiting_for"`
+	Loss             *lossReport
+	Survivors        []struct{ Node string }
 }
 
 func (c *cluster) getTime() time.Duration { return time.Since(c.record.Start) }
@@ -156,11 +160,14 @@ func (c *cluster) restoreService() {
 	c.runLocal("heal")
 	c.runLocal("start all")
 	c.waitUntilHealthy()
-	var probeKeys []string
-	for partition := range uint64(partitionCount) {
-		probeKeys = append(probeKeys, c.getKeys(partition)[0])
+	probeKeys := make([]string, c.record.PartitionCount)
+	for _, key := range slices.Backward(c.getKeys()) {
+		probeKeys[c.record.getPartition(key)] = key
 	}
-	c.requireSuccess("GET", c.getKeys(), c.nodes...)
+	require.NotContains(c.t, probeKeys, "", "a partition has none of the %d keys", c.keyCount)
+	for keys := range slices.Chunk(append(c.getKeys(), c.uniqueKeys...), keyCount) {
+		c.requireSuccess("GET", keys, c.nodes...)
+	}
 	for _, node := range c.nodes { // Every node must route to every partition.
 		c.requireSuccess("PUT", probeKeys, node)
 	}
@@ -175,7 +182,7 @@ func (c *cluster) waitUntilHealthy() {
 			c.runCommand(nil, "recover", "--wait", "5s")
 		}
 		status := c.getStatus()
-		return status.Partitions["healthy"] == partitionCount, fmt.Sprint(status.Partitions, status.Alarms)
+		return status.Partitions["healthy"] == int(c.record.PartitionCount), fmt.Sprint(status.Partitions, status.Alarms)
 	})
 }
 

@@ -5,5 +5,6 @@
 //
 // Every scenario runs once in each recovery mode, on a fresh local cluster under load, and passes repeat until
 // -duration has elapsed. A failed scenario leaves its record and process logs under -output-directory. Without
-// -duration only the unit tests of the checker run. journal/promise-check.md maps promises to checks.
+// -duration only the unit tests of the checker run. The upgrade scenarios also need -previous-binary.
+// journal/promise-check.md maps promises to checks.
 package promises

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	keyCount           = 3000
+	keyCount           = 3000 // The default of cluster.keyCount.
 	deletableKeyCount  = 300
 	connectionsPerNode = 10
 	replyTimeout       = 8 * time.Second
@@ -79,7 +79,7 @@ func (c *cluster) requireSuccess(command string, keys []string, nodes ...string)
 
 // getKeys returns the never-deleted keys of the partitions, or all of them without an argument.
 func (c *cluster) getKeys(partitions ...uint64) (keys []string) {
-	for index := range keyCount {
+	for index := range c.keyCount {
 		if len(partitions) == 0 || slices.Contains(partitions, c.record.getPartition(formatKey(index))) {
 			keys = append(keys, formatKey(index))
 		}
@@ -102,7 +102,7 @@ func (c *cluster) startLoad(receiptsOnly bool) (stopLoad func()) {
 }
 
 func (c *cluster) runWorker(ctx context.Context, node string, random *rand.Rand, receiptsOnly bool) {
-	zipf := rand.NewZipf(random, 1.1, 1, keyCount-1)
+	zipf := rand.NewZipf(random, 1.1, 1, uint64(c.keyCount-1))
 	// A short timeout keeps new requests arriving at a node that is paused or blocked.
 	timeout := []time.Duration{time.Second, replyTimeout}[random.IntN(2)]
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {

@@ -14,6 +14,9 @@ func runRollingRestart(c *cluster) {
 	for _, index := range c.random.Perm(nodeCount) {
 		node := c.nodes[index]
 		c.requireExitCode(0, nil, "drain", node, "--wait", "1m")
+		for _, listed := range c.getStatus().Nodes {
+			assert.Equal(c.t, listed.Name == node, listed.Draining, "draining flag of %s during the drain of %s", listed.Name, node)
+		}
 		stopTime := c.getTime()
 		c.runLocal(c.chooseOne("stop", "kill"), node)
 		c.runLoadFor(100, 600)
@@ -29,6 +32,22 @@ func runRollingRestart(c *cluster) {
 		return op.Call > start && op.Outcome != succeeded && !overlapsOutage
 	})
 	assert.Empty(c.t, failures[:min(len(failures), 4)], "of %d failures outside the outage of the client's node", len(failures))
+}
+
+// newUpgrade returns a scenario that ends all processes of the previous binary with localCommand, when they have
+// tables and logs, and continues with the current binary.
+func newUpgrade(localCommand string) func(*cluster) {
+	return func(c *cluster) {
+		c.runLocal("kill", c.chooseNode())
+		c.runLoadFor(1000, 1500)
+		c.restoreService()
+		c.requireExitCode(0, nil, "checkpoint")
+		c.runLoadFor(1000, 1500)
+		c.runLocal(localCommand, "all")
+		c.binary = c.currentBinary
+		c.restoreService()
+		c.requireExitCode(0, nil, "scrub", "--wait", "1m")
+	}
 }
 
 // runPacedDecommission decommissions a node, and interrupts the paced rebuild with a power cut. Afterwards, the

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -22,6 +23,7 @@ var (
 	seed            = flag.Uint64("seed", 0, "seed of the faults and the load; 0 selects a random seed")
 	outputDirectory = flag.String("output-directory",
 		filepath.Join(os.TempDir(), "promise-findings"), "receives the evidence of failed scenarios")
+	previousBinary = flag.String("previous-binary", "", "absolute path of an earlier salvor binary; empty skips the upgrade scenarios")
 )
 
 type scenario struct {
@@ -30,6 +32,10 @@ type scenario struct {
 	receiptsOnly bool
 	// replacesCopies shortens the replacement delays, so that copies move during the faults.
 	replacesCopies bool
+	// partitionCount is 0 for the default.
+	partitionCount int
+	// isUpgrade creates the cluster with -previous-binary.
+	isUpgrade bool
 }
 
 var scenarios = []scenario{
@@ -57,6 +63,10 @@ var scenarios = []scenario{
 	{name: "unreadable_quarantine", run: runUnreadableQuarantine, receiptsOnly: true},
 	{name: "rolling_restart", run: runRollingRestart},
 	{name: "paced_decommission", run: runPacedDecommission},
+	{name: "mass_recovery", run: runMassRecovery, partitionCount: 1200},
+	{name: "overload", run: runOverload},
+	{name: "upgrade_after_stop", run: newUpgrade("stop"), isUpgrade: true},
+	{name: "upgrade_after_power_cut", run: newUpgrade("power-cut --torn"), isUpgrade: true},
 }
 
 func TestPromises(t *testing.T) {
@@ -78,7 +88,7 @@ func TestPromises(t *testing.T) {
 				for index, current := range scenarios {
 					t.Run(current.name, func(t *testing.T) {
 						random := rand.New(rand.NewPCG(*seed, uint64(pass<<16|index<<1|modeIndex)))
-						runScenario(&cluster{t: t, binary: binary, mode: mode, random: random}, current)
+						runScenario(&cluster{t: t, binary: binary, currentBinary: binary, mode: mode, random: random}, current)
 					})
 				}
 			}
@@ -87,14 +97,20 @@ func TestPromises(t *testing.T) {
 }
 
 func runScenario(c *cluster, current scenario) {
+	if current.isUpgrade {
+		if c.binary = *previousBinary; c.binary == "" {
+			c.t.Skip("the upgrade scenarios need -previous-binary")
+		}
+	}
 	c.directory = filepath.Join(c.t.TempDir(), "cluster")
-	c.record = record{Start: time.Now(), PartitionCount: partitionCount}
+	c.record = record{Start: time.Now(), PartitionCount: uint64(cmp.Or(current.partitionCount, partitionCount))}
+	c.keyCount = max(keyCount, 12*current.partitionCount)
 	settings := fmt.Sprint("--set memory_table_size=512KiB --set isolation_timeout=", isolationTimeout)
 	if current.replacesCopies {
 		settings += " --set replace_lone_after=500ms --set replace_after=1s"
 	}
 	c.runLocal(fmt.Sprintf("up --nodes %d --racks %d --partitions %d --recovery %s",
-		nodeCount, rackCount, partitionCount, c.mode), settings)
+		nodeCount, rackCount, c.record.PartitionCount, c.mode), settings)
 	c.stopLoad = func() {}
 	defer finishScenario(c, current.name)
 	c.addresses = map[string]string{}
@@ -113,7 +129,7 @@ func runScenario(c *cluster, current scenario) {
 	c.restoreService()
 }
 
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: ).*`)
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
 
 // finishScenario checks the record, also after a failed step, and keeps the evidence of any failure.
 func finishScenario(c *cluster, name string) {
