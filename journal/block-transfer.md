@@ -46,3 +46,17 @@ without sockets. The machine was a shared 32-core VM with a load average of abou
 
 The first row was a fault of the benchmark: 65% of its CPU time was in `pwrite`, and it was as slow on tmpfs
 (758). The transfer code is the same in both rows.
+
+
+## Between two processes
+
+`bench/transfer.sh 3`, with the fault layer, on eight cores of a shared machine and tmpfs. Single runs. The goal is 1.25 GB/s.
+
+| Version | GB/s | With TLS | Profile |
+| --- | --- | --- | --- |
+| Before, by another method (`rebuild-controller.md`) | 0.5 to 0.6 | | A new buffer for each reply, at both ends |
+| Pooled buffers, and frames read straight into them | 1.01, 0.82 | 0.60, 0.56 | One goroutine encrypts and writes. Its queue outgrows the send buffer pool. All requests are for one file, whose writes are serial |
+| Four connections for large replies, and four requests for each file before the next | 1.79 | 1.24 | System calls are about half, and AES a quarter of the source with TLS |
+
+The last two changes were not measured apart. Only rebuild replies above 256 KiB are striped: four connections would give a
+checkpoint four shares of a slow link against live writes. `docs/rebuild.md` has the repeated runs.

@@ -35,3 +35,22 @@ and healthy after 208 s; 12.7 GB moved. The history passed, and a scrub of 12.3 
 The controller stayed near its floor: about 75 MB/s in all, a fifth of the links. The median of the per-second write
 p99 was 32 ms paused, 54 ms until the second failure and 36 ms after it. `rebuild model` predicts 43 s for the first
 failure alone. The deadline held; the latency budget, the use of spare bandwidth and the model did not.
+
+
+## Rebuild, 40 nodes, the second controller (TLS on)
+
+Two-core nodes in eight racks, links capped at 100 Mbit/s, 38 GB of tables, 8,000 operations/s, deadline 4 min. Every
+history passed. The p99 is the median of the per-second values.
+
+| Version | Lost | Missing and moved | Seconds | p99 in ms, paused and rebuilding | Limiting node | Modelled |
+| --- | --- | --- | --- | --- | --- | --- |
+| 02ec7ae | 5 of 40 | 4.7 and 4.7 GB | 40 | 23.0 and 28.8 | 5.9 MB/s | 17 s |
+| Before the jitter rule | 10 of 35, and one after 45 s | 10.9 and 12.3 GB | 186 | 18.9 and 30.8 | 3.6 MB/s | |
+| With the jitter rule (e420841) | 10 of 40, and one after 45 s | 9.4 and 10.6 GB | 105 | 17.6 and 26.9 | 5.6 MB/s | 36 s for the first failure |
+
+In the second run the last nodes copied at about their floor for 40 s in an almost idle cluster. The probable cause was that
+jitter counted as queues, each of which reset the gain. The threshold now follows the jitter without a rebuild, and 10 s at the
+floor starts a probe. The third run also had more surviving nodes, so it does not isolate that change.
+
+The median write rose from 7 to 12 ms in all three, with links at most half full. The tunnels' CPU cost for each byte is the
+likely reason, and the model has no such mechanism. The latency budget, the use of spare bandwidth and the model still miss.
