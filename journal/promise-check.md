@@ -4,7 +4,8 @@ The drills and the simulation share code and assumptions with the product. `test
 written from the documents, and uses only the `salvor` binary, its own RESP client and Porcupine.
 
 ```sh
-go test ./test/promises -duration 1s -timeout 30m -v    # one pass: about 5 minutes if nothing fails
+go test ./test/promises -duration 1s -timeout 30m -v    # one pass: about 7 minutes if nothing fails
+go test ./test/promises -duration 1s -run 'TestPromises/./upgrade' -previous-binary "$PWD/salvor-old" -v
 go test ./test/promises -duration 2m -run 'TestPromises/auto/lost_blocks' -seed 7 -v
 ```
 
@@ -32,16 +33,19 @@ go test ./test/promises -duration 2m -run 'TestPromises/auto/lost_blocks' -seed 
 | `SCAN` | On the idle cluster it returns exactly the keys that `GET` finds |
 | `--json`, state names | Each command prints one JSON document, and the states follow the faults |
 | Unreadable quarantine item | `scrub` exits with 3 and names it, and with 0 after its file is removed |
-| `drain` | In a rolling restart of all nodes, only requests through the stopped node fail |
+| `drain` | In a rolling restart of all nodes, only requests through the stopped node fail. `status` names exactly the draining node |
 | `decommission` | Not every partition is healthy while the node is a replica. A rebuild at 20 kB/s survives a power cut, and the node's disk is then wiped without a loss |
+| Mass recovery | 7 of 8 nodes lose power with 1,200 partitions, three times. A node, the leader or both fail in a different stage of each recovery. Every third copy returns without an approval, and a last power cut falls among the handoffs |
+| Overload | A node is paused, and one is killed or loses power, while the nodes refuse for an overload. Each large write has its own key, which is read back whatever its outcome |
+| Upgrade | The data of an earlier binary reads whole and scrubs clean, after a stop and after a power cut |
 
 Not checked: P7, `ok-to-stop`, the rebuild's rate and deadline, TLS, the Go client, `--trust-fsync`, `--restored`, clock
 jumps, and the memory and connection limits of RESP.
 
 ## Method
 
-Each of 24 scenarios runs in auto and in manual mode, on a fresh cluster of 8 nodes, 4 racks and 24 partitions, with a
-6 s isolation timeout and a 512 KiB memory table. Ten connections per node send pipelines of one to five commands on
+Each of 28 scenarios runs in auto and in manual mode, on a fresh cluster of 8 nodes, 4 racks and 24 partitions
+(1,200 in `mass_recovery`), with a 6 s isolation timeout and a 512 KiB memory table. Ten connections per node send pipelines of one to five commands on
 Zipf-distributed keys, at most about 3,400 operations per second in all. The load is closed-loop; half of the
 connections time out after 1 s, so that requests keep arriving at a blocked node. The seed selects the faults, but not
 their timing.
@@ -105,3 +109,43 @@ Review of earlier corrections:
 The decommission defect is fixed, and `paced_decommission` passes. The second check's change to the checker
 (`followsRetainedWrite`) was reviewed independently of its author. One pass of all 24 scenarios on commit 6592d77 ran
 48 clusters and recorded 1,788,820 operations and 163 approvals, without a violation.
+
+## Fourth check
+
+The changes since commit 4bb1eab were reviewed independently of their authors: paired log syncs, messages encoded off
+the leader's loop, 16 Raft entries in flight, batched handoffs, deferred third copies, slower probes, the client's
+window, and the rebuild's pacing and buffer pool. The review found no defect in the code, and one outdated sentence on
+handoffs in `docs/architecture.md`. No drill or fault test became weaker.
+
+No scenario had enough partitions for the deferral, or enough load for the window, so `mass_recovery`, `overload` and
+two upgrade scenarios were added. The first two fail when the product is changed:
+
+| Change to the product | Result |
+| --- | --- |
+| The router reports a write that ends in flight as `TRYAGAIN` | `overload` finds 47 and 154 `refused_write_applied` in its two modes |
+| The leader never plans a deferred partition again | `mass_recovery` ends with 777 degraded partitions. `overlapping_crashes` passes |
+
+One pass of all 28 scenarios on commit af29243, with seed 78805929 and 4bb1eab as the previous binary, ran 56 clusters
+and recorded 2,790,247 operations: 2,637,956 successes, 119,480 refusals, 1,595 `UNKNOWN` and 31,216 without a reply. It
+covered 154 approvals, 8,765 observations of seals, and 1,869 operations in intervals that forbid success. It found no
+violation.
+
+Further runs on the same code, all without a violation:
+
+| Run | Size |
+| --- | --- |
+| `mass_recovery`, `overload` and `paced_decommission` with `GOFLAGS=-race GORACE=atexit_sleep_ms=0` | Auto mode; no data race in any log |
+| `mass_recovery` on 2 cores, both modes at once | 346 s |
+| An upgrade from 4bb1eab with a Raft snapshot, which the scenarios are too small to write; by `salvor check` | 24,000 partitions, a 21 MB snapshot, after a stop and after a power cut |
+| The Go client in an overload with a power cut of one node; by `salvor check` | 93,536 `TRYAGAIN`, 33,516 acknowledged writes |
+
+Two runs did not pass, neither because of the product:
+
+- The first `mass_recovery` required 33 primaries to change after the last recovery. On 2 cores, all but 15 handoffs had
+  finished before it began to count, and those 15 followed. It now requires 33 more partitions with their preferred
+  primary, or all of them, and passes with the same seed.
+- The first run with the race detector exceeded the 10 minute timeout of `go test`. Such a binary sleeps for 1 s at
+  exit, and the check runs hundreds of commands.
+
+Not explained: in the run on 2 cores that failed, nodes with 450 replicas and 40 ms of disk latency took 26 s from their
+start to their registration.
