@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: bench/scale.sh NODES PARTITIONS
+# Usage: bench/scale.sh NODES PARTITIONS [flags of `salvor local up`]
 # Prints what an idle cluster costs, the time and memory of `status` and `diagnose` with every partition dead,
 # and what the metadata leader spends on the recovery from a power cut of five racks in eight. Needs GNU time.
 source "$(dirname "$0")/cluster.sh"
@@ -20,7 +20,7 @@ recover_racks() {
 	wait_until_healthy "$partition_count"
 }
 
-run_local up --nodes "$node_count" --racks 8 --partitions "$partition_count"
+run_local up --nodes "$node_count" --racks 8 --partitions "$partition_count" "${@:3}"
 sleep 5
 node_cpu=$(get_cpu_seconds 'n[0-9]+') start=$(get_time)
 measure_leader idle sleep "$idle_seconds"

@@ -75,3 +75,7 @@ opening, took the p99 in waves (tmpfs, TLS, alternately) from 1.52, 1.24, 1.35 a
 Lowering the machine's sync budget from 12,000 a second to 8,000 (2.86, 2.39 s against 1.86, 1.70) or 6,000 (in
 waves 2.70, 2.91, 4.09 against 3.16, 2.49, 3.28) did not help. What remains is the Raft commit: its log grows, so each
 sync also commits the file system's journal, and waits 100 to 400 ms behind 400 nodes' syncs. A preallocated Raft log is untried.
+
+All of it, alternately on 32 idle cores, with TLS: 4bb1eab took 2.86, 3.77 and 3.12 s, and e12191d 2.22, 1.96 and 1.88 s.
+In waves without TLS the p99 went from 1.42, 2.24 and 1.54 s to 1.34, 2.17 and 0.89 s, which is within the range. The
+seed that had failed at 1,000 nodes passes with the scenario unchanged.

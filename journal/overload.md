@@ -24,3 +24,13 @@ client below the peak and 31% above), and a write waits 0.5 ms for others while 
 **What ends the peak.** The disk: at 494,000 writes/s it was 97% busy, writing 1.36 GB/s, 2,877 B for each write, with
 a third of the cores idle. About 1,300 B of that is the three logs, and the rest is tables and side files. On tmpfs
 the same 24 cores served 667,000 writes/s.
+
+Alternately on 32 idle cores, without the fault layer:
+
+| Goodput/s | 4bb1eab | af29243 |
+| --- | --- | --- |
+| 700,000 offered for 16 s | 414,000, 388,000, 439,000 | 647,000, 593,000, 697,000 |
+| 900,000 offered for 8 s | 522,000, 395,000, 404,000 | 551,000, 528,000, 580,000 |
+| 900,000 offered, 12 nodes on tmpfs | 898,000, 897,000, 897,000 | 899,000, 899,000, 898,000 |
+
+Below the peak the linger gained no CPU time: 56,000 to 57,600 writes per CPU-second on tmpfs before, and 55,500 to 55,700 after.

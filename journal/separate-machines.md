@@ -17,7 +17,7 @@ load. On these machines pacing did not lower it, because the tunnels' cost is pe
 ## The power event, 40 and 400 nodes (c9cade7, TLS on)
 
 Twenty-one of 40 racks lost power under skewed writes, and restarted together with a cold page cache. A separate client
-wrote to every partition each 20 ms. The figures are in `docs/performance.md`.
+wrote to every partition each 20 ms. Time to writable was 1.23 s at 40 nodes and 3.20 s at 400.
 
 At 40 two-core nodes the busiest were at 100% CPU, so the 400 got three cores each. There the nodes had registered
 between 0.9 and 2.3 s after their start, and the 99th percentile of partitions was writable at 2.5 s. So the time is
@@ -25,6 +25,13 @@ mostly the start of the nodes, and not the leader. The stages were not recorded 
 
 Before the outage about 4,000 of 900,000 writes a second timed out, through a few of the 30 clients. After the recovery
 none did. The cause was not found.
+
+## The power event again (e420841, TLS on)
+
+The figures are in `docs/performance.md`. At 400 nodes the leader opened all 25,710 partitions within 1.1 s, from 0.9 s
+after the restart, and the last client write followed a second later. Timeouts before the outage fell to 12,000 in all.
+They peaked 11 s into the load and then declined, and none followed the recovery. That fits the tunnels' delay on first
+contact between two machines, which was not tested.
 
 ## Rebuild, 40 nodes (4757d2b, TLS on)
 
