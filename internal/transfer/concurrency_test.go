@@ -77,8 +77,9 @@ func (n *threadedNode) RunAfter(delay time.Duration, callback func()) {
 }
 
 func (n *threadedNode) SendBulk(_ proto.NodeID, message proto.Message) {
+	encoded := proto.AppendMessage(nil, message)
 	n.workers.Go(func() {
-		if decoded, err := proto.DecodeMessage(proto.AppendMessage(nil, message)); err == nil {
+		if decoded, err := proto.DecodeMessage(encoded); err == nil {
 			n.other.runOnLoop(func() { n.other.HandleMessage(n.id, decoded) })
 		}
 	})
