@@ -32,3 +32,23 @@ diagnosis had announced. A table had the same bad block on both members of the w
 with those writes intact in its log, fetched the table without the block, switched to it, and dropped the only whole
 copy. A replica now keeps its own checkpoint in that case, asks for the primary role, and builds the next one. The
 first fix failed 6 of the same million: a primary that then found a lost block of its own gave way to the damaged table.
+
+## Open: seed 654298
+
+6592d77 passed 1,000,000 schedules and 200 chaos drills. On e420841, whose timing differs, seeds 0 to 299,999 pass. A
+run from 300,000 reported this one failure, and was stopped before its end:
+
+```sh
+go test ./internal/sim -run RandomSchedules -seed 654298 -schedules 1 -trace
+```
+
+Block 0 of partition 1's table 32 is damaged on n1 and on the primary n3 at 4.8 s. n2's copy of it is not damaged, but its
+disk stalls until about 10 s. The loss of a block of table 16 is approved at 6.5 s, and `key5` then reads as absent. n2 is
+dropped at 7.1 s. By 10.6 s n1 and n3 have a manifest with a gap for table 32's block, which is not accepted, so the final
+read of `key5` fails with `DAMAGED`. `diagnose` reports that gap with the right keys. n2 has a manifest without the gap at
+that time, and with it once it has rejoined.
+
+The hypothesis, not confirmed: n2 held those writes, in the table or in its log, and the gap was made, or n2's copy
+replaced, while n2 was no backup. `ChangeWholeCopy` protects such a copy only in a backup. That would be a loss that three
+copies should survive. The other possibility is that n2 never held them, and the schedule ended before the second loss
+was approved. Neither the system nor the test has been changed.
