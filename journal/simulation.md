@@ -42,13 +42,15 @@ run from 300,000 reported this one failure, and was stopped before its end:
 go test ./internal/sim -run RandomSchedules -seed 654298 -schedules 1 -trace
 ```
 
-Block 0 of partition 1's table 32 is damaged on n1 and on the primary n3 at 4.8 s. n2's copy of it is not damaged, but its
-disk stalls until about 10 s. The loss of a block of table 16 is approved at 6.5 s, and `key5` then reads as absent. n2 is
-dropped at 7.1 s. By 10.6 s n1 and n3 have a manifest with a gap for table 32's block, which is not accepted, so the final
-read of `key5` fails with `DAMAGED`. `diagnose` reports that gap with the right keys. n2 has a manifest without the gap at
-that time, and with it once it has rejoined.
+Partition 1's flush through decree 24, table 32, is offered but not installed, because n2's disk stalls. At 4.8 s its
+block 0 is damaged on n1 and on the primary n3, and neither notices. n2 is dropped at 7.1 s, so both install the table and
+release the entries. By 7.6 s a merge has turned the block into a gap, and reads of `key5` fail with `DAMAGED`. `diagnose`
+reports the gap with the right keys.
 
-The hypothesis, not confirmed: n2 held those writes, in the table or in its log, and the gap was made, or n2's copy
-replaced, while n2 was no backup. `ChangeWholeCopy` protects such a copy only in a backup. That would be a loss that three
-copies should survive. The other possibility is that n2 never held them, and the schedule ended before the second loss
-was approved. Neither the system nor the test has been changed.
+Until 10.3 s n2 has the older manifest and every entry through decree 24 prepared. It then rejoins, and takes the
+manifest with the gap. So the only intact copy of those writes is overwritten: `isHoldingBack` and `ChangeWholeCopy`
+protect such a copy in a backup, and not in a former member or a learner.
+
+Neither the system nor the test has been changed. Two candidate fixes: a learner whose log covers a gap that is not
+accepted keeps its copy, and supplies those entries; and a member verifies an offered table again before it installs one
+that has waited, which narrows the window but does not close it.
