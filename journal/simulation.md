@@ -33,24 +33,7 @@ with those writes intact in its log, fetched the table without the block, switch
 copy. A replica now keeps its own checkpoint in that case, asks for the primary role, and builds the next one. The
 first fix failed 6 of the same million: a primary that then found a lost block of its own gave way to the damaged table.
 
-## Open: seed 654298
-
-6592d77 passed 1,000,000 schedules and 200 chaos drills. On e420841, whose timing differs, seeds 0 to 299,999 pass. A
-run from 300,000 reported this one failure, and was stopped before its end:
-
-```sh
-go test ./internal/sim -run RandomSchedules -seed 654298 -schedules 1 -trace
-```
-
-Partition 1's flush through decree 24, table 32, is offered but not installed, because n2's disk stalls. At 4.8 s its
-block 0 is damaged on n1 and on the primary n3, and neither notices. n2 is dropped at 7.1 s, so both install the table and
-release the entries. By 7.6 s a merge has turned the block into a gap, and reads of `key5` fail with `DAMAGED`. `diagnose`
-reports the gap with the right keys.
-
-Until 10.3 s n2 has the older manifest and every entry through decree 24 prepared. It then rejoins, and takes the
-manifest with the gap. So the only intact copy of those writes is overwritten: `isHoldingBack` and `ChangeWholeCopy`
-protect such a copy in a backup, and not in a former member or a learner.
-
-Neither the system nor the test has been changed. Two candidate fixes: a learner whose log covers a gap that is not
-accepted keeps its copy, and supplies those entries; and a member verifies an offered table again before it installs one
-that has waited, which narrows the window but does not close it.
+**Seed 654298.** 6592d77 passed 1,000,000 schedules. On e420841, whose timing differs, this seed failed. A flush was
+offered but not installed, because one backup's disk stalled. Its table went bad on the other two, a scrub passed because
+it did not read offered tables, and the table was installed once the backup was dropped. The backup then overwrote the only
+intact copy of those writes when it rejoined. The scrub now reads offered tables, and `salvage.md` covers the second fault.

@@ -27,6 +27,9 @@ func (l *Leader) handleChangeRequest(session *session, request proto.ChangeReque
 	}
 	switch request.Kind {
 	case proto.ChangeLostBlocks:
+		if state.lostBlocksUntil <= l.now {
+			l.markDirty(request.Partition)
+		}
 		state.lostBlocksUntil = l.now + l.cluster.Settings.Lease
 		return
 	case proto.ChangeAssembled, proto.ChangeDeleted, proto.ChangeWholeCopy:

@@ -28,8 +28,9 @@ func (l *Leader) planOpen(record *proto.Record) {
 			healthy = append(healthy, holder)
 		}
 	}
-	wholeIndex := slices.IndexFunc(healthy, func(backup *proto.Copy) bool {
-		return state.findRequest(proto.ChangeWholeCopy, backup) != nil
+	wholeIndex := slices.IndexFunc(record.Copies, func(holder proto.Copy) bool {
+		isCurrent := holder.Role == proto.RoleBackup || state.findRequest(proto.ChangePromote, &holder) != nil
+		return isCurrent && state.findRequest(proto.ChangeWholeCopy, &holder) != nil && l.holdsRole(&holder)
 	})
 	cause, _ := l.findFailure(state, primary)
 	switch {
@@ -49,8 +50,8 @@ func (l *Leader) planOpen(record *proto.Record) {
 			l.dropBackups(record, failed, "the backup "+reason)
 		}
 	case wholeIndex >= 0:
-		state.preferPrimary = healthy[wholeIndex].Run
-		l.planRecovery(record, "a backup holds the writes of a lost table block")
+		state.preferPrimary = record.Copies[wholeIndex].Run
+		l.planRecovery(record, "a replica holds the writes of a lost table block")
 	default:
 		l.planMaintenance(record, primary)
 	}
@@ -145,14 +146,17 @@ func (l *Leader) planLearners(record *proto.Record) bool {
 
 	next, changed := newEpoch(record), false
 	var event *Event
+	// A surplus copy may hold the keys of a lost block, so it follows the primary instead of being deleted.
+	hasLostBlocks := !l.hasPassed(record.Partition, state.lostBlocksUntil)
 	for index := range next.Copies {
 		holder := &next.Copies[index]
 		if holder.Role != proto.RoleLearner {
 			continue
 		}
-		if cause, _ := l.findFailure(state, holder); cause != "" || memberCount >= proto.ReplicaCount || l.isDraining(holder.Node) {
+		isSurplus := memberCount >= proto.ReplicaCount
+		if cause, _ := l.findFailure(state, holder); cause != "" || isSurplus && !hasLostBlocks || l.isDraining(holder.Node) {
 			*holder, changed = proto.Copy{Node: holder.Node}, true
-		} else if state.findRequest(proto.ChangePromote, holder) != nil {
+		} else if !isSurplus && state.findRequest(proto.ChangePromote, holder) != nil {
 			holder.Role, changed = proto.RoleBackup, true
 			memberCount++
 			setWriteSet(next)
@@ -162,8 +166,11 @@ func (l *Leader) planLearners(record *proto.Record) bool {
 	changed = l.removeCopies(next) || changed
 	if memberCount < proto.ReplicaCount {
 		changed = l.addReplacements(next) || changed
+	}
+	if memberCount < proto.ReplicaCount || hasLostBlocks {
 		changed = l.grantRole(next, proto.RoleLearner) || changed
-	} else if event == nil && l.hasPassed(record.Partition, state.lostBlocksUntil) {
+	} else if event == nil && l.hasPassed(record.Partition, l.startedAt+l.cluster.Settings.Lease) {
+		// By then a new leader has heard of any lost blocks.
 		changed = l.grantRole(next, proto.RoleRetired) || changed
 	}
 	if changed {

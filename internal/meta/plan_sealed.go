@@ -67,7 +67,7 @@ func (l *Leader) planSealed(record *proto.Record) {
 		if len(record.WriteSet) == 0 {
 			delay = firstOpenDelay
 		}
-		hasAllCopies := assemblingCount == 0 || len(writable) >= proto.ReplicaCount
+		hasAllCopies := assemblingCount == 0 || len(writable) >= proto.ReplicaCount && state.preferPrimary == 0
 		if (hasAllCopies || l.hasPassed(record.Partition, completedAt+delay)) && l.areLeasesOver(record, successor.Run) {
 			l.proposeOpen(record, writable)
 		}

@@ -146,8 +146,15 @@ func (n *Node) exportQuarantine(name string, cursor []byte, done func(proto.Task
 	})
 }
 
+// exportTables omits the keys of lost blocks, so that a lost block does not hide the rest of the item.
 func (n *Node) exportTables(truncation *proto.Truncation, start []byte, done func(proto.TaskReply, error)) {
-	n.env.Tables.Scan(truncation.Partition, truncation.Manifest, start, exportPageKeyCount, true, func(pairs []table.Pair, err error) {
+	lost := n.env.Tables.GetLostBlocks(truncation.Partition, truncation.Manifest)
+	readable := table.HideLostBlocks(truncation.Manifest, lost)
+	n.env.Tables.Scan(truncation.Partition, readable, start, exportPageKeyCount, true, func(pairs []table.Pair, err error) {
+		if errors.Is(err, table.ErrDamaged) && len(n.env.Tables.GetLostBlocks(truncation.Partition, truncation.Manifest)) > len(lost) {
+			n.exportTables(truncation, start, done)
+			return
+		}
 		reply := proto.TaskReply{Cursor: []byte{cursorEntries}}
 		for _, pair := range pairs {
 			reply.Entries = append(reply.Entries, proto.Entry{

@@ -2196,22 +2196,20 @@ func (z FileID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Gap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Lost.File.MarshalMsg(o)
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Lost.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Lost", "File")
+		err = msgp.WrapError(err, "Lost")
 		return
 	}
-	o = msgp.AppendInt64(o, z.Lost.Block)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, z.Lost.Keys.Start)
-	o = msgp.AppendBytes(o, z.Lost.Keys.End)
 	o = msgp.AppendInt(o, z.Depth)
 	o = msgp.AppendBool(o, z.Accepted)
+	o, err = z.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
 	return
 }
 
@@ -2224,70 +2222,10 @@ func (z *Gap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Lost.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Lost")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Lost.File.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lost", "File")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Lost.Block, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lost", "Block")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lost", "Keys")
-				return
-			}
-			for zb0003 > 0 {
-				z.Lost.Keys.Start, bts, err = msgp.ReadBytesBytes(bts, z.Lost.Keys.Start)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost", "Keys", "Start")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Lost.Keys.End, bts, err = msgp.ReadBytesBytes(bts, z.Lost.Keys.End)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost", "Keys", "End")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2308,6 +2246,14 @@ func (z *Gap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Through.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2322,7 +2268,7 @@ func (z *Gap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Gap) Msgsize() (s int) {
-	s = 1 + 1 + z.Lost.File.Msgsize() + msgp.Int64Size + 1 + msgp.BytesPrefixSize + len(z.Lost.Keys.Start) + msgp.BytesPrefixSize + len(z.Lost.Keys.End) + msgp.IntSize + msgp.BoolSize
+	s = 1 + z.Lost.Msgsize() + msgp.IntSize + msgp.BoolSize + z.Through.Msgsize()
 	return
 }
 
@@ -3290,8 +3236,8 @@ func (z *LostBlock) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Position")
@@ -3314,6 +3260,7 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt(o, z.AcceptedCount)
 	return
 }
 
@@ -3384,6 +3331,14 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptedCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3406,6 +3361,7 @@ func (z *Manifest) Msgsize() (s int) {
 	for za0002 := range z.Gaps {
 		s += z.Gaps[za0002].Msgsize()
 	}
+	s += msgp.IntSize
 	return
 }
 
@@ -6886,8 +6842,8 @@ func (z Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TableFile) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -6901,6 +6857,11 @@ func (z *TableFile) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.DataSize)
 	o = msgp.AppendString(o, z.SmallestKey)
 	o = msgp.AppendString(o, z.LargestKey)
+	o, err = z.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
 	return
 }
 
@@ -6985,6 +6946,14 @@ func (z *TableFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Through.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6999,7 +6968,7 @@ func (z *TableFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TableFile) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.SmallestKey) + msgp.StringPrefixSize + len(z.LargestKey)
+	s = 1 + z.ID.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.SmallestKey) + msgp.StringPrefixSize + len(z.LargestKey) + z.Through.Msgsize()
 	return
 }
 
@@ -7320,8 +7289,8 @@ func (z *TaskReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Truncation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Keep))
 	o = msgp.AppendUint64(o, uint64(z.Committed))
@@ -7336,6 +7305,7 @@ func (z *Truncation) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Retired)
+	o = msgp.AppendBool(o, z.Replaced)
 	return
 }
 
@@ -7419,6 +7389,14 @@ func (z *Truncation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Replaced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7439,6 +7417,6 @@ func (z *Truncation) Msgsize() (s int) {
 	} else {
 		s += z.Manifest.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -35,6 +35,9 @@ type TableFile struct {
 	// SmallestKey and LargestKey are binary. They are strings so that TableFile is comparable.
 	SmallestKey string
 	LargestKey  string
+	// Through is the position of the newest checkpoint that contributed to the file. Every later write is in a
+	// newer file or gap. The zero Position means unknown.
+	Through Position
 }
 
 // Manifest is a checkpoint: the tables that hold the effect of every entry up to Position. It is
@@ -47,6 +50,8 @@ type Manifest struct {
 	Files []TableFile
 	// Gaps lists the key ranges that merges could not read, newest first.
 	Gaps []Gap
+	// AcceptedCount counts the approved lost blocks that this manifest and its predecessors have made absent.
+	AcceptedCount int
 }
 
 // IsEmpty reports whether every key reads as absent.
@@ -66,8 +71,11 @@ type Gap struct {
 	Lost LostBlock
 	// Depth is the number of the manifest's files that are newer than the gap.
 	Depth int
-	// Accepted is set once the loss is approved. The keys then read as absent instead of failing.
+	// Accepted is set once the loss is approved or the keys are salvaged. Keys without a newer value then read
+	// as absent instead of failing.
 	Accepted bool
+	// Through is as in TableFile.
+	Through Position
 }
 
 // KeyRange is the keys from Start to End, both included. An empty End means no upper bound.

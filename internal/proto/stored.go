@@ -44,6 +44,9 @@ type Truncation struct {
 	Manifest *Manifest
 	// Retired is set when the data is a surplus copy, which is not kept.
 	Retired bool
+	// Replaced is set when a checkpoint with lost blocks is about to replace Manifest and the entries through
+	// Keep. Those go to quarantine instead, and the log is not truncated.
+	Replaced bool
 }
 
 // Quarantined is the data that one Truncation removed.

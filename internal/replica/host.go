@@ -65,6 +65,8 @@ type Environment struct {
 	// CatchUpWindow, if positive, lowers the entry bytes in flight to a learner, to leave the link to live writes.
 	CatchUpWindow int64
 
+	// salvageCount makes the file identifiers of each salvage unique within the run.
+	salvageCount uint64
 	// scratch spares an allocation for each stored entry.
 	scratch struct {
 		header proto.LogHeader

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
@@ -215,6 +216,11 @@ func (r *Replica) truncateLog(truncation proto.Truncation) {
 }
 
 func (r *Replica) applyTruncation(lsn wal.LSN, truncation *proto.Truncation) {
+	if truncation.Replaced {
+		replaced := slices.Clone(r.log.entries[:r.log.countThrough(truncation.Keep)])
+		r.env.Quarantine(lsn, &proto.Quarantined{Truncation: *truncation, Entries: replaced})
+		return
+	}
 	removed := r.log.truncate(truncation.Keep)
 	r.committed, r.prepared = min(r.committed, truncation.Keep), min(r.prepared, truncation.Keep)
 	r.index = memoryIndex{}
@@ -294,7 +300,7 @@ func (r *Replica) AppendChanges(changes []proto.ChangeRequest) []proto.ChangeReq
 		r.listPrimaryChanges(add)
 	case r.assembly != nil && r.assembly.complete && r.assembly.reportLSN == 0 && r.grant.Role == proto.RoleAssembler:
 		add(proto.ChangeRequest{Kind: proto.ChangeAssembled, Since: r.grant.Since})
-	case r.grant.Role == proto.RoleBackup && r.tables.isHoldingBack:
+	case r.follower != nil && r.tables.isHoldingBack:
 		add(proto.ChangeRequest{Kind: proto.ChangeWholeCopy, Since: r.grant.Since})
 	case r.grant.Role == proto.RoleRetired:
 		add(proto.ChangeRequest{Kind: proto.ChangeDeleted, Since: r.grant.Since})

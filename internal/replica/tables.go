@@ -18,8 +18,10 @@ type tableFetch struct {
 	manifest *proto.Manifest
 	urgency  transfer.Urgency
 	// done is set once every table is durable.
-	done   bool
-	cancel func()
+	done bool
+	// isSalvaging is set while the replica fills the lost blocks of those tables from its own data.
+	isSalvaging bool
+	cancel      func()
 }
 
 // install is the manifest of an install entry.
@@ -35,8 +37,8 @@ type tableState struct {
 	installs []install
 	// installing fetches the tables of the newest committed install.
 	installing *tableFetch
-	// isHoldingBack is set while those tables have a lost block that the replica's own data covers. It then
-	// builds the next checkpoint. A backup with lost blocks of its own does not hold back, so two never take turns.
+	// isHoldingBack is set while the replica keeps its own checkpoint, because those tables have further lost
+	// blocks. It then builds the next checkpoint.
 	isHoldingBack bool
 	// checkpoint fetches another copy's checkpoint, to replace entries that no copy has any more.
 	checkpoint *tableFetch
@@ -94,15 +96,6 @@ func isSameManifest(a, b *proto.Manifest) bool {
 		slices.EqualFunc(a.Gaps, b.Gaps, func(a, b proto.Gap) bool { return a.Accepted == b.Accepted })
 }
 
-// addsLostBlocks reports whether a table that manifest adds to the current ones has a lost block. Switching to
-// it would discard intact entries or tables that hold the same keys.
-func (r *Replica) addsLostBlocks(manifest *proto.Manifest) bool {
-	added := &proto.Manifest{Files: slices.DeleteFunc(slices.Clone(manifest.Files), func(file proto.TableFile) bool {
-		return slices.Contains(r.log.manifest.Files, file)
-	})}
-	return len(r.env.Tables.GetLostBlocks(r.partition, added)) > 0
-}
-
 // getUrgency returns the urgency of a fetch that brings the replica up to manifest. A returning copy does not
 // wait for the rebuild budget, unless it is far behind and the partition is writable without it.
 func (r *Replica) getUrgency(manifest *proto.Manifest) transfer.Urgency {
@@ -123,20 +116,18 @@ func (r *Replica) getUrgency(manifest *proto.Manifest) transfer.Urgency {
 func (r *Replica) fetchCheckpoint(manifest *proto.Manifest, source proto.NodeID, resume func()) {
 	urgency := r.getUrgency(manifest)
 	if running := r.tables.checkpoint; running != nil {
-		if isSameManifest(running.manifest, manifest) && urgency <= running.urgency {
+		if running.isSalvaging || isSameManifest(running.manifest, manifest) && urgency <= running.urgency {
 			return
 		}
 		defer running.cancel() // The files of both manifests are copied without a restart.
 	}
 	r.tables.checkpoint = r.startFetch(manifest, source, urgency, func(fetch *tableFetch) {
-		r.tables.checkpoint = nil
-		if !fetch.done {
-			return // The next probe or tick starts over.
-		}
-		if manifest.Position.Decree > r.log.getBase() {
-			r.switchManifest(manifest)
-		}
-		resume()
+		r.adoptManifest(fetch, manifest.Position.Decree-1, func(succeeded bool) {
+			r.tables.checkpoint = nil
+			if succeeded { // Otherwise the next probe or tick starts over.
+				resume()
+			}
+		})
 	})
 }
 
@@ -178,9 +169,9 @@ func (r *Replica) applyInstalls() {
 	switch {
 	case manifest.Position.Decree < r.log.getBase() || isSameManifest(manifest, r.log.manifest):
 		state.installs = state.installs[1:]
-	case r.env.Tables.HasFiles(r.partition, manifest) && r.addsLostBlocks(manifest) && (r.primary != nil || len(r.getLostBlocks()) == 0):
+	case r.env.Tables.HasFiles(r.partition, manifest) && r.mustHoldBack(manifest):
 		state.isHoldingBack = true
-	case r.env.Tables.HasFiles(r.partition, manifest):
+	case r.env.Tables.HasFiles(r.partition, manifest) && !r.needsSalvage(manifest):
 		state.installs = state.installs[1:]
 		r.switchManifest(manifest)
 	default:
@@ -189,9 +180,16 @@ func (r *Replica) applyInstalls() {
 			source = server.Node
 		}
 		state.installing = r.startFetch(manifest, source, transfer.CatchUp, func(fetch *tableFetch) {
-			state.installing = nil
-			if fetch.done {
-				r.applyInstalls()
+			finish := func(succeeded bool) {
+				state.installing = nil
+				if succeeded {
+					r.applyInstalls()
+				}
+			}
+			if fetch.done && r.mustHoldBack(manifest) {
+				finish(true)
+			} else {
+				r.adoptManifest(fetch, manifest.Position.Decree, finish)
 			}
 		})
 	}
@@ -206,12 +204,31 @@ func (r *Replica) switchManifest(manifest *proto.Manifest) {
 	r.manifestLSN = r.stateLSN
 }
 
-// GetScrubManifest returns the checkpoint, with the tables added that the replica holds for pending installs.
+// listPendingManifests returns the manifests that the replica may switch to, and the offered tables.
+func (r *Replica) listPendingManifests() (manifests []*proto.Manifest) {
+	for _, pending := range r.tables.installs {
+		manifests = append(manifests, pending.manifest)
+	}
+	for _, offer := range r.tables.offers {
+		manifests = append(manifests, offer.manifest)
+	}
+	if r.tables.checkpoint != nil {
+		manifests = append(manifests, r.tables.checkpoint.manifest)
+	}
+	if r.primary != nil {
+		for _, offer := range r.primary.checkpoints.listOffers() {
+			manifests = append(manifests, offer.Manifest)
+		}
+	}
+	return manifests
+}
+
+// GetScrubManifest returns the checkpoint, with the tables added that the replica holds for a later one.
 func (r *Replica) GetScrubManifest() *proto.Manifest {
 	manifest := *r.log.manifest
-	for _, pending := range r.tables.installs {
-		for _, file := range pending.manifest.Files {
-			if !slices.Contains(manifest.Files, file) && r.env.Tables.HasFiles(r.partition, pending.manifest) {
+	for _, pending := range r.listPendingManifests() {
+		for _, file := range pending.Files {
+			if !slices.Contains(manifest.Files, file) && r.env.Tables.HasFiles(r.partition, &proto.Manifest{Files: []proto.TableFile{file}}) {
 				manifest.Files = append(slices.Clip(manifest.Files), file)
 			}
 		}
@@ -221,23 +238,9 @@ func (r *Replica) GetScrubManifest() *proto.Manifest {
 
 // releaseTables deletes the tables that the replica no longer needs.
 func (r *Replica) releaseTables() {
-	keep := []*proto.Manifest{r.log.manifest}
-	for _, pending := range r.tables.installs {
-		keep = append(keep, pending.manifest)
-	}
-	for _, offer := range r.tables.offers {
-		keep = append(keep, offer.manifest)
-	}
-	if r.tables.checkpoint != nil {
-		keep = append(keep, r.tables.checkpoint.manifest)
-	}
-	if r.primary != nil {
-		for _, offer := range r.primary.checkpoints.listOffers() {
-			keep = append(keep, offer.Manifest)
-		}
-		if flush := r.primary.checkpoints.flush; flush != nil {
-			keep = append(keep, flush.base)
-		}
+	keep := append(r.listPendingManifests(), r.log.manifest)
+	if r.primary != nil && r.primary.checkpoints.flush != nil {
+		keep = append(keep, r.primary.checkpoints.flush.base)
 	}
 	r.env.RetainTables(r.partition, keep)
 }

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"container/heap"
 	"slices"
 
@@ -40,14 +41,15 @@ type mergingIterator struct {
 	lastKey    []byte
 }
 
-// addLayers adds the keys from start on that no newer gap hides. If failAtGaps is set, reaching a gap that
-// is not accepted is an error.
-func (it *mergingIterator) addLayers(layers []layer, start string, failAtGaps bool) {
+// addLayers adds those of keys that no newer gap hides. An empty keys.upper means no bound. If failAtGaps is
+// set, reaching a gap that is not accepted is an error.
+func (it *mergingIterator) addLayers(layers []layer, keys interval, failAtGaps bool) {
 	var gaps []interval
 	for rank, layer := range layers {
 		whole := layer.getInterval()
 		if layer.file != nil || failAtGaps && !layer.gap.Accepted {
-			parts := subtractInterval([]interval{whole}, interval{upper: start})
+			bounded := interval{whole.lower, min(whole.upper, cmp.Or(keys.upper, whole.upper))}
+			parts := subtractInterval([]interval{bounded}, interval{upper: keys.lower})
 			for _, gap := range gaps {
 				parts = subtractInterval(parts, gap)
 			}

@@ -39,12 +39,14 @@ func replaceLayers(base *proto.Manifest, layers []layer) *proto.Manifest {
 	for last := len(layers) - 1; last >= 0 && layers[last].gap != nil && layers[last].gap.Accepted; last-- {
 		layers = layers[:last]
 	}
-	result := &proto.Manifest{Position: base.Position, Time: base.Time}
+	result := &proto.Manifest{Position: base.Position, Time: base.Time, AcceptedCount: base.AcceptedCount}
 	for _, layer := range layers {
 		if layer.file != nil {
 			result.Files = append(result.Files, *layer.file)
 		} else {
-			result.Gaps = append(result.Gaps, proto.Gap{Lost: layer.gap.Lost, Depth: len(result.Files), Accepted: layer.gap.Accepted})
+			gap := *layer.gap
+			gap.Depth = len(result.Files)
+			result.Gaps = append(result.Gaps, gap)
 		}
 	}
 	return result
@@ -57,13 +59,41 @@ func ContainsBlock(blocks []proto.LostBlock, lost proto.LostBlock) bool {
 
 // AcceptGaps returns a copy of manifest in which the gaps of the accepted blocks read as absent.
 func AcceptGaps(manifest *proto.Manifest, accepted []proto.LostBlock) *proto.Manifest {
-	layers := slices.Collect(iterateLayers(manifest))
-	for index, layer := range layers {
-		if layer.gap != nil && ContainsBlock(accepted, layer.gap.Lost) {
-			layers[index].gap = &proto.Gap{Lost: layer.gap.Lost, Accepted: true}
+	result := *manifest
+	result.Gaps = slices.Clone(manifest.Gaps)
+	for index := range result.Gaps {
+		if gap := &result.Gaps[index]; !gap.Accepted && ContainsBlock(accepted, gap.Lost) {
+			gap.Accepted = true
+			result.AcceptedCount++
 		}
 	}
-	return replaceLayers(manifest, layers)
+	return replaceLayers(&result, slices.Collect(iterateLayers(&result)))
+}
+
+// FillGap returns a copy of manifest in which files, which hold every live key of the gap of lost, replace that gap.
+func FillGap(manifest *proto.Manifest, lost proto.LostBlock, files []proto.TableFile) *proto.Manifest {
+	layers := slices.Collect(iterateLayers(manifest))
+	index := slices.IndexFunc(layers, func(l layer) bool { return l.gap != nil && l.gap.Lost.Compare(lost) == 0 })
+	filled := *layers[index].gap
+	filled.Accepted = true // It still hides the older values of the keys that were deleted.
+	return replaceLayers(manifest, slices.Replace(layers, index, index+1, append(newFileLayers(files), layer{gap: &filled})...))
+}
+
+// HideLostBlocks returns a copy of manifest in which the keys that need one of lost read as absent.
+func HideLostBlocks(manifest *proto.Manifest, lost []proto.LostBlock) *proto.Manifest {
+	var hidden Compaction
+	for _, block := range lost {
+		hidden.gaps = append(hidden.gaps, proto.Gap{Lost: block})
+	}
+	return AcceptGaps(replaceLayers(manifest, hidden.insertGaps(slices.Collect(iterateLayers(manifest)))), lost)
+}
+
+func newFileLayers(files []proto.TableFile) []layer {
+	layers := make([]layer, len(files))
+	for index := range files {
+		layers[index].file = &files[index]
+	}
+	return layers
 }
 
 // Compaction is the result of a merge. The zero Compaction applies to no manifest.
@@ -106,16 +136,19 @@ func (c Compaction) Apply(manifest *proto.Manifest) (*proto.Manifest, bool) {
 	if !ok {
 		return manifest, false
 	}
-	var replacement []layer
-	for index := range c.Output {
-		replacement = append(replacement, layer{file: &c.Output[index]})
-	}
+	replacement := newFileLayers(c.Output)
 	for _, input := range c.insertGaps(layers[start:end]) {
 		if input.gap != nil {
 			replacement = append(replacement, input)
 		}
 	}
-	return replaceLayers(manifest, slices.Replace(layers, start, end, replacement...)), true
+	result := replaceLayers(manifest, slices.Replace(layers, start, end, replacement...))
+	for _, gap := range c.gaps {
+		if gap.Accepted {
+			result.AcceptedCount++
+		}
+	}
+	return result, true
 }
 
 // insertGaps returns layers with each of the compaction's gaps directly above the file that lost it.

@@ -26,12 +26,16 @@ type Merge struct {
 	layers   []layer
 	// isOldest is set when no layer is older than the inputs.
 	isOldest bool
+	// failsAtGaps is set when a gap that is not accepted is an error, and is not carried forward.
+	failsAtGaps bool
+	// through becomes the Through of the output.
+	through proto.Position
 
-	// nextKey is the lower bound of the keys that are not yet merged.
-	nextKey string
-	nextID  proto.FileID
-	writer  *writer
-	result  Compaction
+	// keys holds the keys that are not yet merged.
+	keys   interval
+	nextID proto.FileID
+	writer *writer
+	result Compaction
 	// mergedBytes counts the keys and values written since the last TakeByteCounts.
 	mergedBytes int64
 }
@@ -39,15 +43,36 @@ type Merge struct {
 // NewMerge prepares a merge of inputs, which are consecutive files of manifest. The output files take id
 // with increasing Part. It performs no I/O.
 func (s *Store) NewMerge(partition proto.PartitionID, manifest *proto.Manifest, inputs []proto.TableFile, id proto.FileID) *Merge {
-	return s.newMerge(partition, manifest, Compaction{inputs: inputs}, id)
+	merge := s.newMerge(partition, manifest, Compaction{inputs: inputs}, id)
+	merge.through = inputs[0].Through
+	return merge
 }
 
-// NewFlush is like NewMerge for log entries in decree order and inputs, the newest files of manifest.
+// NewFlush is like NewMerge for log entries in decree order and inputs, the newest files of manifest. The
+// Position of manifest is that of the last entry.
 func (s *Store) NewFlush(
 	partition proto.PartitionID, manifest *proto.Manifest, entries []proto.Entry, inputs []proto.TableFile, id proto.FileID,
 ) *Merge {
 	merge := s.newMerge(partition, manifest, Compaction{inputs: inputs, isFlush: true}, id)
-	merge.unsorted = entries
+	merge.unsorted, merge.through = entries, manifest.Position
+	return merge
+}
+
+// NewExtraction prepares a copy of the keys of gap, with their values in manifest and entries. Only the Output of
+// its result is meaningful. It fails with ErrDamaged if those keys are in a gap of manifest too.
+func (s *Store) NewExtraction(
+	partition proto.PartitionID, manifest *proto.Manifest, entries []proto.Entry, gap *proto.Gap, id proto.FileID,
+) *Merge {
+	keys := layer{gap: gap}
+	merge := &Merge{
+		store: s, partition: partition, layers: slices.Collect(iterateLayers(manifest)), isOldest: true, failsAtGaps: true,
+		through: gap.Through, keys: keys.getInterval(), nextID: id,
+	}
+	for _, entry := range entries {
+		if keys.covers(entry.Key) {
+			merge.unsorted = append(merge.unsorted, entry)
+		}
+	}
 	return merge
 }
 
@@ -84,7 +109,12 @@ func (m *Merge) AddGap(lost proto.LostBlock, accepted bool) bool {
 	if accepted {
 		index = len(m.result.gaps)
 	}
-	m.result.gaps = slices.Insert(m.result.gaps, index, proto.Gap{Lost: lost, Accepted: accepted})
+	gap := proto.Gap{Lost: lost, Accepted: accepted, Through: m.through}
+	// The merge may have dropped the newer tombstones of the keys that it has passed.
+	if m.keys.lower <= string(lost.Keys.Start) {
+		gap.Through = m.result.inputs[slices.IndexFunc(m.result.inputs, func(file proto.TableFile) bool { return file.ID == lost.File })].Through
+	}
+	m.result.gaps = slices.Insert(m.result.gaps, index, gap)
 	return true
 }
 
@@ -111,12 +141,12 @@ func (m *Merge) copyRecords() (finished bool, err error) {
 	defer func() {
 		iterator.close()
 		if iterator.hasLastKey {
-			m.nextKey = getSuccessor(string(iterator.lastKey))
+			m.keys.lower = getSuccessor(string(iterator.lastKey))
 		}
 	}()
 	layers := m.result.insertGaps(m.layers)
-	iterator.addLayers(layers, m.nextKey, false)
-	iterator.addEntries(m.entries, m.nextKey)
+	iterator.addLayers(layers, m.keys, m.failsAtGaps)
+	iterator.addEntries(m.entries, m.keys.lower)
 	gaps := slices.DeleteFunc(layers, func(l layer) bool { return l.gap == nil })
 	for size := 0; size < mergeStepSize; {
 		record, err := iterator.findNext()
@@ -156,6 +186,7 @@ func (m *Merge) finishFile() error {
 	}
 	file, err := m.writer.finish()
 	if err == nil {
+		file.Through = m.through
 		m.result.Output, m.writer = append(m.result.Output, file), nil
 	}
 	return err

@@ -57,7 +57,7 @@ func (s *Store) Scan(partition proto.PartitionID, manifest *proto.Manifest, star
 	err := s.runOpen(func() error {
 		iterator := mergingIterator{store: s, partition: partition}
 		defer iterator.close()
-		iterator.addLayers(slices.Collect(iterateLayers(manifest)), string(start), true)
+		iterator.addLayers(slices.Collect(iterateLayers(manifest)), interval{lower: string(start)}, true)
 		for len(pairs) < limit {
 			record, err := iterator.findNext()
 			if record == nil {

@@ -203,3 +203,22 @@ func TestFlushDoesNotMergeLargeFiles(t *testing.T) {
 		require.Len(t, store.PickFlushInputs(manifest, entries, func(*proto.TableFile) bool { return false }), expectedCount)
 	}
 }
+
+// A merge of the oldest file drops tombstones, so a copy from before them must not fill a gap that it has passed.
+func TestGapBehindAMergeTakesItsPosition(t *testing.T) {
+	store := openStore(t, vfs.NewMemory(), Options{})
+	older := flushEntries(t, store, &proto.Manifest{Position: proto.Position{Decree: 100}}, generateEntries(0, 100, 256, 1), 1)
+	newer := flushEntries(t, store, &proto.Manifest{Position: proto.Position{Decree: 101}, Files: older.Files},
+		[]proto.Entry{{Kind: proto.EntryDelete, Key: formatKey(50)}}, 2)
+	lost := proto.LostBlock{File: older.Files[0].ID, Keys: GetFileKeys(&older.Files[0])}
+
+	ahead := store.NewMerge(testPartition, newer, newer.Files, proto.FileID{Sequence: 3})
+	ahead.AddGap(lost, false)
+	require.Equal(t, older.Position, runMerge(t, ahead, newer).Gaps[0].Through)
+
+	behind := store.NewMerge(testPartition, newer, newer.Files, proto.FileID{Sequence: 4})
+	_, err := behind.Advance()
+	require.NoError(t, err)
+	behind.AddGap(lost, false)
+	require.Equal(t, newer.Position, runMerge(t, behind, newer).Gaps[0].Through)
+}

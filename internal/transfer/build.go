@@ -8,7 +8,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/table"
 )
 
-// ReservedSequenceCount is the number of file sequences, from its first identifier on, that a Build or Compact may use.
+// ReservedSequenceCount is the number of file sequences, from its first identifier on, that a Build, Salvage or
+// Compact may use.
 const ReservedSequenceCount = 16
 
 // BuildRequest describes a partition's next checkpoint.
@@ -25,7 +26,7 @@ type BuildRequest struct {
 	Accepted []proto.LostBlock
 }
 
-// build is one running Build. It rewrites each file that has an accepted block, and then flushes.
+// build is one running Build or Salvage. It rewrites files that have lost blocks, and then flushes or fills the gaps.
 type build struct {
 	manager   *Manager
 	partition *partitionState
@@ -42,16 +43,27 @@ type build struct {
 // durable. It merges existing files only while they are small. In the result, the keys of accepted blocks
 // read as absent.
 func (m *Manager) Build(partition proto.PartitionID, request BuildRequest, done func(*proto.Manifest, error)) {
-	base := replaceNil(request.Base)
+	b := m.newBuild(partition, request, func(manifest *proto.Manifest, err error) {
+		m.getPartition(partition).flushInputs = nil
+		done(manifest, err)
+	})
+	b.manifest = table.AcceptGaps(b.request.Base, request.Accepted)
+	b.manifest.Position, b.manifest.Time = request.Position, request.Time
+	b.rewriteFiles(slices.DeleteFunc(slices.Clone(b.request.Base.Files), func(file proto.TableFile) bool {
+		return !slices.ContainsFunc(request.Accepted, func(lost proto.LostBlock) bool { return lost.File == file.ID })
+	}), b.flushEntries)
+}
+
+// newBuild protects the files of request.Base, and those that the build writes, until it is done.
+func (m *Manager) newBuild(partition proto.PartitionID, request BuildRequest, done func(*proto.Manifest, error)) *build {
+	request.Base = replaceNil(request.Base)
 	p := m.getPartition(partition)
-	unpin, releaseIDs := m.pinManifest(partition, base), p.reserveIDs(request.ID)
+	unpin, releaseIDs := m.pinManifest(partition, request.Base), p.reserveIDs(request.ID)
 	b := &build{
-		manager: m, partition: p, request: request, manifest: table.AcceptGaps(base, request.Accepted),
+		manager: m, partition: p, request: request,
 		rewriteID: proto.FileID{Ballot: request.ID.Ballot, Sequence: request.ID.Sequence + 1},
 	}
-	b.manifest.Position, b.manifest.Time = request.Position, request.Time
 	b.done = func(err error) {
-		p.flushInputs = nil
 		releaseIDs()
 		if err != nil {
 			b.manifest = nil
@@ -60,14 +72,13 @@ func (m *Manager) Build(partition proto.PartitionID, request BuildRequest, done 
 		unpin()
 		done(b.manifest, err)
 	}
-	b.rewriteFiles(slices.DeleteFunc(slices.Clone(base.Files), func(file proto.TableFile) bool {
-		return !slices.ContainsFunc(request.Accepted, func(lost proto.LostBlock) bool { return lost.File == file.ID })
-	}))
+	return b
 }
 
-func (b *build) rewriteFiles(files []proto.TableFile) {
+// rewriteFiles replaces the lost blocks of files by gaps, and then calls next.
+func (b *build) rewriteFiles(files []proto.TableFile, next func()) {
 	if len(files) == 0 {
-		b.flushEntries()
+		next()
 		return
 	}
 	m := b.manager
@@ -81,7 +92,7 @@ func (b *build) rewriteFiles(files []proto.TableFile) {
 			}
 			b.manifest, _ = result.Apply(b.manifest)
 			b.rewriteID.Part += uint32(len(result.Output))
-			b.rewriteFiles(files[1:])
+			b.rewriteFiles(files[1:], next)
 		},
 	})
 }

@@ -190,6 +190,11 @@ func (n *testNode) tryBuild(
 	base *proto.Manifest, entries []proto.Entry, accepted ...proto.LostBlock,
 ) (manifest *proto.Manifest, err error) {
 	request := BuildRequest{Base: base, Entries: entries, ID: n.cluster.allocateID(), Accepted: accepted}
+	if len(entries) > 0 {
+		request.Position = entries[len(entries)-1].Position()
+	} else if base != nil {
+		request.Position = base.Position
+	}
 	n.cluster.runCall(func(finish func()) {
 		n.Build(testPartition, request, func(result *proto.Manifest, buildError error) {
 			manifest, err = result, buildError
@@ -225,6 +230,18 @@ func (n *testNode) compactManifest(manifest *proto.Manifest, accepted ...proto.L
 		})
 	})
 	return compaction
+}
+
+func (n *testNode) salvageManifest(target, base *proto.Manifest, entries []proto.Entry) (salvaged *proto.Manifest) {
+	request := SalvageRequest{Target: target, Base: base, Entries: entries, ID: n.cluster.allocateID()}
+	n.cluster.runCall(func(finish func()) {
+		n.Salvage(testPartition, request, func(result *proto.Manifest, err error) {
+			require.NoError(n.cluster.t, err)
+			salvaged = result
+			finish()
+		})
+	})
+	return salvaged
 }
 
 func (n *testNode) fetchManifest(manifest *proto.Manifest, source proto.NodeID, urgency Urgency) (err error) {

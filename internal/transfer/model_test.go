@@ -27,6 +27,10 @@ type model struct {
 	compaction *table.Compaction
 	// hasLoss is set once a block has been damaged on both nodes.
 	hasLoss bool
+	// entries holds every entry; that of decree d has the index d-1.
+	entries []proto.Entry
+	// olderCopy is an earlier manifest whose files are retained.
+	olderCopy *proto.Manifest
 }
 
 func newKeyGenerator() *rapid.Generator[string] {
@@ -40,7 +44,7 @@ func (m *model) drawNode(t *rapid.T) *testNode {
 func (m *model) install(manifest *proto.Manifest) {
 	m.manifest = manifest
 	m.cluster.replicate(manifest)
-	keep := []*proto.Manifest{manifest}
+	keep := []*proto.Manifest{manifest, m.olderCopy}
 	if m.compaction != nil {
 		keep = append(keep, &proto.Manifest{Files: m.compaction.Output})
 	}
@@ -55,7 +59,9 @@ func (m *model) drawEntries(t *rapid.T) []proto.Entry {
 		value := generateEntries(1, rapid.IntRange(0, 300).Draw(t, "size"), rapid.Byte().Draw(t, "seed"))[0].Value
 		return proto.Entry{Kind: kind.Draw(t, "kind"), Key: []byte(newKeyGenerator().Draw(t, "key")), Value: value}
 	}), 0, 60).Draw(t, "entries")
-	for _, entry := range entries {
+	for index, entry := range entries {
+		entries[index].Decree = proto.Decree(len(m.entries) + 1)
+		m.entries = append(m.entries, entries[index])
 		if entry.Kind != proto.EntryInstall {
 			delete(m.content, string(entry.Key))
 			delete(m.approved, string(entry.Key))
@@ -135,6 +141,20 @@ func (m *model) acceptLoss(t *rapid.T) {
 	require.False(t, table.ContainsBlock(primary.GetLostBlocks(testPartition, m.manifest), block))
 }
 
+func (m *model) saveOlderCopy(*rapid.T) { m.olderCopy = m.manifest }
+
+// salvageLoss uses the older copy with any number of the entries after it.
+func (m *model) salvageLoss(t *rapid.T) {
+	primary := m.cluster.nodes[0]
+	primary.scrubManifest(m.manifest, false)
+	if len(primary.GetLostBlocks(testPartition, m.manifest)) == 0 {
+		t.Skip("no lost blocks")
+	}
+	entries := m.entries[m.olderCopy.Position.Decree:]
+	entries = entries[:len(entries)-rapid.IntRange(0, len(entries)).Draw(t, "missedCount")]
+	m.install(primary.salvageManifest(m.manifest, m.olderCopy, entries))
+}
+
 func (m *model) checkGet(t *rapid.T) {
 	n := m.drawNode(t)
 	for _, key := range append(getSortedKeys(m.content), rapid.SliceOfN(newKeyGenerator(), 8, 8).Draw(t, "keys")...) {
@@ -147,6 +167,8 @@ func (m *model) checkGet(t *rapid.T) {
 		if expected, exists := m.content[key]; found || !m.approved[key] {
 			require.Equal(t, exists, found, "key %q", key)
 			require.Equal(t, expected, value, "key %q", key)
+		} else {
+			delete(m.content, key) // A key that has read as absent must stay so.
 		}
 	}
 }
@@ -174,13 +196,17 @@ func checkModel(t *testing.T, withLoss bool) {
 		cluster := newMemoryCluster(t, rapid.SampledFrom([]int{64, 256, 4096}).Draw(t, "blockSize"), 2)
 		defer cluster.close()
 		cluster.random = rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		m := &model{cluster: cluster, manifest: &proto.Manifest{}, content: map[string]string{}, approved: map[string]bool{}}
+		m := &model{
+			cluster: cluster, manifest: &proto.Manifest{}, olderCopy: &proto.Manifest{},
+			content: map[string]string{}, approved: map[string]bool{},
+		}
 		actions := map[string]func(*rapid.T){
 			"build": m.runBuild, "unmergedBuild": m.runUnmergedBuild, "compact": m.runCompaction, "restart": m.restartBackup,
 			"damageOneCopy": m.damageOneCopy, "get": m.checkGet, "scan": m.checkScan,
 		}
 		if withLoss {
 			actions["damageAllCopies"], actions["acceptLoss"] = m.damageAllCopies, m.acceptLoss
+			actions["saveOlderCopy"], actions["salvageLoss"] = m.saveOlderCopy, m.salvageLoss
 		}
 		t.Repeat(actions)
 		m.checkGet(t)

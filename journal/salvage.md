@@ -1,0 +1,39 @@
+# Salvaging a lost block from a former copy
+
+**Problem.** Simulation seed 654298 (`simulation.md`) showed a learner that replaced its intact log by a checkpoint with a
+lost block. Holding back protected only a copy that could catch up by entries. The realistic case is a write set of two
+that loses one disk and one sector, while the third copy is off and misses a compaction: it has every key of the lost
+block, in tables that the partition no longer lists.
+
+**Options.**
+
+| Option | Verdict |
+| --- | --- |
+| Verify an offered table again before its install | Narrows the window by seconds, and does nothing for a copy that is down. Not built; the scrub now reads offered tables |
+| Only quarantine the replaced copy | Destroys nothing, but needs an approval for data that is provably there. Kept for copies without proof |
+| Run the same flush or merge again on the former copy, and supply the block by digest | Needs the exact inputs, so it works for one generation of tables only, and not after the block has become a gap |
+| Put the checkpoint's newer layers on top of the former copy's whole state | Wrong: a merge of the oldest run drops tombstones outside its gaps, so deleted keys would return. It would also ship the whole partition again |
+| The primary asks former copies for a key range | A new paged message, and an assembler would have to wait for a primary that does not exist yet |
+| **The returning copy fills the lost key range in a private manifest** | Chosen. A replica may hold any valid manifest, and holding back already makes it the primary |
+
+**Proof.** Each file and gap records the position through which it has writes. Every later write is in a newer layer. So a
+key that falls through to a lost block has not been written since that position, and any copy of the history that reaches
+it has the key's current value. The entry at that position is compared by digest.
+
+Two things break "every later write is in a newer layer". Both were found by reasoning, before any test:
+
+- A merge that meets a lost digest page midway has already dropped tombstones in the gap's range. Such a gap takes the
+  position of the merge's newest input.
+- An approval deletes a key range without a write. Manifests count the approvals that they have applied. Holding back had
+  the same flaw, and could make an absent key return.
+
+**Also changed.** A copy that had been replaced was never asked, and a new leader could retire it before it heard of the
+lost block. It now follows as a learner while a block is lost. The export of a quarantined checkpoint stopped at its first
+lost block.
+
+**Wrong guess.** A test expected a compaction to turn a lost block into a gap, and the block came back instead: the primary
+still had it in its block cache.
+
+**Limit.** A copy that missed one write of the lost table salvages nothing, although most of its keys are current. After a
+full compaction under live writes that is the usual case, so the quarantine export is what remains. Proof for single keys
+would need a decree in each record.

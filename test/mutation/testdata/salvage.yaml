@@ -1,0 +1,78 @@
+- name: salvage_before_switch
+  file: replica/salvage.go
+  text: 'case !r.needsSalvage(target):'
+  replacement: 'case true:'
+  package: incident
+  test: TestFormerCopySalvagesALostBlock
+- name: salvage_quarantines_the_rest
+  file: replica/salvage.go
+  text: 'if r.needsSalvage(salvaged) {'
+  replacement: 'if false {'
+  package: incident
+  test: TestUnprovenCopyOfALostBlockIsQuarantined
+- name: salvage_requires_position
+  file: transfer/salvage.go
+  text: 'return r.Entries[:index+1], index >= 0'
+  replacement: 'return r.Entries, index >= -1'
+  package: incident
+  test: TestUnprovenCopyOfALostBlockIsQuarantined
+- name: salvage_requires_known_position
+  file: transfer/salvage.go
+  text: 'through.Decree == 0 ||'
+  replacement: ''
+  package: transfer
+  test: TestSalvageRefusesAnUnprovenCopy
+- name: salvage_requires_digest
+  file: transfer/salvage.go
+  text: 'entry.Position() == through'
+  replacement: 'entry.Decree == through.Decree'
+  package: transfer
+  test: TestSalvageRefusesAnUnprovenCopy
+- name: salvage_after_approval
+  file: transfer/salvage.go
+  text: 'r.Base.AcceptedCount != r.Target.AcceptedCount'
+  replacement: 'false'
+  package: transfer
+  test: TestSalvageDoesNotRestoreApprovedKeys
+- name: salvage_fails_at_own_gap
+  file: table/merge.go
+  text: 'failsAtGaps: true'
+  replacement: 'failsAtGaps: false'
+  package: transfer
+  test: TestSalvageKeepsAGapThatTheOlderCopyHasToo
+- name: salvage_after_dropped_tombstone
+  file: table/merge.go
+  text: 'm.keys.lower <= string(lost.Keys.Start)'
+  replacement: 'true'
+  package: table
+  test: TestGapBehindAMergeTakesItsPosition
+- name: hold_back_after_approval
+  file: replica/salvage.go
+  text: 'manifest.AcceptedCount <= r.log.manifest.AcceptedCount+len(lost)-len(unapproved)'
+  replacement: 'true'
+  package: incident
+  test: TestHoldingBackDoesNotUndoAnApproval
+- name: surplus_copy_follows_while_blocks_are_lost
+  file: meta/plan_open.go
+  text: 'memberCount < proto.ReplicaCount || hasLostBlocks'
+  replacement: 'memberCount < proto.ReplicaCount'
+  package: incident
+  test: TestReplacedCopySalvagesALostBlock
+- name: new_leader_waits_before_retiring
+  file: meta/plan_open.go
+  text: 'l.hasPassed(record.Partition, l.startedAt+l.cluster.Settings.Lease)'
+  replacement: 'true'
+  package: incident
+  test: TestReplacedCopySalvagesALostBlock
+- name: scrub_covers_offers
+  file: replica/tables.go
+  text: 'for _, pending := range r.listPendingManifests() {'
+  replacement: 'for _, pending := range r.listPendingManifests()[:len(r.tables.installs)] {'
+  package: incident
+  test: TestScrubFindsDamageInAnOfferedTable
+- name: export_skips_lost_blocks
+  file: node/quarantine.go
+  text: 'table.HideLostBlocks(truncation.Manifest, lost)'
+  replacement: 'truncation.Manifest'
+  package: incident
+  test: TestQuarantineExportOmitsLostBlocks
