@@ -31,6 +31,20 @@ Two things break "every later write is in a newer layer". Both were found by rea
 lost block. It now follows as a learner while a block is lost. The export of a quarantined checkpoint stopped at its first
 lost block.
 
+**What a review found.** A model that had not written the change reproduced five faults with scripted tests
+(`salvage_interruption_test.go`):
+
+| Fault | Fix |
+| --- | --- |
+| Lost blocks were known only in memory. After a restart, a fetched table with a hole looked whole, and replaced the last copy | A run reads each table of an earlier run before it switches to it |
+| For the same reason, restarted members let the leader delete a replaced copy | The stored state lists damaged files, and a copy is retired only after each member has been heard without a report |
+| A primary held back although its own tables had a further lost block, and no follower accepted its checkpoints | It salvages into the installed manifest, like a backup |
+| A copy that returned after an approval was overwritten | It goes to quarantine |
+| The export showed a damaged entry as a `set` of an empty value | It shows `damaged` |
+
+The first fix made a damage sweep fail: the sweep cut the power before the switch to its checkpoint was durable, and expected
+a loss that the log could now prevent. Its set-up now waits for that sync, and the other case has a test of its own.
+
 **Wrong guess.** A test expected a compaction to turn a lost block into a gap, and the block came back instead: the primary
 still had it in its block cache.
 

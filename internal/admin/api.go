@@ -242,7 +242,7 @@ type QuarantinedWrite struct {
 	Ballot proto.Ballot `json:"ballot"`
 	Decree proto.Decree `json:"decree"`
 	Time   time.Time    `json:"time"`
-	// Operation is "set" or "delete".
+	// Operation is "set", "delete", or "damaged" for a set whose value is lost.
 	Operation string `json:"operation"`
 	Key       Text   `json:"key"`
 	Value     Text   `json:"value"`

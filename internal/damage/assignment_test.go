@@ -112,6 +112,7 @@ func startLayeredCluster(t *testing.T, seed int) (*testCluster, *proto.TableFile
 	c.runTask(proto.TaskCheckpoint)
 	c.putKeys(4, 40)
 	c.runTask(proto.TaskCheckpoint)
+	c.Run(100 * time.Millisecond) // Until the switch to a checkpoint is durable, the log can restore its tables.
 	files := c.getPrimary(0).GetReplica(0).GetManifest().Files
 	require.Len(t, files, 2)
 	return c, &files[0]

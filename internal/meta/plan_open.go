@@ -169,14 +169,23 @@ func (l *Leader) planLearners(record *proto.Record) bool {
 	}
 	if memberCount < proto.ReplicaCount || hasLostBlocks {
 		changed = l.grantRole(next, proto.RoleLearner) || changed
-	} else if event == nil && l.hasPassed(record.Partition, l.startedAt+l.cluster.Settings.Lease) {
-		// By then a new leader has heard of any lost blocks.
+	} else if event == nil && l.isKnownWhole(record) {
 		changed = l.grantRole(next, proto.RoleRetired) || changed
 	}
 	if changed {
 		l.proposeRecord(next, event)
 	}
 	return changed
+}
+
+// isKnownWhole reports whether every member has been heard from after a lease in which this leader had no report
+// of a lost block. Silence proves nothing.
+func (l *Leader) isKnownWhole(record *proto.Record) bool {
+	var members []*proto.Copy
+	for _, member := range record.WriteSet {
+		members = append(members, record.FindCopy(member.Node))
+	}
+	return l.haveOutlived(record.Partition, members, max(l.partitions[record.Partition].lostBlocksUntil, l.startedAt+l.cluster.Settings.Lease))
 }
 
 // planLimit raises the decree limit as the primary asks, and reports whether it did.

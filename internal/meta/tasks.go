@@ -108,6 +108,8 @@ func (l *Leader) ExportQuarantine(nodeName, name string, cursor []byte, done fun
 			}
 			if entry.Kind == proto.EntryDelete {
 				write.Operation = "delete"
+			} else if _, isDamaged := slices.BinarySearch(reply.Damaged, entry.Decree); isDamaged {
+				write.Operation = "damaged"
 			}
 			page.Writes = append(page.Writes, write)
 		}

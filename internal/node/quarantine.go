@@ -141,7 +141,7 @@ func (n *Node) exportQuarantine(name string, cursor []byte, done func(proto.Task
 			n.exportTables(&data.Truncation, cursor[min(1, len(cursor)):], done)
 		default:
 			first, _ := binary.Uvarint(cursor[min(1, len(cursor)):])
-			done(exportEntries(data.Entries, first), nil)
+			done(exportEntries(data, first), nil)
 		}
 	})
 }
@@ -168,8 +168,8 @@ func (n *Node) exportTables(truncation *proto.Truncation, start []byte, done fun
 	})
 }
 
-func exportEntries(entries []proto.Entry, first uint64) (reply proto.TaskReply) {
-	size := 0
+func exportEntries(data *proto.Quarantined, first uint64) proto.TaskReply {
+	reply, entries, size := proto.TaskReply{Damaged: data.Damaged}, data.Entries, 0
 	for index := first; index < uint64(len(entries)); index++ {
 		if size >= exportPageSize {
 			reply.Cursor = binary.AppendUvarint([]byte{cursorEntries}, index)

@@ -4405,8 +4405,8 @@ func (z *QuarantineItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Quarantined) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Truncation.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Truncation")
@@ -4419,6 +4419,10 @@ func (z *Quarantined) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Entries", za0001)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
+	for za0002 := range z.Damaged {
+		o = msgp.AppendUint64(o, uint64(z.Damaged[za0002]))
 	}
 	return
 }
@@ -4461,6 +4465,31 @@ func (z *Quarantined) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Damaged")
+			return
+		}
+		if cap(z.Damaged) >= int(zb0003) {
+			z.Damaged = (z.Damaged)[:zb0003]
+		} else {
+			z.Damaged = make([]Decree, zb0003)
+		}
+		for za0002 := range z.Damaged {
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Damaged", za0002)
+					return
+				}
+				z.Damaged[za0002] = Decree(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4479,6 +4508,7 @@ func (z *Quarantined) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Damaged) * (msgp.Uint64Size))
 	return
 }
 
@@ -5454,8 +5484,8 @@ func (z *Registered) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Promised))
 	if z.Manifest == nil {
@@ -5469,6 +5499,14 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.Committed))
 	o = msgp.AppendUint64(o, z.TailEpoch)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DamagedFiles)))
+	for za0001 := range z.DamagedFiles {
+		o, err = z.DamagedFiles[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DamagedFiles", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -5544,6 +5582,27 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DamagedFiles")
+			return
+		}
+		if cap(z.DamagedFiles) >= int(zb0005) {
+			z.DamagedFiles = (z.DamagedFiles)[:zb0005]
+		} else {
+			z.DamagedFiles = make([]FileID, zb0005)
+		}
+		for za0001 := range z.DamagedFiles {
+			bts, err = z.DamagedFiles[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DamagedFiles", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5564,7 +5623,10 @@ func (z *ReplicaState) Msgsize() (s int) {
 	} else {
 		s += z.Manifest.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.DamagedFiles {
+		s += z.DamagedFiles[za0001].Msgsize()
+	}
 	return
 }
 
@@ -7106,8 +7168,8 @@ func (z TaskKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TaskReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendBool(o, z.Done)
 	o = msgp.AppendString(o, z.Error)
@@ -7141,6 +7203,10 @@ func (z *TaskReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Dump")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
+	for za0003 := range z.Damaged {
+		o = msgp.AppendUint64(o, uint64(z.Damaged[za0003]))
 	}
 	return
 }
@@ -7255,6 +7321,31 @@ func (z *TaskReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Damaged")
+			return
+		}
+		if cap(z.Damaged) >= int(zb0004) {
+			z.Damaged = (z.Damaged)[:zb0004]
+		} else {
+			z.Damaged = make([]Decree, zb0004)
+		}
+		for za0003 := range z.Damaged {
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Damaged", za0003)
+					return
+				}
+				z.Damaged[za0003] = Decree(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7283,6 +7374,7 @@ func (z *TaskReply) Msgsize() (s int) {
 	} else {
 		s += z.Dump.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Damaged) * (msgp.Uint64Size))
 	return
 }
 

@@ -254,4 +254,6 @@ type TaskReply struct {
 	// Cursor starts the next page, and is empty after the last.
 	Cursor []byte
 	Dump   *RecordDump
+	// Damaged is as in Quarantined, for an export.
+	Damaged []Decree
 }

@@ -31,6 +31,8 @@ type ReplicaState struct {
 	Committed Decree
 	// TailEpoch is the Identity.TailEpoch at which the replica was last assembled or made a learner.
 	TailEpoch uint64
+	// DamagedFiles lists the files of Manifest that have a lost block.
+	DamagedFiles []FileID
 }
 
 // Truncation moves a replica's entries beyond Keep to quarantine.
@@ -53,6 +55,8 @@ type Truncation struct {
 type Quarantined struct {
 	Truncation Truncation
 	Entries    []Entry
+	// Damaged lists, in order, the decrees of the replica's entries whose values were lost.
+	Damaged []Decree
 }
 
 // Identity binds a data directory to a node and to its registration (I5).

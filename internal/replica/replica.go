@@ -216,17 +216,18 @@ func (r *Replica) truncateLog(truncation proto.Truncation) {
 }
 
 func (r *Replica) applyTruncation(lsn wal.LSN, truncation *proto.Truncation) {
+	item := &proto.Quarantined{Truncation: *truncation, Damaged: slices.Clone(r.log.damaged)}
 	if truncation.Replaced {
-		replaced := slices.Clone(r.log.entries[:r.log.countThrough(truncation.Keep)])
-		r.env.Quarantine(lsn, &proto.Quarantined{Truncation: *truncation, Entries: replaced})
+		item.Entries = slices.Clone(r.log.entries[:r.log.countThrough(truncation.Keep)])
+		r.env.Quarantine(lsn, item)
 		return
 	}
-	removed := r.log.truncate(truncation.Keep)
+	item.Entries = r.log.truncate(truncation.Keep)
 	r.committed, r.prepared = min(r.committed, truncation.Keep), min(r.prepared, truncation.Keep)
 	r.index = memoryIndex{}
 	r.dropInstallsAfter(truncation.Keep)
-	if !truncation.Retired && (len(removed) > 0 || truncation.Manifest != nil) {
-		r.env.Quarantine(lsn, &proto.Quarantined{Truncation: *truncation, Entries: removed})
+	if !truncation.Retired && (len(item.Entries) > 0 || truncation.Manifest != nil) {
+		r.env.Quarantine(lsn, item)
 	}
 }
 
@@ -281,6 +282,7 @@ func (r *Replica) Flush() {
 // Tick repeats unanswered messages and detects stalled followers.
 func (r *Replica) Tick(now time.Duration) {
 	r.expireOrphans(now)
+	r.tickDamage()
 	switch {
 	case r.primary != nil:
 		r.tickPrimary(now)
@@ -307,7 +309,7 @@ func (r *Replica) AppendChanges(changes []proto.ChangeRequest) []proto.ChangeReq
 	case r.grant.Role == proto.RoleNone && r.getRecordedGrant().Role != proto.RoleNone:
 		add(proto.ChangeRequest{Kind: proto.ChangeNoRole})
 	}
-	if r.grant.Role != proto.RoleNone && len(r.getLostBlocks()) > 0 {
+	if r.grant.Role != proto.RoleNone && r.hasLostBlocks() {
 		add(proto.ChangeRequest{Kind: proto.ChangeLostBlocks})
 	}
 	return changes
@@ -315,6 +317,7 @@ func (r *Replica) AppendChanges(changes []proto.ChangeRequest) []proto.ChangeReq
 
 // Resign gives up the replica's role and answers its pending writes, because the node is stopping.
 func (r *Replica) Resign() {
+	r.saveDamagedFiles()
 	r.dropRole()
 	r.abandonOrphans()
 }

@@ -22,22 +22,25 @@ func (r *Replica) addsLostBlocks(manifest *proto.Manifest) bool {
 	return hasFurtherBlocks(r.env.Tables.GetLostBlocks(r.partition, manifest), r.getLostBlocks())
 }
 
-// mustHoldBack reports whether the replica keeps its own checkpoint instead of the installed manifest. It does not
-// if that would restore keys that an approval has made absent. A backup holds back only if its own checkpoint has no
-// further lost block, so two never take turns.
+// hasMissedApproval reports whether manifest has made keys absent that the replica may still be able to read.
+func (r *Replica) hasMissedApproval(manifest *proto.Manifest) bool {
+	return manifest.AcceptedCount > r.log.manifest.AcceptedCount+len(r.getLostBlocks())
+}
+
+// mustHoldBack reports whether the replica keeps its own checkpoint instead of the installed manifest. It does so
+// only if its own has no further lost block, so two replicas never take turns.
 func (r *Replica) mustHoldBack(manifest *proto.Manifest) bool {
-	if !r.addsLostBlocks(manifest) {
+	if !r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest) {
 		return false
 	}
-	lost := r.getLostBlocks()
-	unapproved := slices.DeleteFunc(slices.Clone(lost), r.record.IsAccepted)
-	return manifest.AcceptedCount <= r.log.manifest.AcceptedCount+len(lost)-len(unapproved) &&
-		(r.primary != nil || !hasFurtherBlocks(unapproved, r.env.Tables.GetLostBlocks(r.partition, manifest)))
+	unapproved := slices.DeleteFunc(r.getLostBlocks(), r.record.IsAccepted)
+	return !hasFurtherBlocks(unapproved, r.env.Tables.GetLostBlocks(r.partition, manifest))
 }
 
 // needsSalvage reports whether a switch to manifest could discard the last copy of a key.
 func (r *Replica) needsSalvage(manifest *proto.Manifest) bool {
-	return r.addsLostBlocks(manifest) && (!r.log.manifest.IsEmpty() || r.HasUnflushedWrites(manifest.Position.Decree))
+	return (r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest)) &&
+		(!r.log.manifest.IsEmpty() || r.HasUnflushedWrites(manifest.Position.Decree))
 }
 
 // adoptManifest switches to the manifest of a finished fetch, unless the log's base is beyond maxBase by then. It
@@ -83,7 +86,7 @@ func (r *Replica) newSalvageRequest(target *proto.Manifest) transfer.SalvageRequ
 // quarantineReplacedData keeps the checkpoint and the entries up to the decree through.
 func (r *Replica) quarantineReplacedData(through proto.Decree) {
 	r.env.RaiseAlarm(fmt.Sprintf("partition %d: this copy reached decree %d, and may hold keys of a lost table block "+
-		"without proof that their values are current; the copy is in quarantine", r.partition, min(through, r.GetLastDecree())))
+		"that it cannot salvage; the copy is in quarantine", r.partition, min(through, r.GetLastDecree())))
 	truncation := proto.Truncation{Keep: through, Replaced: true}
 	if !r.log.manifest.IsEmpty() {
 		truncation.Manifest = r.log.manifest

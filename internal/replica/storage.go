@@ -15,6 +15,7 @@ func (r *Replica) appendRecord(header *proto.LogHeader, payload []byte) wal.LSN 
 func (r *Replica) getState() *proto.ReplicaState {
 	return &proto.ReplicaState{
 		Partition: r.partition, Promised: r.promised, Manifest: r.log.manifest, Committed: r.committed, TailEpoch: r.tailEpoch,
+		DamagedFiles: r.tables.damage.files,
 	}
 }
 
@@ -128,7 +129,7 @@ func (r *Replica) Replay(record wal.Record, header *proto.LogHeader) {
 		r.committed = max(r.committed, header.Entry.Committed)
 	case header.State != nil && record.LSN >= r.stateLSN:
 		r.stateLSN, r.promised, r.tailEpoch = record.LSN, header.State.Promised, header.State.TailEpoch
-		r.committed = header.State.Committed
+		r.committed, r.tables.damage.files = header.State.Committed, header.State.DamagedFiles
 		r.log.setManifest(header.State.Manifest)
 	case header.Truncation != nil:
 		r.applyTruncation(record.LSN, header.Truncation)
@@ -173,6 +174,8 @@ func (r *Replica) FinishReplay(lastLSN wal.LSN) {
 	for index := range r.log.entries {
 		r.trackInstall(&r.log.entries[index])
 	}
+	r.env.Tables.MarkUnverified(r.partition, r.log.manifest)
+	r.tables.damage.isStale = len(r.tables.damage.files) > 0
 }
 
 // DiscardUnchainedEntries keeps the prefix of the log that the digests prove to be one history. The node

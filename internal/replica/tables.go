@@ -43,6 +43,7 @@ type tableState struct {
 	// checkpoint fetches another copy's checkpoint, to replace entries that no copy has any more.
 	checkpoint *tableFetch
 	offers     []*tableFetch
+	damage     damageState
 }
 
 // startFetch fetches manifest's tables, and calls finished on success or failure unless it is cancelled.
@@ -169,9 +170,9 @@ func (r *Replica) applyInstalls() {
 	switch {
 	case manifest.Position.Decree < r.log.getBase() || isSameManifest(manifest, r.log.manifest):
 		state.installs = state.installs[1:]
-	case r.env.Tables.HasFiles(r.partition, manifest) && r.mustHoldBack(manifest):
+	case r.env.Tables.IsFetched(r.partition, manifest) && r.mustHoldBack(manifest):
 		state.isHoldingBack = true
-	case r.env.Tables.HasFiles(r.partition, manifest) && !r.needsSalvage(manifest):
+	case r.env.Tables.IsFetched(r.partition, manifest) && !r.needsSalvage(manifest):
 		state.installs = state.installs[1:]
 		r.switchManifest(manifest)
 	default:
@@ -200,6 +201,7 @@ func (r *Replica) switchManifest(manifest *proto.Manifest) {
 	r.log.setManifest(manifest)
 	r.committed = max(r.committed, r.log.getBase())
 	r.index = memoryIndex{}
+	r.updateDamagedFiles()
 	r.saveState()
 	r.manifestLSN = r.stateLSN
 }

@@ -58,15 +58,16 @@ func (s *Store) NewFlush(
 	return merge
 }
 
-// NewExtraction prepares a copy of the keys of gap, with their values in manifest and entries. Only the Output of
-// its result is meaningful. It fails with ErrDamaged if those keys are in a gap of manifest too.
+// NewExtraction prepares a copy of the keys of gap, with their values in manifest and entries, for the checkpoint at
+// through. Only the Output of its result is meaningful.
+// It fails with ErrDamaged if those keys are in a gap of manifest too.
 func (s *Store) NewExtraction(
-	partition proto.PartitionID, manifest *proto.Manifest, entries []proto.Entry, gap *proto.Gap, id proto.FileID,
+	partition proto.PartitionID, manifest *proto.Manifest, entries []proto.Entry, gap *proto.Gap, through proto.Position, id proto.FileID,
 ) *Merge {
 	keys := layer{gap: gap}
 	merge := &Merge{
 		store: s, partition: partition, layers: slices.Collect(iterateLayers(manifest)), isOldest: true, failsAtGaps: true,
-		through: gap.Through, keys: keys.getInterval(), nextID: id,
+		through: through, keys: keys.getInterval(), nextID: id,
 	}
 	for _, entry := range entries {
 		if keys.covers(entry.Key) {

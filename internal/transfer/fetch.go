@@ -113,7 +113,7 @@ func (m *Manager) addFile(call *fetch, p *partitionState, file proto.TableFile, 
 	key := table.GetKey(p.id, &file)
 	f := m.fileFetches[key]
 	if f == nil {
-		if m.store.GetPresence(key) == proto.FileComplete {
+		if !m.needsFetch(p.id, &file) {
 			return nil
 		}
 		layout, err := table.NewLayout(&file)
@@ -226,7 +226,10 @@ func (m *Manager) completeFile(f *fileFetch) {
 			return
 		}
 		m.forgetLostFile(f.key)
-		m.recordMissingBlocks(f.key.Partition, f.file, f.layout, f.missing, func() { m.finishFileFetch(f, nil) })
+		m.recordMissingBlocks(f.key.Partition, f.file, f.layout, f.missing, func() {
+			m.partitions[f.key.Partition].markVerified(f.key)
+			m.finishFileFetch(f, nil)
+		})
 	})
 }
 

@@ -23,6 +23,8 @@ type partitionState struct {
 	runningFetchCount int
 	queuedFetches     []*fileFetch
 	lostFiles         []*lostFile
+	// unverified holds the files of an earlier run that the next Fetch must read, since their lost blocks are unknown.
+	unverified []table.FileKey
 }
 
 func (m *Manager) getPartition(id proto.PartitionID) *partitionState {
@@ -129,6 +131,7 @@ func (m *Manager) deleteObsoleteFiles(p *partitionState) {
 			return false
 		}
 		m.forgetLostFile(key)
+		p.markVerified(key)
 		m.store.Detach(key)
 		m.maintenancePool.submit(func() error { return m.store.Purge(key) }, func(err error) {
 			if err != nil {

@@ -69,8 +69,9 @@ func (b *build) fillGaps(request *SalvageRequest, gaps []proto.Gap, id proto.Fil
 		b.fillGaps(request, gaps[1:], id)
 		return
 	}
+	// The files take Target's position. With the gap's, a merge of two of them could span keys that were deleted since.
 	m.runMerge(&mergeJob{
-		merge: m.store.NewExtraction(partition, request.Base, entries, gap, id),
+		merge: m.store.NewExtraction(partition, request.Base, entries, gap, request.Target.Position, id),
 		pool:  &m.buildPool, gapPolicy: allowNoGaps,
 		done: func(result table.Compaction, err error) {
 			if err == nil {

@@ -48,8 +48,8 @@
   test: TestGapBehindAMergeTakesItsPosition
 - name: hold_back_after_approval
   file: replica/salvage.go
-  text: 'manifest.AcceptedCount <= r.log.manifest.AcceptedCount+len(lost)-len(unapproved)'
-  replacement: 'true'
+  text: '!r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest)'
+  replacement: '!r.addsLostBlocks(manifest)'
   package: incident
   test: TestHoldingBackDoesNotUndoAnApproval
 - name: surplus_copy_follows_while_blocks_are_lost
@@ -60,8 +60,8 @@
   test: TestReplacedCopySalvagesALostBlock
 - name: new_leader_waits_before_retiring
   file: meta/plan_open.go
-  text: 'l.hasPassed(record.Partition, l.startedAt+l.cluster.Settings.Lease)'
-  replacement: 'true'
+  text: 'event == nil && l.isKnownWhole(record)'
+  replacement: 'event == nil'
   package: incident
   test: TestReplacedCopySalvagesALostBlock
 - name: scrub_covers_offers
@@ -76,3 +76,33 @@
   replacement: 'truncation.Manifest'
   package: incident
   test: TestQuarantineExportOmitsLostBlocks
+- name: quarantine_after_approval
+  file: replica/salvage.go
+  text: '(r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest))'
+  replacement: 'r.addsLostBlocks(manifest)'
+  package: incident
+  test: TestCopyOfAnApprovedBlockIsQuarantined
+- name: verify_files_of_earlier_run
+  file: replica/storage.go
+  text: 'r.env.Tables.MarkUnverified(r.partition, r.log.manifest)'
+  replacement: ''
+  package: incident
+  test: TestRestartBeforeTheHandoffKeepsTheLastCopy
+- name: store_damaged_files
+  file: replica/storage.go
+  text: 'DamagedFiles: r.tables.damage.files,'
+  replacement: ''
+  package: incident
+  test: TestReplacedCopySurvivesARestartOfTheMembers
+- name: hold_back_only_without_further_damage
+  file: replica/salvage.go
+  text: 'return !hasFurtherBlocks('
+  replacement: 'return r.primary != nil || !hasFurtherBlocks('
+  package: incident
+  test: TestHoldingBackWithAnUndetectedBadBlock
+- name: export_marks_damaged_entries
+  file: replica/replica.go
+  text: ', Damaged: slices.Clone(r.log.damaged)'
+  replacement: ''
+  package: incident
+  test: TestQuarantineExportMarksDamagedEntries

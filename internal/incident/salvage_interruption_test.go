@@ -1,0 +1,159 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/fault"
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/sim"
+)
+
+// C has the only copy of a lost block's keys, and restarts before it becomes the primary.
+func TestRestartBeforeTheHandoffKeepsTheLastCopy(t *testing.T) {
+	variants := map[string]func(*scenario){
+		"salvaged table": (*scenario).missCheckpoints,
+		"log entries": func(s *scenario) {
+			s.SetValueSize(tableValueSize)
+			s.writeKeys(20)
+			s.waitForIdleDisks()
+			s.dropReplica(s.c)
+			s.writeTable(0)
+		},
+	}
+	runVariants(t, sim.Options{Configure: keepEntriesInLog}, variants, func(s *scenario, missTable func(*scenario)) {
+		missTable(s)
+		s.loseBlock(0)
+		interceptMessages(s, anyAddress, sim.Meta, sim.Drop, selectChange(proto.ChangeWholeCopy))
+		s.startNodes(s.c)
+		s.Run(time.Second)
+		require.Empty(s.t, s.c.GetReplica(0).GetEvidence(0, proto.Member{}).LostBlocks)
+		s.dropReplica(s.c)
+		s.restoreNetwork()
+		s.startNodes(s.c)
+		s.Run(10 * time.Second)
+		require.Zero(s.t, s.runTask(proto.TaskScrub).BlocksUnrepairable, "quarantine has %d items", len(s.listQuarantine()))
+	})
+}
+
+// A, the preferred primary, has the keys of a lost block in its log, and an
+// undetected bad block in an older table that B and C have merged.
+func TestHoldingBackWithAnUndetectedBadBlock(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		writes := s.writeTable(20)
+		s.writeKeys(40)
+		s.waitForIdleDisks()
+		s.dropReplica(s.a)
+		oldSector := s.listSectors(s.a, "tables/")[1]
+		s.writeTable(0)
+		require.Len(s.t, s.getManifest().Files, 1, "the flush merges both tables")
+		s.loseBlock(12)
+		s.requireValues(writes...)
+
+		interceptMessages(s, anyAddress, sim.Meta, sim.Drop, selectChange(proto.ChangeWholeCopy))
+		s.startNodes(s.a)
+		s.Run(time.Second)
+		s.damageSector(s.a, oldSector, fault.ModeZero)
+		s.restoreNetwork()
+		s.Run(10 * time.Second)
+		s.writeKeys(5)
+		base := s.getManifest().Position.Decree
+		s.getServer().GetReplica(0).RequestCheckpoint()
+		s.Run(5 * time.Minute)
+		damagedCount := 0
+		for _, write := range writes {
+			if s.Get(write.Key).Response.Status == proto.StatusDamaged {
+				damagedCount++
+			}
+		}
+		require.Greater(s.t, s.getManifest().Position.Decree, base, "no checkpoint; %d readable keys became damaged", damagedCount)
+		require.Zero(s.t, damagedCount)
+	})
+}
+
+// C returns after the approval of a block whose keys it has in its log.
+func TestCopyOfAnApprovedBlockIsQuarantined(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		s.missCheckpoints()
+		s.loseBlock(10)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.waitUntil("the approval has taken effect", func() bool { return s.getManifest().AcceptedCount > 0 })
+		s.startNodes(s.c)
+		s.waitUntilHealthy()
+		require.Len(s.t, s.listQuarantine(), 1)
+	})
+}
+
+// The members restart after they have lost a block, and then the replaced copy C returns.
+func TestReplacedCopySurvivesARestartOfTheMembers(t *testing.T) {
+	options := sim.Options{Nodes: 4, Configure: func(settings *config.Settings) {
+		keepEntriesInLog(settings)
+		settings.ReplaceAfter = 5 * time.Second
+	}}
+	runScript(t, options, func(s *scenario) {
+		s.missCheckpoints()
+		s.waitUntilHealthy()
+		s.loseBlock(0)
+		members := s.getWriteSet()
+		s.stopNodes(members...)
+		s.startNodes(members...)
+		s.waitUntilHealthy()
+		s.Run(2 * s.Config.Settings.Lease)
+		s.startNodes(s.c)
+		s.Run(20 * time.Second)
+		require.Zero(s.t, s.runTask(proto.TaskScrub).BlocksUnrepairable, "quarantine has %d items", len(s.listQuarantine()))
+	})
+}
+
+// One of C's log entries has lost its value, so C salvages nothing and its entries go to quarantine.
+func TestQuarantineExportMarksDamagedEntries(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		s.SetValueSize(tableValueSize)
+		writes := s.writeKeys(20)
+		s.waitForIdleDisks()
+		s.dropReplica(s.c)
+		s.damageFrame(s.c, writes[5], fault.ModeZero)
+		s.writeTable(0)
+		s.loseBlock(0)
+		s.startNodes(s.c)
+		s.waitUntilHealthy()
+
+		items := s.listQuarantine()
+		require.Len(s.t, items, 1)
+		page, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
+			leader.ExportQuarantine(items[0].Node, items[0].Name, nil, done)
+		})
+		require.NoError(s.t, err)
+		require.Len(s.t, page.Writes, initialWriteCount+len(writes))
+		for _, write := range page.Writes[initialWriteCount:] {
+			if string(write.Key) == writes[5].Key {
+				require.Equal(s.t, "damaged", write.Operation)
+			} else {
+				require.Equal(s.t, "set", write.Operation)
+				require.Len(s.t, write.Value, tableValueSize)
+			}
+		}
+	})
+}
+
+// The power fails before any switch to the checkpoint is durable, and its table goes bad on every node.
+func TestLogRestoresATableAfterAPowerCut(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		s.SetValueSize(tableValueSize)
+		s.writeKeys(20)
+		s.a.GetReplica(0).RequestCheckpoint()
+		s.waitUntil("the primary has switched", func() bool { return !s.getManifest().IsEmpty() })
+		file := s.getManifest().Files[0]
+		s.cutPower(s.a, s.b, s.c)
+		s.damageBlock(file, 0)
+		s.startNodes(s.a, s.b, s.c)
+		s.Run(2 * s.Config.Settings.Lease)
+		require.Zero(s.t, s.runTask(proto.TaskScrub).BlocksUnrepairable)
+		s.verifyLosslessRecovery()
+	})
+}

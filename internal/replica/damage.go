@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// damageState carries the knowledge of lost blocks across a restart, so that the metadata service keeps the
+// partition's former copies.
+type damageState struct {
+	// files lists the checkpoint's files that have a lost block. It is part of the stored state.
+	files []proto.FileID
+	// isStale is set while files is an earlier run's, and this run has not finished reading them.
+	isStale, isScrubbing bool
+}
+
+func (r *Replica) hasLostBlocks() bool {
+	return len(r.tables.damage.files) > 0 || len(r.getLostBlocks()) > 0
+}
+
+// updateDamagedFiles reports whether the list has changed.
+func (r *Replica) updateDamagedFiles() bool {
+	damage, lost := &r.tables.damage, r.getLostBlocks()
+	if len(lost) == 0 && len(damage.files) == 0 {
+		return false
+	}
+	var files []proto.FileID
+	for _, file := range r.log.manifest.Files {
+		isLost := slices.ContainsFunc(lost, func(block proto.LostBlock) bool { return block.File == file.ID })
+		if isLost || damage.isStale && slices.Contains(damage.files, file.ID) {
+			files = append(files, file.ID)
+		}
+	}
+	changed := !slices.Equal(files, damage.files)
+	damage.files = files
+	return changed
+}
+
+func (r *Replica) saveDamagedFiles() {
+	if r.updateDamagedFiles() {
+		r.saveState()
+	}
+}
+
+// tickDamage reads the files that an earlier run listed, stores a changed list, and ends a holding back that the
+// replica's own damage no longer allows.
+func (r *Replica) tickDamage() {
+	damage := &r.tables.damage
+	if damage.isStale && !damage.isScrubbing {
+		damage.isScrubbing = true
+		r.env.Tables.Scrub(func(proto.PartitionID) *proto.Manifest {
+			return &proto.Manifest{Files: slices.DeleteFunc(slices.Clone(r.log.manifest.Files), func(file proto.TableFile) bool {
+				return !slices.Contains(damage.files, file.ID)
+			})}
+		}, []proto.PartitionID{r.partition}, false, func() { damage.isStale = false })
+	}
+	r.saveDamagedFiles()
+	if r.tables.isHoldingBack && r.grant.Role != proto.RoleNone {
+		r.applyInstalls()
+	}
+}

@@ -1,0 +1,30 @@
+package transfer
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/table"
+)
+
+// MarkUnverified makes a Fetch read the partition's stored files that are not in checkpoint. A node calls it at its
+// start: a complete file may lack blocks, and only the run that fetched it knew which. It performs no I/O.
+func (m *Manager) MarkUnverified(partition proto.PartitionID, checkpoint *proto.Manifest) {
+	p, trusted := m.getPartition(partition), map[table.FileKey]bool{}
+	p.addKeys(trusted, checkpoint)
+	p.unverified = slices.DeleteFunc(m.store.ListFiles(partition), func(key table.FileKey) bool { return trusted[key] })
+}
+
+func (p *partitionState) markVerified(key table.FileKey) {
+	p.unverified = slices.DeleteFunc(p.unverified, func(other table.FileKey) bool { return other == key })
+}
+
+func (m *Manager) needsFetch(partition proto.PartitionID, file *proto.TableFile) bool {
+	key := table.GetKey(partition, file)
+	return m.store.GetPresence(key) != proto.FileComplete || slices.Contains(m.getPartition(partition).unverified, key)
+}
+
+// IsFetched reports whether a Fetch of manifest has nothing to copy or to read. It performs no I/O.
+func (m *Manager) IsFetched(partition proto.PartitionID, manifest *proto.Manifest) bool {
+	return !slices.ContainsFunc(manifest.Files, func(file proto.TableFile) bool { return m.needsFetch(partition, &file) })
+}
