@@ -74,7 +74,20 @@ opening, took the p99 in waves (tmpfs, TLS, alternately) from 1.52, 1.24, 1.35 a
 
 Lowering the machine's sync budget from 12,000 a second to 8,000 (2.86, 2.39 s against 1.86, 1.70) or 6,000 (in
 waves 2.70, 2.91, 4.09 against 3.16, 2.49, 3.28) did not help. What remains is the Raft commit: its log grows, so each
-sync also commits the file system's journal, and waits 100 to 400 ms behind 400 nodes' syncs. A preallocated Raft log is untried.
+sync also commits the file system's journal, and waits 100 to 400 ms behind 400 nodes' syncs.
+
+**A preallocated Raft log** (tag `preallocated-raft-log`: 128 MiB of zeros in each new log file), five runs each, alternately,
+with TLS:
+
+| | Growing log, 42c73ce | Preallocated |
+| --- | --- | --- |
+| In waves: p99, s | 1.81 (1.38-2.06) | 1.25 (1.02-1.80) |
+| In waves: p50 of the seal, ms | 191 (96-226) | 78 (46-135) |
+| `outage.yaml`: time to writable, s | 2.32 (2.06-2.87) | 2.30 (1.93-3.03) |
+
+So the journal is a third of the p99 in waves, and nothing of the headline. Not adopted: the target is still missed, the gain
+comes from sharing one file system with 400 nodes, which no deployment does, and the tag's version is unsafe. The end of the
+file is what tells a torn header from a lost frame, so the reserve would need self-checking filler sectors and a new format.
 
 All of it, alternately on 32 idle cores, with TLS: 4bb1eab took 2.86, 3.77 and 3.12 s, and e12191d 2.22, 1.96 and 1.88 s.
 In waves without TLS the p99 went from 1.42, 2.24 and 1.54 s to 1.34, 2.17 and 0.89 s, which is within the range. The
