@@ -58,7 +58,8 @@ func newRebuildStatusCommand() *cobra.Command {
 			printProgress, totalBytes := newProgressPrinter(o.ErrOrStderr()), int64(0)
 			err = o.client.WaitForStatus(o.Context(), func(status *admin.Status) bool {
 				last, totalBytes = status, max(totalBytes, status.Rebuild.BytesRemaining)
-				printProgress("%s %s", formatProgressBar(int(totalBytes-status.Rebuild.BytesRemaining), int(max(totalBytes, 1))), describeRebuildProgress(&status.Rebuild))
+				bar := formatProgressBar(int(totalBytes-status.Rebuild.BytesRemaining), int(max(totalBytes, 1)))
+				printProgress("%s %s", bar, describeRebuildProgress(&status.Rebuild))
 				return status.Partitions.Healthy == o.cluster.Partitions && status.Rebuild.BytesRemaining == 0
 			})
 		}
@@ -77,16 +78,19 @@ func describeRebuildProgress(status *admin.RebuildStatus) string {
 	case status.LimitingNode == "":
 		return text
 	}
-	return fmt.Sprintf("%s, %s/s, about %s left, limited by %s", text, formatBytes(status.BytesPerSecond), formatSeconds(status.EstimatedSeconds), status.LimitingNode)
+	return fmt.Sprintf("%s, %s/s, about %s left, limited by %s",
+		text, formatBytes(status.BytesPerSecond), formatSeconds(status.EstimatedSeconds), status.LimitingNode)
 }
 
 func printRebuildStatus(output io.Writer, status *admin.RebuildStatus) {
 	table := newTable(output)
-	fmt.Fprintf(table, "Progress\t%s\nCopied\t%s\nLive write p99\t%.2f ms on the slowest node\n", describeRebuildProgress(status), formatBytes(status.BytesCopied), status.LiveP99Milliseconds)
+	fmt.Fprintf(table, "Progress\t%s\nCopied\t%s\nLive write p99\t%.2f ms on the slowest node\n",
+		describeRebuildProgress(status), formatBytes(status.BytesCopied), status.LiveP99Milliseconds)
 	if status.FixedRate > 0 {
 		fmt.Fprintf(table, "Rate\tfixed at %s/s per node, whatever the deadline and the latency\n", formatBytes(status.FixedRate))
 	} else {
-		fmt.Fprintf(table, "Deadline\t%s\nLatency budget\t%g times the p99 without a rebuild\n", formatSeconds(status.DeadlineSeconds), status.LatencyFactor)
+		fmt.Fprintf(table, "Deadline\t%s\nLatency budget\t%g times the p99 without a rebuild\n",
+			formatSeconds(status.DeadlineSeconds), status.LatencyFactor)
 	}
 	if len(status.ConflictNodes) > 0 {
 		fmt.Fprintf(table, "Conflict\tover the latency budget to keep the deadline: %s\n", formatList(status.ConflictNodes, maxListedNames))
@@ -113,8 +117,10 @@ func newRebuildPauseCommand(name, description string, paused bool) *cobra.Comman
 
 func newRebuildSetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "set", Short: "Store the deadline, the latency budget or a fixed rate"}
-	deadline := addParsedFlag(command, "deadline", "finish each copy within `DURATION`, counted from now for running ones (initially 1h)", parseDuration)
-	factor := addParsedFlag(command, "latency-factor", "let the write p99 rise to `FACTOR` times its value without a rebuild (initially 1.2)",
+	deadline := addParsedFlag(command, "deadline",
+		"finish each copy within `DURATION`, counted from now for running ones (initially 1h)", parseDuration)
+	factor := addParsedFlag(command, "latency-factor",
+		"let the write p99 rise to `FACTOR` times its value without a rebuild (initially 1.2)",
 		func(text string) (float64, error) { return strconv.ParseFloat(text, 64) })
 	rate := addParsedFlag(command, "rate", "a fixed `RATE` per node such as 40MB/s, or auto (initially auto)", parseRateOrAuto)
 	command.MarkFlagsOneRequired("deadline", "latency-factor", "rate")
@@ -144,9 +150,11 @@ func newRebuildEstimateCommand() *cobra.Command {
 
 func printRebuildEstimate(output io.Writer, estimate *admin.RebuildEstimate) {
 	table := newTable(output)
-	fmt.Fprintf(table, "New copies\t%d, %s in all\nPartitions with one copy\t%d\n", estimate.CopyCount, formatBytes(estimate.Bytes), estimate.SingleCopyCount)
+	fmt.Fprintf(table, "New copies\t%d, %s in all\nPartitions with one copy\t%d\n",
+		estimate.CopyCount, formatBytes(estimate.Bytes), estimate.SingleCopyCount)
 	if estimate.LimitingNode != "" {
-		fmt.Fprintf(table, "Limiting node\t%s, with %s\nTime\t%s at %s/s per node (%s rate)\n", estimate.LimitingNode, formatBytes(estimate.LimitingBytes),
+		fmt.Fprintf(table, "Limiting node\t%s, with %s\nTime\t%s at %s/s per node (%s rate)\n",
+			estimate.LimitingNode, formatBytes(estimate.LimitingBytes),
 			formatSeconds(estimate.Seconds), formatBytes(estimate.Rate), estimate.RateSource)
 	}
 	if len(estimate.Dead) > 0 {

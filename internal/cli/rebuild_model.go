@@ -41,7 +41,8 @@ func newRebuildModelCommand() *cobra.Command {
 			fmt.Fprintf(table, "Modelled time\t%s\n", formatSeconds(result.Seconds))
 			fmt.Fprintf(table, "Partitions with one copy\t%d, for up to %s\n", result.SingleCount, formatSeconds(result.TwoCopiesSeconds))
 			fmt.Fprintf(table, "Partitions with no copy\t%d\nBytes moved\t%s\n", result.DeadCount, formatBytes(result.BytesMoved))
-			fmt.Fprintf(table, "Busiest link\t%s, %.0f%% of its spare bandwidth\n", formatBytes(result.LimitingBytes), 100*result.Utilization)
+			fmt.Fprintf(table, "Busiest link\t%s, %.0f%% of its spare bandwidth\n",
+				formatBytes(result.LimitingBytes), 100*result.Utilization)
 			table.Flush()
 		})
 	}
