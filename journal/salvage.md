@@ -24,7 +24,7 @@ Two things break "every later write is in a newer layer". Both were found by rea
 
 - A merge that meets a lost digest page midway has already dropped tombstones in the gap's range. Such a gap takes the
   position of the merge's newest input.
-- An approval deletes a key range without a write. Manifests count the approvals that they have applied. Holding back had
+- An approval deletes a key range without a write. Manifests list the approved blocks that they have applied. Holding back had
   the same flaw, and could make an absent key return.
 
 **Also changed.** A copy that had been replaced was never asked, and a new leader could retire it before it heard of the
@@ -44,6 +44,18 @@ lost block.
 
 The first fix made a damage sweep fail: the sweep cut the power before the switch to its checkpoint was durable, and expected
 a loss that the log could now prevent. Its set-up now waits for that sync, and the other case has a test of its own.
+
+A second review, of those fixes, reproduced four more (`salvage_approval_test.go`):
+
+| Fault | Fix |
+| --- | --- |
+| Manifests only counted their approvals, and an unrelated lost block cancelled a missed one: an absent key returned, or the last copy was overwritten (two tests) | They list the blocks |
+| After a restart around an ordinary approval, members had forgotten their lost block and quarantined whole copies | A replica first reads its damaged files again |
+| A copy that could read an approved block served it, or flushed it, before it had fetched the install that removes it | It refuses requests and starts no job until then |
+
+The last test first required the key to read as absent meanwhile. That needs the approved range and position in every manifest,
+and a second read path; refusing is as safe. A primary's wait is bounded, because the tables may be gone for good, and a key
+with its last acknowledged value is better than a partition that never serves.
 
 **Wrong guess.** A test expected a compaction to turn a lost block into a gap, and the block came back instead: the primary
 still had it in its block cache.

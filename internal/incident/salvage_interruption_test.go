@@ -81,8 +81,7 @@ func TestCopyOfAnApprovedBlockIsQuarantined(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		s.missCheckpoints()
 		s.loseBlock(10)
-		s.approveLoss(0, s.diagnosePartition(0).Loss)
-		s.waitUntil("the approval has taken effect", func() bool { return s.getManifest().AcceptedCount > 0 })
+		s.approveLostBlocks()
 		s.startNodes(s.c)
 		s.waitUntilHealthy()
 		require.Len(s.t, s.listQuarantine(), 1)
@@ -141,17 +140,27 @@ func TestQuarantineExportMarksDamagedEntries(t *testing.T) {
 	})
 }
 
-// The power fails before any switch to the checkpoint is durable, and its table goes bad on every node.
+// The power fails before every switch to the checkpoint is durable, and its table goes bad on every node.
 func TestLogRestoresATableAfterAPowerCut(t *testing.T) {
-	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+	variants := map[string]bool{"no switch is durable": false, "two switches are durable": true}
+	runVariants(t, sim.Options{Configure: keepEntriesInLog}, variants, func(s *scenario, areTwoDurable bool) {
 		s.SetValueSize(tableValueSize)
 		s.writeKeys(20)
 		s.a.GetReplica(0).RequestCheckpoint()
 		s.waitUntil("the primary has switched", func() bool { return !s.getManifest().IsEmpty() })
 		file := s.getManifest().Files[0]
-		s.cutPower(s.a, s.b, s.c)
-		s.damageBlock(file, 0)
-		s.startNodes(s.a, s.b, s.c)
+		s.cutPower(s.c)
+		if areTwoDurable {
+			s.waitForWriteSet(s.a, s.b)
+			s.waitForIdleDisks()
+		}
+		s.cutPower(s.a, s.b)
+		for _, node := range s.Nodes {
+			s.damageSector(node, getFirstSector(file), fault.ModeZero)
+			node.Start()
+		}
+		require.True(s.t, s.c.GetReplica(0).GetManifest().IsEmpty())
+		require.Equal(s.t, areTwoDurable, !s.a.GetReplica(0).GetManifest().IsEmpty())
 		s.Run(2 * s.Config.Settings.Lease)
 		require.Zero(s.t, s.runTask(proto.TaskScrub).BlocksUnrepairable)
 		s.verifyLosslessRecovery()

@@ -171,8 +171,7 @@ func TestHoldingBackDoesNotUndoAnApproval(t *testing.T) {
 		writes := s.writeTable(20)
 		s.dropReplica(s.c)
 		s.loseBlock(0)
-		s.approveLoss(0, s.diagnosePartition(0).Loss)
-		s.waitUntil("the approval has taken effect", func() bool { return s.getManifest().AcceptedCount > 0 })
+		s.approveLostBlocks()
 		s.waitForIdleDisks()
 		s.requireAbsent(writes[0])
 		s.loseBlock(0)
@@ -229,12 +228,15 @@ func TestScrubFindsDamageInAnOfferedTable(t *testing.T) {
 	})
 }
 
-// Random writes, checkpoints and lost blocks surround a random absence of C, whose return a power cut may interrupt.
+// Random writes, checkpoints and lost blocks surround a random absence of a node, whose return power cuts may interrupt.
 // No read may return a wrong value, and the partition must become healthy.
 func TestRandomSalvages(t *testing.T) {
 	t.Parallel()
 	for seed := range 25 * *seedCount {
-		runScenario(t, sim.Options{Seed: seed, Configure: keepEntriesInLog}, runRandomSalvage)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, sim.Options{Seed: seed, Configure: keepEntriesInLog}, runRandomSalvage)
+		})
 	}
 }
 
@@ -243,8 +245,8 @@ func runRandomSalvage(s *scenario) {
 	writeRandomKeys := func() {
 		for range random.IntN(40) {
 			s.SetValueSize(8 << random.IntN(8))
-			operation := [...]proto.Operation{proto.OperationSet, proto.OperationSet, proto.OperationDelete, proto.OperationGet}[random.IntN(4)]
-			s.RouteRequest(operation, fmt.Sprintf("key%02d", random.IntN(60)))
+			operations := [...]proto.Operation{proto.OperationSet, proto.OperationSet, proto.OperationDelete, proto.OperationGet}
+			s.RouteRequest(operations[random.IntN(4)], fmt.Sprintf("key%02d", random.IntN(60)))
 		}
 	}
 	writeRandomTables := func() {
@@ -253,7 +255,7 @@ func runRandomSalvage(s *scenario) {
 			s.writeTable(0)
 		}
 	}
-	approveLostBlocks := func() {
+	scrubAndApprove := func() {
 		s.runTask(proto.TaskScrub)
 		if loss := s.diagnosePartition(0).Loss; loss != nil {
 			_, _ = s.Approve(0, loss.Token)
@@ -274,15 +276,17 @@ func runRandomSalvage(s *scenario) {
 				s.damageBlock(file, random.Int64N(file.Size/vfs.SectorSize))
 			}
 			if random.IntN(5) == 0 {
-				approveLostBlocks()
+				scrubAndApprove()
 			}
 		}
 		absent.Start()
-		if random.IntN(2) == 0 {
-			s.Run(time.Duration(random.Int64N(int64(50 * time.Millisecond << random.IntN(7)))))
-			victim := s.Nodes[random.IntN(len(s.Nodes))]
-			s.cutPower(victim)
-			victim.Start()
+		for range random.IntN(4) {
+			s.Run(time.Duration(random.Int64N(int64(10 * time.Millisecond << random.IntN(9)))))
+			victims := [][]*sim.Node{{absent}, {s.Nodes[random.IntN(len(s.Nodes))]}, s.Nodes}[random.IntN(3)]
+			s.cutPower(victims...)
+			for _, victim := range victims {
+				victim.Start()
+			}
 		}
 		writeRandomKeys()
 		s.waitUntilHealthy()
@@ -291,7 +295,7 @@ func runRandomSalvage(s *scenario) {
 	}
 	for round := 0; s.runTask(proto.TaskScrub).BlocksUnrepairable > 0; round++ {
 		require.Less(s.t, round, 10, "lost blocks remain after their approval")
-		approveLostBlocks()
+		scrubAndApprove()
 	}
 	s.waitUntilHealthy()
 	_, err := s.VerifyHistory()

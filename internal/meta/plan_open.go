@@ -185,7 +185,8 @@ func (l *Leader) isKnownWhole(record *proto.Record) bool {
 	for _, member := range record.WriteSet {
 		members = append(members, record.FindCopy(member.Node))
 	}
-	return l.haveOutlived(record.Partition, members, max(l.partitions[record.Partition].lostBlocksUntil, l.startedAt+l.cluster.Settings.Lease))
+	reportsExpireAt := max(l.partitions[record.Partition].lostBlocksUntil, l.startedAt+l.cluster.Settings.Lease)
+	return l.haveOutlived(record.Partition, members, reportsExpireAt)
 }
 
 // planLimit raises the decree limit as the primary asks, and reports whether it did.

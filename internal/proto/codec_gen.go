@@ -3260,7 +3260,14 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendInt(o, z.AcceptedCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AcceptedBlocks)))
+	for za0003 := range z.AcceptedBlocks {
+		o, err = z.AcceptedBlocks[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptedBlocks", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -3331,10 +3338,23 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.AcceptedCount, bts, err = msgp.ReadIntBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "AcceptedCount")
+			err = msgp.WrapError(err, "AcceptedBlocks")
 			return
+		}
+		if cap(z.AcceptedBlocks) >= int(zb0004) {
+			z.AcceptedBlocks = (z.AcceptedBlocks)[:zb0004]
+		} else {
+			z.AcceptedBlocks = make([]LostBlock, zb0004)
+		}
+		for za0003 := range z.AcceptedBlocks {
+			bts, err = z.AcceptedBlocks[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AcceptedBlocks", za0003)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -3361,7 +3381,10 @@ func (z *Manifest) Msgsize() (s int) {
 	for za0002 := range z.Gaps {
 		s += z.Gaps[za0002].Msgsize()
 	}
-	s += msgp.IntSize
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.AcceptedBlocks {
+		s += z.AcceptedBlocks[za0003].Msgsize()
+	}
 	return
 }
 

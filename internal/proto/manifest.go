@@ -1,6 +1,9 @@
 package proto
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 //msgp:vartuple FileID TableFile Manifest KeyRange LostBlock Gap
 
@@ -50,12 +53,21 @@ type Manifest struct {
 	Files []TableFile
 	// Gaps lists the key ranges that merges could not read, newest first.
 	Gaps []Gap
-	// AcceptedCount counts the approved lost blocks that this manifest and its predecessors have made absent.
-	AcceptedCount int
+	// AcceptedBlocks lists the approved lost blocks whose keys this manifest or a predecessor has made absent. They
+	// have no Keys, and are in the order of LostBlock.Compare.
+	AcceptedBlocks []LostBlock
 }
 
 // IsEmpty reports whether every key reads as absent.
 func (m *Manifest) IsEmpty() bool { return len(m.Files) == 0 && len(m.Gaps) == 0 }
+
+// ListMissedApprovals returns the AcceptedBlocks of later that m lacks.
+func (m *Manifest) ListMissedApprovals(later *Manifest) []LostBlock {
+	return slices.DeleteFunc(slices.Clone(later.AcceptedBlocks), func(block LostBlock) bool {
+		_, found := slices.BinarySearchFunc(m.AcceptedBlocks, block, LostBlock.Compare)
+		return found
+	})
+}
 
 // GetSize returns the total size of the tables.
 func (m *Manifest) GetSize() (size int64) {

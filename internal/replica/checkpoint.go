@@ -98,7 +98,7 @@ func (r *Replica) hasAcceptedLoss() bool {
 // advanceCheckpoints installs the output that every awaited follower holds, or else starts a job.
 func (r *Replica) advanceCheckpoints() {
 	state := &r.primary.checkpoints
-	if state.installDecree > r.committed {
+	if state.installDecree > r.committed || r.isBehindApproval() {
 		return
 	}
 	switch {

@@ -53,7 +53,12 @@ func (r *Replica) tickDamage() {
 			return &proto.Manifest{Files: slices.DeleteFunc(slices.Clone(r.log.manifest.Files), func(file proto.TableFile) bool {
 				return !slices.Contains(damage.files, file.ID)
 			})}
-		}, []proto.PartitionID{r.partition}, false, func() { damage.isStale = false })
+		}, []proto.PartitionID{r.partition}, false, func() {
+			damage.isStale = false
+			if r.grant.Role != proto.RoleNone {
+				r.applyInstalls()
+			}
+		})
 	}
 	r.saveDamagedFiles()
 	if r.tables.isHoldingBack && r.grant.Role != proto.RoleNone {

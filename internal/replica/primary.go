@@ -51,12 +51,13 @@ type primaryState struct {
 	writes    writeQueue
 	reads     readQueue
 	limit     limitTracker
+	startedAt time.Duration
 
 	checkpoints checkpointState
 }
 
 func (r *Replica) becomePrimary() {
-	r.primary, r.primaryBallot = &primaryState{}, r.grantBallot
+	r.primary, r.primaryBallot = &primaryState{startedAt: r.env.Now()}, r.grantBallot
 	r.primary.limit.start(r.env.Now(), r.getNextDecree()-1)
 	r.applyInstalls()
 }

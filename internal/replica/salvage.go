@@ -24,7 +24,16 @@ func (r *Replica) addsLostBlocks(manifest *proto.Manifest) bool {
 
 // hasMissedApproval reports whether manifest has made keys absent that the replica may still be able to read.
 func (r *Replica) hasMissedApproval(manifest *proto.Manifest) bool {
-	return manifest.AcceptedCount > r.log.manifest.AcceptedCount+len(r.getLostBlocks())
+	return hasFurtherBlocks(r.log.manifest.ListMissedApprovals(manifest), r.getLostBlocks())
+}
+
+// isBehindApproval reports whether the replica must neither serve nor flush, because a committed install that it
+// has not applied has made some of its keys absent. If no copy supplies that install's tables, a primary goes on
+// after the isolation timeout, and those keys keep their last acknowledged values.
+func (r *Replica) isBehindApproval() bool {
+	installs := r.tables.installs
+	return len(installs) > 0 && installs[0].decree <= r.committed && r.hasMissedApproval(installs[0].manifest) &&
+		(r.primary == nil || r.env.Now() < r.primary.startedAt+r.env.IsolationTimeout)
 }
 
 // mustHoldBack reports whether the replica keeps its own checkpoint instead of the installed manifest. It does so
@@ -51,6 +60,9 @@ func (r *Replica) adoptManifest(fetch *tableFetch, maxBase proto.Decree, finishe
 	case !fetch.done || base.Position.Decree > maxBase:
 	case !r.needsSalvage(target):
 		r.switchManifest(target)
+	case r.tables.damage.isStale:
+		finished(false) // The replica does not know yet which blocks it has lost itself.
+		return
 	default:
 		fetch.isSalvaging, fetch.cancel = true, func() { fetch.isSalvaging = false }
 		r.env.Tables.Salvage(r.partition, r.newSalvageRequest(target), func(salvaged *proto.Manifest, err error) {

@@ -42,6 +42,8 @@ func (r *Replica) HandleRequest(caller Caller, request *proto.Request) {
 	switch {
 	case !r.isServing():
 		r.refuseRequest(caller, proto.StatusWrongNode, "the node does not serve the partition")
+	case r.isBehindApproval():
+		r.refuseRequest(caller, proto.StatusTryAgain, "the replica is fetching the tables that apply an approved loss")
 	case !request.Operation.IsWrite():
 		r.startRead(caller, request)
 	case r.primary == nil:

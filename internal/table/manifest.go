@@ -39,7 +39,7 @@ func replaceLayers(base *proto.Manifest, layers []layer) *proto.Manifest {
 	for last := len(layers) - 1; last >= 0 && layers[last].gap != nil && layers[last].gap.Accepted; last-- {
 		layers = layers[:last]
 	}
-	result := &proto.Manifest{Position: base.Position, Time: base.Time, AcceptedCount: base.AcceptedCount}
+	result := &proto.Manifest{Position: base.Position, Time: base.Time, AcceptedBlocks: base.AcceptedBlocks}
 	for _, layer := range layers {
 		if layer.file != nil {
 			result.Files = append(result.Files, *layer.file)
@@ -61,13 +61,27 @@ func ContainsBlock(blocks []proto.LostBlock, lost proto.LostBlock) bool {
 func AcceptGaps(manifest *proto.Manifest, accepted []proto.LostBlock) *proto.Manifest {
 	result := *manifest
 	result.Gaps = slices.Clone(manifest.Gaps)
+	var changed []proto.Gap
 	for index := range result.Gaps {
 		if gap := &result.Gaps[index]; !gap.Accepted && ContainsBlock(accepted, gap.Lost) {
 			gap.Accepted = true
-			result.AcceptedCount++
+			changed = append(changed, *gap)
 		}
 	}
+	addAcceptedBlocks(&result, changed)
 	return replaceLayers(&result, slices.Collect(iterateLayers(&result)))
+}
+
+// addAcceptedBlocks lists the blocks of those gaps that are accepted in manifest, which is not yet shared.
+func addAcceptedBlocks(manifest *proto.Manifest, gaps []proto.Gap) {
+	blocks := slices.Clone(manifest.AcceptedBlocks)
+	for _, gap := range gaps {
+		if gap.Accepted {
+			blocks = append(blocks, proto.LostBlock{File: gap.Lost.File, Block: gap.Lost.Block})
+		}
+	}
+	slices.SortFunc(blocks, proto.LostBlock.Compare)
+	manifest.AcceptedBlocks = blocks
 }
 
 // FillGap returns a copy of manifest in which files, which hold every live key of the gap of lost, replace that gap.
@@ -143,11 +157,7 @@ func (c Compaction) Apply(manifest *proto.Manifest) (*proto.Manifest, bool) {
 		}
 	}
 	result := replaceLayers(manifest, slices.Replace(layers, start, end, replacement...))
-	for _, gap := range c.gaps {
-		if gap.Accepted {
-			result.AcceptedCount++
-		}
-	}
+	addAcceptedBlocks(result, c.gaps)
 	return result, true
 }
 

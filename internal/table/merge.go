@@ -113,7 +113,8 @@ func (m *Merge) AddGap(lost proto.LostBlock, accepted bool) bool {
 	gap := proto.Gap{Lost: lost, Accepted: accepted, Through: m.through}
 	// The merge may have dropped the newer tombstones of the keys that it has passed.
 	if m.keys.lower <= string(lost.Keys.Start) {
-		gap.Through = m.result.inputs[slices.IndexFunc(m.result.inputs, func(file proto.TableFile) bool { return file.ID == lost.File })].Through
+		inputs := m.result.inputs
+		gap.Through = inputs[slices.IndexFunc(inputs, func(file proto.TableFile) bool { return file.ID == lost.File })].Through
 	}
 	m.result.gaps = slices.Insert(m.result.gaps, index, gap)
 	return true

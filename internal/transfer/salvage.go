@@ -24,7 +24,7 @@ type SalvageRequest struct {
 // The copy then has the current value of each key that has no record above a file or gap with that Through.
 func (r *SalvageRequest) findEntries(through proto.Position) (entries []proto.Entry, reaches bool) {
 	// The older copy would restore keys that have read as absent since an approval.
-	if through.Decree == 0 || r.Base.AcceptedCount != r.Target.AcceptedCount {
+	if through.Decree == 0 || len(r.Base.ListMissedApprovals(r.Target)) > 0 {
 		return nil, false
 	}
 	if through.Decree < r.Base.Position.Decree || through == r.Base.Position {

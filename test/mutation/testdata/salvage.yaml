@@ -30,7 +30,7 @@
   test: TestSalvageRefusesAnUnprovenCopy
 - name: salvage_after_approval
   file: transfer/salvage.go
-  text: 'r.Base.AcceptedCount != r.Target.AcceptedCount'
+  text: 'len(r.Base.ListMissedApprovals(r.Target)) > 0'
   replacement: 'false'
   package: transfer
   test: TestSalvageDoesNotRestoreApprovedKeys
@@ -106,3 +106,15 @@
   replacement: ''
   package: incident
   test: TestQuarantineExportMarksDamagedEntries
+- name: no_service_behind_an_approval
+  file: replica/writes.go
+  text: 'case r.isBehindApproval():'
+  replacement: 'case false:'
+  package: incident
+  test: TestPendingInstallDoesNotUndoAnApproval
+- name: salvage_waits_for_own_damage
+  file: replica/salvage.go
+  text: 'case r.tables.damage.isStale:'
+  replacement: 'case false:'
+  package: incident
+  test: TestRestartAroundAnApprovalQuarantinesNothing
