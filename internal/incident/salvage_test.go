@@ -134,7 +134,7 @@ func TestReplacedCopySalvagesALostBlock(t *testing.T) {
 		interceptMessages(s, anyAddress, sim.Meta, sim.Drop, selectChange(proto.ChangeLostBlocks))
 		s.ElectLeader()
 		s.startNodes(s.c)
-		s.Run(quietPeriod)
+		s.Run(s.Config.Settings.Lease / 2)
 		s.restoreNetwork()
 		s.verifySalvage(s.c)
 		s.waitUntil("the surplus copy is deleted", func() bool { return len(s.GetRecord(0).Copies) == proto.ReplicaCount })
