@@ -5,16 +5,18 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/table"
 	"github.com/pinecrest-freight/salvor/internal/transfer"
 )
 
 // A replica's own tables and entries may be the last copy of the keys in another checkpoint's lost block. It never
 // discards them for such a checkpoint: it holds back, salvages those keys, or moves its data to quarantine.
 
-// hasFurtherBlocks reports whether blocks has one that known lacks.
+// hasFurtherBlocks reports whether blocks has one that known, which is sorted, lacks.
 func hasFurtherBlocks(blocks, known []proto.LostBlock) bool {
-	return slices.ContainsFunc(blocks, func(block proto.LostBlock) bool { return !table.ContainsBlock(known, block) })
+	return slices.ContainsFunc(blocks, func(block proto.LostBlock) bool {
+		_, found := slices.BinarySearchFunc(known, block, proto.LostBlock.Compare)
+		return !found
+	})
 }
 
 // addsLostBlocks reports whether manifest has a lost block that the current checkpoint does not have.
