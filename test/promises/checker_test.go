@@ -38,7 +38,7 @@ func indexWrites(operations []operation) map[string]operation {
 }
 
 func checkRecord(r *record) []violation {
-	violations := slices.Concat(checkReplies(r), checkWindows(r))
+	violations := slices.Concat(checkReplies(r), checkWindows(r), checkAbsentKeys(r))
 	for key, operations := range groupOperations(r.Operations, func(op operation) string { return op.Key }) {
 		violations = append(violations, checkKey(operations, r.getApprovals(r.getPartition(key)))...)
 	}
@@ -81,6 +81,16 @@ func checkWindows(r *record) (violations []violation) {
 				violations = append(violations, newViolation("served_without_proof", window, op))
 				break
 			}
+		}
+	}
+	return violations
+}
+
+// checkAbsentKeys is stricter than checkKey, which also accepts the last acknowledged value of an approved key.
+func checkAbsentKeys(r *record) (violations []violation) {
+	for _, op := range r.Operations {
+		if approvalTime, found := r.AbsentKeys[op.Key]; found && op.isRead() && op.Call > approvalTime && op.Value != "" {
+			violations = append(violations, newViolation("approved_key_returned", approvalTime, op))
 		}
 	}
 	return violations

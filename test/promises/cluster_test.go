@@ -23,6 +23,7 @@ const (
 	rackCount        = 4
 	partitionCount   = 24 // The default, and the most partitions whose seals are recorded.
 	isolationTimeout = 6 * time.Second
+	lease            = 1500 * time.Millisecond // The default setting.
 	conditionTimeout = 60 * time.Second
 )
 
@@ -41,6 +42,12 @@ type cluster struct {
 	keyCount              int
 	// uniqueKeys were each written once, whatever the outcome. Every restoreService reads them.
 	uniqueKeys []string
+	// tableKeys belong to one partition, and fill the table that a scenario damages. Every restoreService reads them.
+	tableKeys []string
+
+	// Each pipeline of the load holds a read lock of loadMutex, which guards suspendedPartitions.
+	loadMutex           sync.RWMutex
+	suspendedPartitions []uint64
 
 	pipelineCount atomic.Int64
 	mutex         sync.Mutex // Guards record.Operations while the load runs.
@@ -154,6 +161,20 @@ func (c *cluster) waitForState(id uint64, state string) partitionOutput {
 	return c.waitForPartition(id, "is "+state, func(partition partitionOutput) bool { return partition.State == state })
 }
 
+// waitUntilDown waits until the leader has detected the failure of nodes. Before that, recover finds nothing dead.
+func (c *cluster) waitUntilDown(nodes ...string) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprint(nodes, " are down"), func() (bool, any) {
+		status := c.getStatus()
+		for _, node := range status.Nodes {
+			if node.Alive && slices.Contains(nodes, node.Name) {
+				return false, node
+			}
+		}
+		return len(status.Nodes) > 0, "no answer"
+	})
+}
+
 // restoreService ends all faults, and requires three replicas, writes and reads everywhere without an approval.
 func (c *cluster) restoreService() {
 	c.t.Helper()
@@ -165,7 +186,7 @@ func (c *cluster) restoreService() {
 		probeKeys[c.record.getPartition(key)] = key
 	}
 	require.NotContains(c.t, probeKeys, "", "a partition has none of the %d keys", c.keyCount)
-	for keys := range slices.Chunk(append(c.getKeys(), c.uniqueKeys...), keyCount) {
+	for keys := range slices.Chunk(slices.Concat(c.getKeys(), c.uniqueKeys, c.tableKeys), keyCount) {
 		c.requireSuccess("GET", keys, c.nodes...)
 	}
 	for _, node := range c.nodes { // Every node must route to every partition.

@@ -74,6 +74,9 @@ func TestCheckerRejectsDoctoredRecords(t *testing.T) {
 		{"rerun decides differently", "seal_changed", func(r *record, _ []operation) { r.Seals[1].Point.Decree = 3 }},
 		{"seal too low", "seal_below_acknowledged_write", func(r *record, _ []operation) { r.Seals[0].Time = 40 }},
 		{"dead partition serves", "served_without_proof", func(r *record, _ []operation) { r.Windows[0].From = 40 }},
+		{"key of an approved block returns", "approved_key_returned", func(r *record, _ []operation) {
+			r.AbsentKeys = map[string]time.Duration{"key": 59}
+		}},
 		{"read overtakes its pipeline", "pipeline_order", func(_ *record, o []operation) {
 			o[2].Pipeline, o[2].Index, o[2].Call, o[2].Value = o[1].Pipeline, 1, o[1].Call, "a"
 		}},

@@ -110,11 +110,34 @@ func (c *cluster) runWorker(ctx context.Context, node string, random *rand.Rand,
 		if err != nil {
 			continue
 		}
-		for ctx.Err() == nil && c.executePipeline(socket, node, timeout, generatePipeline(random, zipf, receiptsOnly)) {
+		for ctx.Err() == nil && c.executeLoadPipeline(socket, node, timeout, generatePipeline(random, zipf, receiptsOnly)) {
 			time.Sleep(time.Duration(random.IntN(140)) * time.Millisecond)
 		}
 		socket.Close()
 	}
+}
+
+// executeLoadPipeline is executePipeline with a GET instead of each write of a suspended partition.
+func (c *cluster) executeLoadPipeline(socket *connection, node string, timeout time.Duration, operations []operation) bool {
+	c.loadMutex.RLock()
+	defer c.loadMutex.RUnlock()
+	for index, op := range operations {
+		if !op.isRead() && slices.Contains(c.suspendedPartitions, c.record.getPartition(op.Key)) {
+			operations[index].Command = "GET"
+		}
+	}
+	return c.executePipeline(socket, node, timeout, operations)
+}
+
+// suspendWrites waits for the pipelines in flight. The load then only reads the partition until resumeWrites is called.
+func (c *cluster) suspendWrites(partition uint64) (resumeWrites func()) {
+	setPartitions := func(partitions ...uint64) {
+		c.loadMutex.Lock()
+		defer c.loadMutex.Unlock()
+		c.suspendedPartitions = partitions
+	}
+	setPartitions(partition)
+	return func() { setPartitions() }
 }
 
 func generatePipeline(random *rand.Rand, zipf *rand.Zipf, receiptsOnly bool) (operations []operation) {
@@ -137,7 +160,7 @@ func generatePipeline(random *rand.Rand, zipf *rand.Zipf, receiptsOnly bool) (op
 
 // verifyScan reads every key of an idle cluster, and requires SCAN to return exactly those that exist.
 func (c *cluster) verifyScan() {
-	keys, existing, scanned := c.getKeys(), map[string]bool{}, map[string]bool{}
+	keys, existing, scanned := append(c.getKeys(), c.tableKeys...), map[string]bool{}, map[string]bool{}
 	for index := range deletableKeyCount {
 		keys = append(keys, fmt.Sprint("deletable:", index))
 	}

@@ -67,6 +67,15 @@ var scenarios = []scenario{
 	{name: "overload", run: runOverload},
 	{name: "upgrade_after_stop", run: newUpgrade("stop"), isUpgrade: true},
 	{name: "upgrade_after_power_cut", run: newUpgrade("power-cut --torn"), isUpgrade: true},
+	{name: "salvage", run: newSalvage(lostBlockOptions{})},
+	{name: "salvage_by_replaced_copy", run: newSalvage(lostBlockOptions{isReplaced: true}), replacesCopies: true},
+	{name: "salvage_interrupted", run: runInterruptedSalvage},
+	{name: "stale_copy_of_lost_block", run: runStaleCopyOfLostBlock, receiptsOnly: true},
+	{name: "upgrade_with_lost_block", run: runStaleCopyOfLostBlock, receiptsOnly: true, isUpgrade: true},
+	{name: "missed_approval", run: newMissedApproval(lostBlockOptions{}), receiptsOnly: true},
+	{name: "missed_approval_with_table", run: newMissedApproval(lostBlockOptions{holdsTable: true}), receiptsOnly: true},
+	{name: "missed_approval_of_replaced_copy", run: newReplacedCopyReturn(0), receiptsOnly: true, replacesCopies: true},
+	{name: "late_return_of_replaced_copy", run: newReplacedCopyReturn(2 * lease), receiptsOnly: true, replacesCopies: true},
 }
 
 func TestPromises(t *testing.T) {

@@ -86,6 +86,8 @@ type record struct {
 	Approvals      []approval
 	Seals          []seal
 	Windows        []refusalWindow
+	// AbsentKeys has the time of the approval for each key of a lost block that is not written again.
+	AbsentKeys map[string]time.Duration
 }
 
 func (r *record) getPartition(key string) uint64 {
