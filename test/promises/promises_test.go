@@ -76,6 +76,7 @@ var scenarios = []scenario{
 	{name: "missed_approval_with_table", run: newMissedApproval(lostBlockOptions{holdsTable: true}), receiptsOnly: true},
 	{name: "missed_approval_of_replaced_copy", run: newReplacedCopyReturn(0), receiptsOnly: true, replacesCopies: true},
 	{name: "late_return_of_replaced_copy", run: newReplacedCopyReturn(2 * lease), receiptsOnly: true, replacesCopies: true},
+	{name: "missed_approval_with_slow_link", run: runMissedApprovalWithSlowLink, receiptsOnly: true},
 }
 
 func TestPromises(t *testing.T) {

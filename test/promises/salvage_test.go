@@ -30,6 +30,8 @@ type lostBlockOptions struct {
 	missesWrites bool // The damaged table has writes that the former copy lacks.
 	holdsTable   bool // The former copy has the damaged table itself, intact.
 	isReplaced   bool // The partition has three replicas without the former copy.
+	// isIdle stops the load, and the former copy is the primary and misses no write. It can then rejoin by log entries alone.
+	isIdle bool
 }
 
 type lostBlock struct {
@@ -140,7 +142,13 @@ func (c *cluster) createLostBlock(options lostBlockOptions) (block lostBlock) {
 		c.requireExitCode(0, nil, "checkpoint")
 	}
 	block.formerValues, _ = c.readTableKeys(c.nodes...)
-	block.formerNode = c.chooseOne(c.waitForState(id, "healthy").Replicas...)
+	healthy := c.waitForState(id, "healthy")
+	block.formerNode = c.chooseOne(healthy.Replicas...)
+	if options.isIdle {
+		c.stopLoad()
+		c.requireExitCode(0, nil, "checkpoint")
+		block.formerNode = healthy.Primary
+	}
 	c.runLocal(c.chooseOne("kill", "stop", "power-cut --torn"), block.formerNode)
 	others := c.getOtherNodes(block.formerNode)
 	primary := c.waitForPartition(id, "is writable without "+block.formerNode, func(partition partitionOutput) bool {
@@ -154,9 +162,11 @@ func (c *cluster) createLostBlock(options lostBlockOptions) (block lostBlock) {
 	table := c.getLargestTable(primary, id)
 	_, holdsTable := c.listTables(block.formerNode, id)[table]
 	require.Equal(c.t, options.holdsTable, holdsTable, "precondition: whether %s holds %s", block.formerNode, table)
-	c.requireSuccess("PUT", selectKeys(c.tableKeys, 20, 2), others...)
-	c.requireSuccess("DEL", selectKeys(c.tableKeys, 20, 5), others...)
-	c.requireExitCode(0, nil, "checkpoint")
+	if !options.isIdle {
+		c.requireSuccess("PUT", selectKeys(c.tableKeys, 20, 2), others...)
+		c.requireSuccess("DEL", selectKeys(c.tableKeys, 20, 5), others...)
+		c.requireExitCode(0, nil, "checkpoint")
+	}
 	if options.isReplaced {
 		c.waitForState(id, "healthy")
 	}
@@ -342,4 +352,21 @@ func newReplacedCopyReturn(delay time.Duration) func(*cluster) {
 			return true, nil
 		})
 	}
+}
+
+// runMissedApprovalWithSlowLink makes the former copy the primary while it fetches the tables that apply an approval.
+// A live replica supplies them, but the transfer takes longer than the isolation timeout.
+func runMissedApprovalWithSlowLink(c *cluster) {
+	block := c.createLostBlock(lostBlockOptions{holdsTable: true, isIdle: true})
+	c.approveLostBlock(block, c.getOtherNodes(block.formerNode)...)
+	c.runLocal("limit --bandwidth 10KB/s", block.formerNode)
+	c.runLocal("start", block.formerNode)
+	primary := c.waitForState(block.partition, "healthy").Primary
+	c.runLocal("kill", primary)
+	c.waitUntilDown(primary)
+	reader := c.getOtherNodes(block.formerNode, primary)[0]
+	for deadline := time.Now().Add(2 * isolationTimeout); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		c.executeOnKeys(reader, "GET", block.damagedKeys[:2])
+	}
+	c.runLocal("limit", block.formerNode)
 }
