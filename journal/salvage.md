@@ -55,7 +55,9 @@ A second review, of those fixes, reproduced four more (`salvage_approval_test.go
 
 The last test first required the key to read as absent meanwhile. That needs the approved range and position in every manifest,
 and a second read path; refusing is as safe. A primary's wait is bounded, because the tables may be gone for good, and a key
-with its last acknowledged value is better than a partition that never serves.
+with its last acknowledged value is better than a partition that never serves. That bound first counted from the start of
+the role; the promise check outlasted it with a slow link (`promise-check.md`), and it now counts from when a copy last offered
+the tables.
 
 **Wrong guess.** A test expected a compaction to turn a lost block into a gap, and the block came back instead: the primary
 still had it in its block cache.

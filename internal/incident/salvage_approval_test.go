@@ -141,6 +141,7 @@ func (s *scenario) missApproval() *sim.Call {
 	s.approveLostBlocks()
 	s.waitForIdleDisks()
 	s.requireAbsent(writes[0])
+	s.writeKey() // C has something to flush.
 
 	interceptMessages(s, anyAddress, s.c.Address(), sim.Drop, func(*proto.BlockReply) bool { return true })
 	s.startNodes(s.c)

@@ -30,12 +30,12 @@ func (r *Replica) hasMissedApproval(manifest *proto.Manifest) bool {
 }
 
 // isBehindApproval reports whether the replica must neither serve nor flush, because a committed install that it
-// has not applied has made some of its keys absent. If no copy supplies that install's tables, a primary goes on
-// after the isolation timeout, and those keys keep their last acknowledged values.
+// has not applied has made some of its keys absent. If no copy supplies that install's tables for the isolation
+// timeout, a primary goes on, and those keys keep their last acknowledged values.
 func (r *Replica) isBehindApproval() bool {
 	installs := r.tables.installs
 	return len(installs) > 0 && installs[0].decree <= r.committed && r.hasMissedApproval(installs[0].manifest) &&
-		(r.primary == nil || r.env.Now() < r.primary.startedAt+r.env.IsolationTimeout)
+		(r.primary == nil || r.env.Now() < r.primary.suppliedAt+r.env.IsolationTimeout)
 }
 
 // mustHoldBack reports whether the replica keeps its own checkpoint instead of the installed manifest. It does so

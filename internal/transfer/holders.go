@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/table"
 )
 
 const (
@@ -52,6 +53,17 @@ func (m *Manager) addHolder(p *pull, node proto.NodeID) *holder {
 		p.holders = append(p.holders, h)
 	}
 	return h
+}
+
+// HasSource reports whether a running fetch of one of manifest's files is using the local disk, or has a reachable
+// holder of the complete file.
+func (m *Manager) HasSource(partition proto.PartitionID, manifest *proto.Manifest) bool {
+	return slices.ContainsFunc(manifest.Files, func(file proto.TableFile) bool {
+		f := m.fileFetches[table.GetKey(partition, &file)]
+		return f != nil && f.running && (f.pull == nil || slices.ContainsFunc(f.pull.holders, func(h *holder) bool {
+			return h.answered && h.presence == proto.FileComplete
+		}))
+	})
 }
 
 // assumeSource saves the round trip of a probe for a node that should have the complete file.

@@ -118,3 +118,9 @@
   replacement: 'case false:'
   package: incident
   test: TestRestartAroundAnApprovalQuarantinesNothing
+- name: no_flush_behind_an_approval
+  file: replica/checkpoint.go
+  text: ' || r.isBehindApproval()'
+  replacement: ''
+  package: incident
+  test: TestPendingInstallDoesNotUndoAnApproval
