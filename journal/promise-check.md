@@ -208,3 +208,10 @@ Review of the replaced `TestPendingInstallDoesNotUndoAnApproval` (original in co
 | `advanceCheckpoints` flushes behind an approval | **Passes**, as does the rest of `internal/incident`. The copy has no unflushed write, so its checkpoint request does nothing. With `s.writeKeys(1)` after the approval in `missApproval`, it passes on 0ddda6e and fails on this change |
 
 It is as strict for reads, and weaker for the original's variant "after a flush as the primary".
+
+**After the fix.** aa51f0a counts that timeout from when a copy last offered the tables, and its test has the unflushed write
+and a mutation. The product's author, who did not write them, checked the two corrected scenarios: the first only waits for its
+precondition, and the strict form of the second remains as `late_return_of_replaced_copy`. `docs/recovery.md` now states the
+lease and the refusal. The same 38 scenarios, unchanged, were run again by the product's author on aa51f0a, with seed
+2145860299 and e420841 as the previous binary, beside a simulation run: 76 clusters, 3,784,462 operations, 177 approvals and
+no violation.

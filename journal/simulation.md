@@ -37,3 +37,8 @@ first fix failed 6 of the same million: a primary that then found a lost block o
 offered but not installed, because one backup's disk stalled. Its table went bad on the other two, a scrub passed because
 it did not read offered tables, and the table was installed once the backup was dropped. The backup then overwrote the only
 intact copy of those writes when it rejoined. The scrub now reads offered tables, and `salvage.md` covers the second fault.
+
+Afterwards, seeds 0 to 999,999 passed on 2a85f64 and on 62642ff, and seeds 1,000,000 to 1,299,999 on aa51f0a, which changes
+one timeout. The first of those runs passed although reviews then found faults in its salvage: random schedules almost
+never lose one block on every member while a former copy has its keys. `TestRandomSalvages` does so on purpose, and passed
+20,000 seeds on 0ddda6e.
