@@ -106,6 +106,15 @@ func (s *scenario) listQuarantine() []admin.QuarantineItem {
 	return list.Items
 }
 
+func (s *scenario) exportFirstPage(item admin.QuarantineItem) admin.QuarantinePage {
+	s.t.Helper()
+	page, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
+		leader.ExportQuarantine(item.Node, item.Name, nil, done)
+	})
+	require.NoError(s.t, err)
+	return page
+}
+
 // requireQuarantine requires that the export of node's quarantine holds exactly the keys of writes.
 func (s *scenario) requireQuarantine(node *sim.Node, writes ...*sim.Call) {
 	s.t.Helper()
@@ -117,10 +126,7 @@ func (s *scenario) requireQuarantine(node *sim.Node, writes ...*sim.Call) {
 		if item.Node != getName(node) {
 			continue
 		}
-		page, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
-			leader.ExportQuarantine(item.Node, item.Name, nil, done)
-		})
-		require.NoError(s.t, err)
+		page := s.exportFirstPage(item)
 		require.Empty(s.t, page.Cursor)
 		for _, write := range page.Writes {
 			exported = append(exported, string(write.Key))

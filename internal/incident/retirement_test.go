@@ -6,22 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/sim"
 )
 
 // The replaced copy C returns while the members' periodic heartbeats, which report the lost block, are dropped.
 func TestReplacedCopySurvivesDroppedHeartbeats(t *testing.T) {
-	options := sim.Options{Nodes: 4, Configure: func(settings *config.Settings) {
-		keepEntriesInLog(settings)
-		settings.ReplaceAfter = 5 * time.Second
-	}}
 	variants := map[string]func(*proto.Heartbeat) bool{
 		"every heartbeat":     func(*proto.Heartbeat) bool { return true },
 		"periodic heartbeats": func(heartbeat *proto.Heartbeat) bool { return heartbeat.Sequence != 0 },
 	}
-	runVariants(t, options, variants, func(s *scenario, isDropped func(*proto.Heartbeat) bool) {
+	runVariants(t, replacementOptions, variants, func(s *scenario, isDropped func(*proto.Heartbeat) bool) {
 		s.missCheckpoints()
 		s.waitUntilHealthy()
 		s.loseBlock(0)

@@ -6,10 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/fault"
-	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/sim"
 )
@@ -90,11 +87,7 @@ func TestCopyOfAnApprovedBlockIsQuarantined(t *testing.T) {
 
 // The members restart after they have lost a block, and then the replaced copy C returns.
 func TestReplacedCopySurvivesARestartOfTheMembers(t *testing.T) {
-	options := sim.Options{Nodes: 4, Configure: func(settings *config.Settings) {
-		keepEntriesInLog(settings)
-		settings.ReplaceAfter = 5 * time.Second
-	}}
-	runScript(t, options, func(s *scenario) {
+	runScript(t, replacementOptions, func(s *scenario) {
 		s.missCheckpoints()
 		s.waitUntilHealthy()
 		s.loseBlock(0)
@@ -124,10 +117,7 @@ func TestQuarantineExportMarksDamagedEntries(t *testing.T) {
 
 		items := s.listQuarantine()
 		require.Len(s.t, items, 1)
-		page, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
-			leader.ExportQuarantine(items[0].Node, items[0].Name, nil, done)
-		})
-		require.NoError(s.t, err)
+		page := s.exportFirstPage(items[0])
 		require.Len(s.t, page.Writes, initialWriteCount+len(writes))
 		for _, write := range page.Writes[initialWriteCount:] {
 			if string(write.Key) == writes[5].Key {

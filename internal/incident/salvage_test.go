@@ -9,15 +9,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/fault"
-	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/sim"
 	"github.com/pinecrest-freight/salvor/internal/table"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
+
+// replacementOptions has a fourth node, which replaces a copy that is down for 5 seconds.
+var replacementOptions = sim.Options{Nodes: 4, Configure: func(settings *config.Settings) {
+	keepEntriesInLog(settings)
+	settings.ReplaceAfter = 5 * time.Second
+}}
 
 func (s *scenario) getManifest() *proto.Manifest { return s.getServer().GetReplica(0).GetManifest() }
 
@@ -122,11 +126,7 @@ func TestFormerCopySalvagesAGap(t *testing.T) {
 }
 
 func TestReplacedCopySalvagesALostBlock(t *testing.T) {
-	options := sim.Options{Nodes: 4, Configure: func(settings *config.Settings) {
-		keepEntriesInLog(settings)
-		settings.ReplaceAfter = 5 * time.Second
-	}}
-	runScript(t, options, func(s *scenario) {
+	runScript(t, replacementOptions, func(s *scenario) {
 		s.missCheckpoints()
 		s.waitUntilHealthy()
 		s.loseBlock(0)
@@ -197,10 +197,7 @@ func TestQuarantineExportOmitsLostBlocks(t *testing.T) {
 
 		items := s.listQuarantine()
 		require.Len(s.t, items, 1)
-		page, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
-			leader.ExportQuarantine(items[0].Node, items[0].Name, nil, done)
-		})
-		require.NoError(s.t, err)
+		page := s.exportFirstPage(items[0])
 		require.Greater(s.t, string(page.Writes[0].Key), writes[0].Key)
 		require.Equal(s.t, writes[len(writes)-1].Key, string(page.Writes[len(page.Writes)-1].Key))
 	})

@@ -63,10 +63,7 @@ func (m *Manifest) IsEmpty() bool { return len(m.Files) == 0 && len(m.Gaps) == 0
 
 // ListMissedApprovals returns the AcceptedBlocks of later that m lacks.
 func (m *Manifest) ListMissedApprovals(later *Manifest) []LostBlock {
-	return slices.DeleteFunc(slices.Clone(later.AcceptedBlocks), func(block LostBlock) bool {
-		_, found := slices.BinarySearchFunc(m.AcceptedBlocks, block, LostBlock.Compare)
-		return found
-	})
+	return slices.DeleteFunc(slices.Clone(later.AcceptedBlocks), func(block LostBlock) bool { return block.IsIn(m.AcceptedBlocks) })
 }
 
 // GetSize returns the total size of the tables.
@@ -107,4 +104,10 @@ type LostBlock struct {
 // Compare orders lost blocks by file and index. It ignores Keys.
 func (b LostBlock) Compare(other LostBlock) int {
 	return cmp.Or(b.File.Compare(other.File), cmp.Compare(b.Block, other.Block))
+}
+
+// IsIn reports whether sorted, which is in the order of Compare, has the block.
+func (b LostBlock) IsIn(sorted []LostBlock) bool {
+	_, found := slices.BinarySearchFunc(sorted, b, LostBlock.Compare)
+	return found
 }

@@ -1,7 +1,5 @@
 package proto
 
-import "slices"
-
 //msgp:vartuple Copy LeaseHolder Seal Record NodeAddress
 
 // Role is what the metadata service allows one run of one node to do with its copy (I3).
@@ -136,10 +134,7 @@ func (r *Record) IsVoid(position Position) bool {
 }
 
 // IsAccepted reports whether an operator approved the loss of block.
-func (r *Record) IsAccepted(block LostBlock) bool {
-	_, found := slices.BinarySearchFunc(r.AcceptedBlocks, block, LostBlock.Compare)
-	return found
-}
+func (r *Record) IsAccepted(block LostBlock) bool { return block.IsIn(r.AcceptedBlocks) }
 
 // NodeAddress tells how to reach a storage node.
 type NodeAddress struct {

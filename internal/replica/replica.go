@@ -196,11 +196,16 @@ func (r *Replica) clipLog() {
 
 // discardLog empties the replica, checkpoint included.
 func (r *Replica) discardLog(truncation proto.Truncation) {
+	r.truncateWithCheckpoint(truncation)
+	r.switchManifest(&proto.Manifest{})
+}
+
+// truncateWithCheckpoint is truncateLog for a truncation that also covers the checkpoint. The caller replaces that.
+func (r *Replica) truncateWithCheckpoint(truncation proto.Truncation) {
 	if !r.log.manifest.IsEmpty() {
 		truncation.Manifest = r.log.manifest
 	}
 	r.truncateLog(truncation)
-	r.switchManifest(&proto.Manifest{})
 }
 
 // resetDivergedLog handles an entry that the seals allow and the digest chain contradicts.

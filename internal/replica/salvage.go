@@ -13,10 +13,7 @@ import (
 
 // hasFurtherBlocks reports whether blocks has one that known, which is sorted, lacks.
 func hasFurtherBlocks(blocks, known []proto.LostBlock) bool {
-	return slices.ContainsFunc(blocks, func(block proto.LostBlock) bool {
-		_, found := slices.BinarySearchFunc(known, block, proto.LostBlock.Compare)
-		return !found
-	})
+	return slices.ContainsFunc(blocks, func(block proto.LostBlock) bool { return !block.IsIn(known) })
 }
 
 // addsLostBlocks reports whether manifest has a lost block that the current checkpoint does not have.
@@ -101,9 +98,5 @@ func (r *Replica) newSalvageRequest(target *proto.Manifest) transfer.SalvageRequ
 func (r *Replica) quarantineReplacedData(through proto.Decree) {
 	r.env.RaiseAlarm(fmt.Sprintf("partition %d: this copy reached decree %d, and may hold keys of a lost table block "+
 		"that it cannot salvage; the copy is in quarantine", r.partition, min(through, r.GetLastDecree())))
-	truncation := proto.Truncation{Keep: through, Replaced: true}
-	if !r.log.manifest.IsEmpty() {
-		truncation.Manifest = r.log.manifest
-	}
-	r.truncateLog(truncation)
+	r.truncateWithCheckpoint(proto.Truncation{Keep: through, Replaced: true})
 }

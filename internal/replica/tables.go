@@ -230,8 +230,8 @@ func (r *Replica) GetScrubManifest() *proto.Manifest {
 	manifest := *r.log.manifest
 	for _, pending := range r.listPendingManifests() {
 		for _, file := range pending.Files {
-			isStored := r.env.Tables.HasFiles(r.partition, &proto.Manifest{Files: []proto.TableFile{file}})
-			if isStored && !slices.Contains(manifest.Files, file) {
+			if !slices.Contains(manifest.Files, file) &&
+				r.env.Tables.HasFiles(r.partition, &proto.Manifest{Files: []proto.TableFile{file}}) {
 				manifest.Files = append(slices.Clip(manifest.Files), file)
 			}
 		}

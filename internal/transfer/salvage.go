@@ -45,8 +45,11 @@ func (m *Manager) Salvage(partition proto.PartitionID, request SalvageRequest, d
 	})
 	b.manifest = request.Target
 	damaged := slices.DeleteFunc(slices.Clone(request.Target.Files), func(file proto.TableFile) bool {
+		if m.lostFiles[table.GetKey(partition, &file)] == nil || slices.Contains(request.Base.Files, file) {
+			return true
+		}
 		_, reaches := request.findEntries(file.Through)
-		return !reaches || m.lostFiles[table.GetKey(partition, &file)] == nil || slices.Contains(request.Base.Files, file)
+		return !reaches
 	})
 	m.runLater(func() {
 		b.rewriteFiles(damaged, func() { b.fillGaps(&request, b.manifest.Gaps, request.ID) })
