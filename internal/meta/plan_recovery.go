@@ -146,13 +146,7 @@ func (l *Leader) planRecovery(record *proto.Record, reason string) {
 func (l *Leader) proposeSeal(record *proto.Record, decision *recovery.Decision, fence proto.Ballot, event *Event) {
 	next := newEpoch(record)
 	seal := proto.Seal{Position: decision.Point, Fence: fence, Time: l.driver.GetWallTime(), Approved: event.Loss != nil}
-	// The new seal clips everything that a seal at or beyond its position did.
-	next.Seals = slices.DeleteFunc(slices.Clone(record.Seals), func(earlier proto.Seal) bool {
-		subsumed := earlier.Position.Decree >= seal.Position.Decree
-		seal.Approved = seal.Approved || subsumed && earlier.Approved
-		return subsumed
-	})
-	next.Seals, next.Sealed, next.Ballot, next.Rebuilt = append(next.Seals, seal), true, fence, false
+	next.Seals, next.Sealed, next.Ballot, next.Rebuilt = appendSeal(record, seal), true, fence, false
 	if event.Loss != nil {
 		next.LostThrough, next.AcceptedBlocks = max(record.LostThrough, event.Loss.Last), acceptBlocks(record, event.Loss.Blocks)
 	}

@@ -10,9 +10,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
-// maxHistoryLength is the number of events that a partition keeps. Approvals are kept beyond it.
-const maxHistoryLength = 128
-
 func encodeVersioned(value msgp.MarshalSizer) []byte {
 	return proto.Append(append(make([]byte, 0, value.Msgsize()+1), formatVersion), value)
 }
@@ -147,13 +144,7 @@ func (s *State) applyChange(change Change) {
 	if record.Sealed {
 		partition.Committed = record.LastSeal().Position.Decree // An approval lowers it.
 	}
-	if change.Event == nil {
-		return
+	if change.Event != nil {
+		partition.appendEvent(change.Event)
 	}
-	if len(partition.History) >= 2*maxHistoryLength {
-		old := len(partition.History) - maxHistoryLength
-		approvals := slices.DeleteFunc(slices.Clone(partition.History[:old]), func(event Event) bool { return event.Kind != EventApproval })
-		partition.History = slices.Concat(approvals, partition.History[old:])
-	}
-	partition.History = append(partition.History, *change.Event)
 }

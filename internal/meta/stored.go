@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false
 
-//msgp:vartuple NodeRecord SurvivorSummary StoredLoss Event Partition State Change LimitChange Command RebuildPolicy
+//msgp:vartuple NodeRecord State Change LimitChange Command RebuildPolicy
 //msgp:replace proto.NodeID with:uint32
 //msgp:replace proto.PartitionID with:uint32
 //msgp:replace proto.Generation with:uint32
@@ -32,74 +32,6 @@ type NodeRecord struct {
 	Index uint64
 	// DrainingRun is the run that is being prepared for a restart.
 	DrainingRun proto.RunID
-}
-
-// SurvivorSummary is the part of a survivor's clipped evidence that the history keeps.
-type SurvivorSummary struct {
-	Node           proto.NodeID
-	Ballot         proto.Ballot
-	Committed      proto.Decree
-	Prepared       proto.Decree
-	Witness        bool
-	TailVerified   bool
-	DamagedEntries int
-}
-
-// StoredLoss is an approved loss report.
-type StoredLoss struct {
-	First, Last      proto.Decree
-	Source           string
-	CommittedThrough proto.Decree
-	FromTime, ToTime int64
-	Keys             [][]byte
-	Blocks           []proto.LostBlock
-	Token            string
-}
-
-// EventKind is the kind of an Event.
-type EventKind uint8
-
-// Event kinds.
-const (
-	EventOpen EventKind = iota
-	EventDrop
-	EventAdd
-	EventSeal
-	EventReader
-	EventApproval
-)
-
-// String returns the kind's name in operator output.
-func (k EventKind) String() string {
-	return [...]string{"open", "drop", "add", "seal", "reader", "approval"}[k]
-}
-
-// Event is one element of a partition's history.
-type Event struct {
-	Kind     EventKind
-	Epoch    proto.Epoch
-	Ballot   proto.Ballot
-	Time     int64
-	Reason   string
-	Dropped  []proto.NodeID
-	WriteSet []proto.NodeID
-	// Server is the primary or lone reader, except after a seal.
-	Server proto.NodeID
-	// Rule, Point and Evidence belong to a seal or an approval.
-	Rule     string
-	Point    proto.Position
-	Evidence []SurvivorSummary
-	Operator string
-	Loss     *StoredLoss
-}
-
-// Partition is everything that the service stores about one partition.
-type Partition struct {
-	Record *proto.Record
-	// Committed is the lazily saved committed point: a lower bound.
-	Committed proto.Decree
-	// History is append-only, so a snapshot can share it.
-	History []Event
 }
 
 // RebuildPolicy is the operator's settings for the rebuild. A zero field has its default.

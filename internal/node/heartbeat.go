@@ -209,11 +209,3 @@ func (n *Node) flushChanges() {
 	}
 	n.changeQueue, n.lease.reportDue = n.changeQueue[:0], false
 }
-
-func (n *Node) getStats() proto.NodeStats {
-	tables := n.env.Tables.GetStats()
-	return proto.NodeStats{
-		BytesCopied: n.entryBytesCopied + tables.BytesCopied, BytesRemaining: tables.BytesRemaining, TableBytes: tables.TableBytes,
-		DiskUnusable: n.isDiskUnusable(), Alarms: n.alarms,
-	}
-}

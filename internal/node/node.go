@@ -7,11 +7,8 @@ package node
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/config"
@@ -286,26 +283,6 @@ func (h replicaHost) GetHolders(partition proto.PartitionID) (holders []proto.No
 		}
 	}
 	return holders
-}
-
-// maxAlarmCount bounds the alarms in a heartbeat. The process log has them all.
-const maxAlarmCount = 16
-
-func (h replicaHost) RaiseAlarm(text string) {
-	h.options.Logger.Error("alarm", "text", text)
-	if len(h.alarms) < maxAlarmCount {
-		h.alarms = append(h.alarms, text)
-	}
-}
-
-func (h replicaHost) ReportError(partition proto.PartitionID, err error) {
-	h.options.Logger.Warn("replica operation failed", "partition", partition, "error", err)
-	switch {
-	case errors.Is(err, syscall.ENOSPC):
-		h.log.tablesFullUntil = h.driver.Now() + tableSpaceRetryInterval
-	case errors.Is(err, syscall.EIO) && !errors.Is(err, transfer.ErrDamaged):
-		h.exitRun(fmt.Errorf("partition %d: the disk is out of service: %w", partition, err))
-	}
 }
 
 var (

@@ -13,3 +13,11 @@ func (n *Node) GetSummary() Summary { return Summary{n.getStats(), len(n.replica
 
 // IsStopping reports whether Stop has been called, or the node has failed.
 func (n *Node) IsStopping() bool { return n.stopDeadline != 0 || n.exited }
+
+func (n *Node) getStats() proto.NodeStats {
+	tables := n.env.Tables.GetStats()
+	return proto.NodeStats{
+		BytesCopied: n.entryBytesCopied + tables.BytesCopied, BytesRemaining: tables.BytesRemaining, TableBytes: tables.TableBytes,
+		DiskUnusable: n.isDiskUnusable(), Alarms: n.alarms,
+	}
+}

@@ -1,6 +1,6 @@
 package proto
 
-//msgp:vartuple Copy LeaseHolder Seal Record NodeAddress
+//msgp:vartuple Copy LeaseHolder Record
 
 // Role is what the metadata service allows one run of one node to do with its copy (I3).
 type Role uint8
@@ -52,17 +52,6 @@ type LeaseHolder struct {
 	Unfenced bool
 }
 
-// Seal is a recovery decision: the history ends exactly at Position. Entries beyond Position whose
-// ballot is below Fence are void.
-type Seal struct {
-	Position Position
-	Fence    Ballot
-	// Time is the metadata leader's wall clock at the decision, in Unix nanoseconds.
-	Time int64
-	// Approved is set when an operator accepted a loss, in this seal or in one that it subsumes.
-	Approved bool
-}
-
 // Record is the durable configuration of a partition. A stored Record is immutable.
 type Record struct {
 	Partition PartitionID
@@ -92,9 +81,6 @@ type Record struct {
 	CopyingSince int64
 }
 
-// LastSeal returns the newest seal.
-func (r *Record) LastSeal() Seal { return r.Seals[len(r.Seals)-1] }
-
 // FindCopy returns node's element of Copies, or nil.
 func (r *Record) FindCopy(node NodeID) *Copy {
 	for index := range r.Copies {
@@ -115,36 +101,5 @@ func (r *Record) FindServer() *Copy {
 	return nil
 }
 
-// GetDecreeBound returns the highest decree at which an entry of ballot is not void, and the seal that
-// sets that bound. The seal is nil when no seal follows ballot.
-func (r *Record) GetDecreeBound(ballot Ballot) (Decree, *Seal) {
-	bound, source := ^Decree(0), (*Seal)(nil)
-	for index := len(r.Seals) - 1; index >= 0 && r.Seals[index].Fence > ballot; index-- {
-		if seal := &r.Seals[index]; seal.Position.Decree <= bound {
-			bound, source = seal.Position.Decree, seal
-		}
-	}
-	return bound, source
-}
-
-// IsVoid reports whether a seal excludes the entry at position from the partition's history.
-func (r *Record) IsVoid(position Position) bool {
-	bound, _ := r.GetDecreeBound(position.Ballot)
-	return position.Decree > bound
-}
-
 // IsAccepted reports whether an operator approved the loss of block.
 func (r *Record) IsAccepted(block LostBlock) bool { return block.IsIn(r.AcceptedBlocks) }
-
-// NodeAddress tells how to reach a storage node.
-type NodeAddress struct {
-	Node NodeID
-	Name string
-	Rack string
-	// Address serves other nodes and the Go client.
-	Address string
-	// ClientAddress serves RESP.
-	ClientAddress string
-	// Run is the node's registered run. Connections to an earlier run are dead.
-	Run RunID
-}

@@ -1,6 +1,6 @@
 package proto
 
-//msgp:vartuple EntryHeader ReplicaState Truncation LogHeader Quarantined Identity
+//msgp:vartuple EntryHeader ReplicaState Truncation LogHeader Quarantined
 
 // LogHeader is the header of one record of a node's log. Exactly one field is set.
 type LogHeader struct {
@@ -57,39 +57,4 @@ type Quarantined struct {
 	Entries    []Entry
 	// Damaged lists, in order, the decrees of the replica's entries whose values were lost.
 	Damaged []Decree
-}
-
-// Identity binds a data directory to a node and to its registration (I5).
-type Identity struct {
-	Version   int
-	ClusterID string
-	Name      string
-	// LastRun and Run are the stored registration.
-	LastRun RunID
-	Run     RunID
-	// Registered is set once the metadata service is known to have stored Run.
-	Registered bool
-	// Generation is the node's generation as of the last registration that it knows to be stored.
-	Generation Generation
-	// TrustFsync is the node's setting in Run.
-	TrustFsync bool
-	// TailEpoch counts the starts at which the end of the log could not be verified, from 1.
-	TailEpoch uint64
-	// UnboundedEpoch is the TailEpoch of the last start that found the log to have lost unknown records.
-	UnboundedEpoch uint64
-	// Stopped is set by a clean shutdown, whose last log record was LastLSN.
-	Stopped bool
-	LastLSN uint64
-}
-
-// GetTail returns the tail state of a replica whose ReplicaState has tailEpoch.
-func (i *Identity) GetTail(tailEpoch uint64) Tail {
-	switch {
-	case tailEpoch == i.TailEpoch:
-		return TailVerified
-	case tailEpoch < i.UnboundedEpoch:
-		return TailUnbounded
-	default:
-		return TailUnverified
-	}
 }

@@ -236,14 +236,14 @@
   package: meta
   test: TestStoredRegistrationStartsNoGeneration
 - name: i5_complete_stored_registration
-  file: node/identity.go
+  file: node/registration.go
   text: '|| stored.Registered'
   replacement: '|| true'
   package: incident
   test: TestIncident35StoredRegistrationCompletesFirst
   simulation: caught
 - name: i5_store_before_register
-  file: node/identity.go
+  file: node/registration.go
   text: 'case phaseRegistering:'
   replacement: 'case phaseRegistering, phaseStoring:'
   package: node

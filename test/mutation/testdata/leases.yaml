@@ -138,7 +138,7 @@
   package: incident
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_in_registration
-  file: meta/session.go
+  file: meta/registration.go
   text: 'l.checkRollback(session.node, request.Newest)'
   replacement: ''
   package: incident

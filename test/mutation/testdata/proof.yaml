@@ -135,7 +135,7 @@
   test: TestMarkCoversEveryDurableRecord
   simulation: caught
 - name: tail_stays_unverified
-  file: proto/stored.go
+  file: proto/identity.go
   text: 'tailEpoch == i.TailEpoch'
   replacement: 'tailEpoch+1 >= i.TailEpoch'
   package: incident

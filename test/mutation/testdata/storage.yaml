@@ -224,7 +224,7 @@
   package: consensus
   test: TestLoadSyncsTheDirectoryBeforeItCreatesAFile
 - name: sync_identity_at_start
-  file: node/identity.go
+  file: node/registration.go
   text: 'n.options.FS.SyncDirectory(".")'
   replacement: 'error(nil)'
   package: incident

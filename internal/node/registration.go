@@ -1,0 +1,118 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// phase is the progress of a run's registration (I5).
+type phase uint8
+
+const (
+	// phaseCompleting repeats the registration that an earlier run stored.
+	phaseCompleting phase = iota
+	// phaseStoring syncs this run's registration.
+	phaseStoring
+	phaseRegistering
+	phaseRegistered
+	// phaseLeft follows the heartbeat that gives up the lease.
+	phaseLeft
+)
+
+type identityState struct {
+	phase phase
+	// stored is the identity that the run found on disk, and current is its own.
+	stored, current proto.Identity
+	// newest is the newest revision in the log.
+	newest proto.Revision
+	// replaces is the registered run that this one does not continue, once that is known.
+	replaces         proto.RunID
+	startup          proto.Startup
+	unidentifiedLoss bool
+	writing          bool
+}
+
+func (s *identityState) noteRevision(revision proto.Revision) {
+	if revision.IsAfter(s.newest) {
+		s.newest = revision
+	}
+}
+
+// saveRevision stores the newest revision that the run has seen. A later run shows it to the metadata
+// service, which so learns if it was rolled back.
+func (n *Node) saveRevision() {
+	if n.lease.applied.IsAfter(n.identity.newest) {
+		n.identity.newest = n.lease.applied
+		n.appendRecord(&proto.LogHeader{Revision: &n.identity.newest}, nil)
+	}
+}
+
+func (n *Node) beginRegistration() {
+	if stored := &n.identity.stored; stored.Run == 0 || stored.Registered {
+		n.storeRegistration()
+		return
+	}
+	// The earlier run may have been killed before its identity was durable.
+	n.identity.phase = phaseStoring
+	n.runDiskWork("sync the identity", func() error { return n.options.FS.SyncDirectory(".") }, func() {
+		n.identity.phase = phaseCompleting
+		n.sendRegistration()
+	})
+}
+
+func (n *Node) storeRegistration() {
+	n.identity.phase = phaseStoring
+	if current := &n.identity.current; current.TailEpoch == n.identity.stored.TailEpoch {
+		// A crash on either side of the write finds a mark of one of the identity's two runs.
+		n.options.Mark.Store(current.LastRun, n.log.durable)
+	}
+	n.writeIdentity(func() {
+		n.options.Mark.Store(n.identity.current.Run, n.log.durable)
+		n.identity.phase = phaseRegistering
+		n.sendRegistration()
+	})
+}
+
+// sendRegistration sends the registration that the run awaits an answer to, if any.
+func (n *Node) sendRegistration() {
+	identity := &n.identity.current
+	switch n.identity.phase {
+	case phaseCompleting:
+		identity = &n.identity.stored
+	case phaseRegistering:
+	default:
+		return
+	}
+	request := &proto.Register{
+		Address: n.options.Address, LastRun: identity.LastRun, Replaces: n.identity.replaces,
+		Stored: n.identity.phase == phaseCompleting, Newest: n.identity.newest, Startup: n.identity.startup,
+	}
+	request.Address.Run = identity.Run
+	n.driver.SendMeta(request)
+}
+
+func (n *Node) handleRegistered(reply *proto.Registered) {
+	state := &n.identity
+	switch {
+	case state.phase == phaseCompleting && reply.Run == state.stored.Run:
+		n.storeRegistration()
+	case reply.Run != state.current.Run:
+	case reply.Refusal != "":
+		n.exitRun(fmt.Errorf("the metadata service refused this run: %s", reply.Refusal))
+	case state.phase == phaseRegistering && reply.Current != reply.Run:
+		state.replaces = reply.Current
+		n.sendRegistration()
+	case state.phase == phaseRegistering:
+		state.phase, state.current.Generation, state.current.Registered = phaseRegistered, reply.Generation, true
+		n.options.Logger.Info("registered", "generation", reply.Generation, "replicas", len(n.replicas),
+			"tail_verified", state.current.TailEpoch == state.stored.TailEpoch)
+		if state.unidentifiedLoss {
+			for _, r := range n.replicas {
+				r.DiscardUnchainedEntries()
+			}
+		}
+		n.sendHeartbeat(n.driver.Now())
+		n.writeIdentity(func() {})
+	}
+}

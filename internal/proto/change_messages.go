@@ -1,0 +1,37 @@
+package proto
+
+//msgp:vartuple ChangeRequest
+
+// ChangeKind is the kind of a ChangeRequest.
+type ChangeKind uint8
+
+// Change kinds.
+const (
+	// ChangeAssembled reports that the sender durably holds the sealed position of the grant Since.
+	ChangeAssembled ChangeKind = iota + 1
+	// ChangePromote asks to add the learner Node, granted at Since, to the write set.
+	ChangePromote
+	// ChangeDrop asks to exclude the unresponsive backup or learner Node, granted at Since.
+	ChangeDrop
+	// ChangeLimit asks to raise the decree limit to Decree.
+	ChangeLimit
+	// ChangeNoRole reports that the sender cannot hold the role that the record grants it.
+	ChangeNoRole
+	// ChangeDeleted reports that the sender has deleted its retired copy.
+	ChangeDeleted
+	// ChangeLostBlocks reports that the sender needs a table block that no reachable copy supplies.
+	ChangeLostBlocks
+	// ChangeWholeCopy asks for the primary role, because the sender can rebuild tables that have a lost block.
+	ChangeWholeCopy
+)
+
+// ChangeRequest is a replica's request about its record. It is repeated until the record reflects it.
+type ChangeRequest struct {
+	Partition PartitionID
+	Kind      ChangeKind
+	// Ballot is the ballot of the record that the request refers to.
+	Ballot Ballot
+	Node   NodeID
+	Since  Epoch
+	Decree Decree
+}
