@@ -14,7 +14,9 @@ import (
 const (
 	identityFile = "identity"
 	// formatVersion covers the identity file and the headers of log records.
-	formatVersion = 1
+	formatVersion = 2
+	// oldestFormatVersion is the oldest version that this program reads.
+	oldestFormatVersion = 1
 )
 
 // Mark is the high-water mark of a node's log, in memory that survives a process crash and not a reboot.
@@ -39,9 +41,9 @@ func readIdentity(fileSystem vfs.FS, logger *slog.Logger) (identity proto.Identi
 	if err := proto.Decode(data, &identity); err != nil {
 		return identity, fmt.Errorf("identity file: %w", err)
 	}
-	if identity.Version != formatVersion {
-		return identity, fmt.Errorf("the data directory has format version %d, and this program reads version %d",
-			identity.Version, formatVersion)
+	if identity.Version < oldestFormatVersion || identity.Version > formatVersion {
+		return identity, fmt.Errorf("the data directory has format version %d, and this program reads versions %d to %d",
+			identity.Version, oldestFormatVersion, formatVersion)
 	}
 	return identity, nil
 }
@@ -52,7 +54,7 @@ func deriveIdentity(stored proto.Identity, options *Options, replay wal.Replay, 
 	identity := proto.Identity{
 		Version: formatVersion, ClusterID: options.ClusterID, Name: options.Address.Name,
 		LastRun: stored.Run, Run: options.NewRun, Generation: stored.Generation, TrustFsync: options.TrustFsync,
-		TailEpoch: stored.TailEpoch, UnboundedEpoch: stored.UnboundedEpoch,
+		TailEpoch: stored.TailEpoch, UnboundedEpoch: stored.UnboundedEpoch, HasNode: stored.HasNode, Node: stored.Node,
 	}
 	markRun, markLSN := options.Mark.Load()
 	var verified bool

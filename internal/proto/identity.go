@@ -23,6 +23,9 @@ type Identity struct {
 	// Stopped is set by a clean shutdown, whose last log record was LastLSN.
 	Stopped bool
 	LastLSN uint64
+	// HasNode is set once a registration has assigned Node. It is never set in format version 1.
+	HasNode bool
+	Node    NodeID
 }
 
 // GetTail returns the tail state of a replica whose ReplicaState has tailEpoch.
