@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -18,10 +17,8 @@ const FormatVersion = 1
 
 // Recovery modes.
 const (
-	// RecoveryAuto applies every proven recovery at once.
-	RecoveryAuto = "auto"
-	// RecoveryManual leaves dead partitions to `salvor recover`. Failover stays automatic.
-	RecoveryManual = "manual"
+	RecoveryAuto   = proto.RecoveryAuto
+	RecoveryManual = proto.RecoveryManual
 )
 
 // Cluster is the content of a cluster file.
@@ -119,30 +116,13 @@ type Node struct {
 	ClientAddress string `yaml:"client_address"`
 }
 
-// ByteSize is a number of bytes, written in YAML with a unit, as in 64MiB.
-type ByteSize int64
-
-// Settings must be equal on all processes of a cluster.
-type Settings struct {
-	// Lease is how long one heartbeat lets a node serve reads alone, and the failure detection timeout.
-	Lease time.Duration `yaml:"lease"`
-	// IsolationTimeout is how long a node serves clients without a lease renewal.
-	IsolationTimeout time.Duration `yaml:"isolation_timeout"`
-	// ProgressInterval is the period of the lazy save of committed points.
-	ProgressInterval time.Duration `yaml:"progress_interval"`
-	// ReplaceLoneAfter is how long a partition with one live copy waits before it gets a new copy.
-	ReplaceLoneAfter time.Duration `yaml:"replace_lone_after"`
-	// ReplaceAfter is how long a partition with two live copies waits for the third node to return.
-	ReplaceAfter time.Duration `yaml:"replace_after"`
-	// SyncRate bounds the sustained group commits per second of a node's log.
-	SyncRate int `yaml:"sync_rate"`
-	// LogSize is the size of a node's log above which its oldest segments are reclaimed.
-	LogSize ByteSize `yaml:"log_size"`
-	// MemoryTableSize is the size of a node's entries without a checkpoint above which it flushes them.
-	MemoryTableSize ByteSize `yaml:"memory_table_size"`
-	// CacheSize is the size of a node's block cache.
-	CacheSize ByteSize `yaml:"cache_size"`
-}
+// Types that the cluster file shares with the stored definition.
+type (
+	// ByteSize is a number of bytes with a unit.
+	ByteSize = proto.ByteSize
+	// Settings are the tunable values of a cluster.
+	Settings = proto.Settings
+)
 
 // DefaultSettings returns the settings of a cluster file that names none.
 func DefaultSettings() Settings {
@@ -157,14 +137,4 @@ func DefaultSettings() Settings {
 		MemoryTableSize:  96 << 20,
 		CacheSize:        64 << 20,
 	}
-}
-
-// ApplyOverrides returns s with each field replaced by that of overrides, unless the latter is zero.
-func (s Settings) ApplyOverrides(overrides Settings) Settings {
-	for field, value := range reflect.ValueOf(overrides).Fields() {
-		if !value.IsZero() {
-			reflect.ValueOf(&s).Elem().FieldByIndex(field.Index).Set(value)
-		}
-	}
-	return s
 }

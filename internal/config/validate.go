@@ -42,7 +42,7 @@ func (c *Cluster) findInvalidField() *fieldError {
 	case c.Recovery != RecoveryAuto && c.Recovery != RecoveryManual:
 		return newFieldError("recovery", "expected %s or %s, found %q", RecoveryAuto, RecoveryManual, c.Recovery)
 	}
-	if err := c.Settings.findInvalidField(); err != nil {
+	if err := findInvalidSetting(c.Settings); err != nil {
 		return err.addPrefix("settings")
 	}
 	return cmp.Or(checkName("id", c.ID), checkProcessCounts(len(c.Metas), len(c.Nodes)), c.findInvalidProcess())
@@ -58,7 +58,7 @@ func checkProcessCounts(metaCount, nodeCount int) *fieldError {
 	return nil
 }
 
-func (s Settings) findInvalidField() *fieldError {
+func findInvalidSetting(s Settings) *fieldError {
 	for field, value := range reflect.ValueOf(s).Fields() {
 		if value.CanInt() && value.Int() <= 0 {
 			return newFieldError(field.Tag.Get("yaml"), "expected a positive value, found %v", value)

@@ -81,7 +81,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = proto.SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -328,7 +328,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					break
 				}
 				for ; zb0007 > 0; zb0007-- {
-					bts, err = msgp.Skip(bts)
+					bts, err = proto.SkipZeroField(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
 						return
@@ -420,7 +420,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = proto.SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -519,7 +519,7 @@ func (z *LimitChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = proto.SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -624,7 +624,7 @@ func (z *NodeRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = proto.SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -704,7 +704,7 @@ func (z *RebuildPolicy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = proto.SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -870,7 +870,7 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = proto.SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return

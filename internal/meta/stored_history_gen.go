@@ -241,7 +241,7 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = proto.SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -383,7 +383,7 @@ func (z *Partition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = proto.SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -556,7 +556,7 @@ func (z *StoredLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = proto.SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -678,7 +678,7 @@ func (z *SurvivorSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = proto.SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return

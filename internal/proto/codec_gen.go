@@ -179,7 +179,7 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -299,7 +299,7 @@ func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				break
 			}
 			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
+				bts, err = SkipZeroField(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
 					return
@@ -387,7 +387,7 @@ func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -563,7 +563,7 @@ func (z *BlockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					break
 				}
 				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
+					bts, err = SkipZeroField(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
 						return
@@ -583,7 +583,7 @@ func (z *BlockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -693,7 +693,7 @@ func (z *BlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -773,7 +773,7 @@ func (z *Budget) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -787,6 +787,34 @@ func (z *Budget) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Budget) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ByteSize) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendInt64(o, int64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ByteSize) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 int64
+		zb0001, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ByteSize(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ByteSize) Msgsize() (s int) {
+	s = msgp.Int64Size
 	return
 }
 
@@ -914,7 +942,7 @@ func (z *ChangeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -928,6 +956,34 @@ func (z *ChangeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChangeRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ClusterVersion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClusterVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ClusterVersion(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ClusterVersion) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -1032,7 +1088,7 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -1074,6 +1130,160 @@ func (z *Decree) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Decree) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Revision.Term)
+	o = msgp.AppendUint64(o, z.Revision.Index)
+	o = msgp.AppendUint64(o, z.Revision.Stamp)
+	o = msgp.AppendUint8(o, uint8(z.Version))
+	o = msgp.AppendInt(o, z.Partitions)
+	o = msgp.AppendString(o, z.Recovery)
+	o, err = z.Settings.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Settings")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NodeNames)))
+	for za0001 := range z.NodeNames {
+		o = msgp.AppendString(o, z.NodeNames[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		for zb0002 > 0 {
+			z.Revision.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revision", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Revision.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revision", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Revision.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revision", "Stamp")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = SkipZeroField(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = ClusterVersion(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Partitions, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partitions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Recovery, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recovery")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Settings.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Settings")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NodeNames")
+			return
+		}
+		if cap(z.NodeNames) >= int(zb0004) {
+			z.NodeNames = (z.NodeNames)[:zb0004]
+		} else {
+			z.NodeNames = make([]string, zb0004)
+		}
+		for za0001 := range z.NodeNames {
+			z.NodeNames[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NodeNames", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Definition) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Recovery) + z.Settings.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.NodeNames {
+		s += msgp.StringPrefixSize + len(z.NodeNames[za0001])
+	}
 	return
 }
 
@@ -1207,7 +1417,7 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -1281,7 +1491,7 @@ func (z *EntryHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -1427,7 +1637,7 @@ func (z *EntryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -1522,7 +1732,7 @@ func (z *EntryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -1785,7 +1995,7 @@ func (z *Evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -1858,7 +2068,7 @@ func (z *Extent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -1944,7 +2154,7 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -2021,7 +2231,7 @@ func (z *FenceItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -2107,7 +2317,7 @@ func (z *FenceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -2176,7 +2386,7 @@ func (z *FileID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -2255,7 +2465,7 @@ func (z *Gap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -2430,7 +2640,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				break
 			}
 			for ; zb0004 > 0; zb0004-- {
-				bts, err = msgp.Skip(bts)
+				bts, err = SkipZeroField(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
 					return
@@ -2526,7 +2736,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -2716,7 +2926,7 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -2769,7 +2979,7 @@ func (z *KeyRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -2839,7 +3049,7 @@ func (z *KnownKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -2909,7 +3119,7 @@ func (z *LeaseHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -3106,7 +3316,7 @@ func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					break
 				}
 				for ; zb0002 > 0; zb0002-- {
-					bts, err = msgp.Skip(bts)
+					bts, err = SkipZeroField(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
 						return
@@ -3118,7 +3328,7 @@ func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -3227,7 +3437,7 @@ func (z *LostBlock) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				break
 			}
 			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
+				bts, err = SkipZeroField(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
 					return
@@ -3238,7 +3448,7 @@ func (z *LostBlock) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -3382,7 +3592,7 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -3454,7 +3664,7 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -3551,7 +3761,7 @@ func (z *NodeAddress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -3675,7 +3885,7 @@ func (z *NodeStats) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -3750,7 +3960,7 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -3840,7 +4050,7 @@ func (z *PartitionBytes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -3966,7 +4176,7 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -4157,7 +4367,7 @@ func (z *Prepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					break
 				}
 				for ; zb0007 > 0; zb0007-- {
-					bts, err = msgp.Skip(bts)
+					bts, err = SkipZeroField(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
 						return
@@ -4188,7 +4398,7 @@ func (z *Prepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -4307,7 +4517,7 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -4430,7 +4640,7 @@ func (z *QuarantineItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -4536,7 +4746,7 @@ func (z *Quarantined) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -4634,7 +4844,7 @@ func (z *RebuildReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					break
 				}
 				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
+					bts, err = SkipZeroField(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
 						return
@@ -4685,7 +4895,7 @@ func (z *RebuildReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					break
 				}
 				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
+					bts, err = SkipZeroField(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
 						return
@@ -4745,7 +4955,7 @@ func (z *RebuildReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -4888,7 +5098,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				break
 			}
 			for ; zb0004 > 0; zb0004-- {
-				bts, err = msgp.Skip(bts)
+				bts, err = SkipZeroField(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
 					return
@@ -5064,7 +5274,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -5198,7 +5408,7 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -5258,7 +5468,7 @@ func (z *Redirect) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -5381,7 +5591,7 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				break
 			}
 			for ; zb0004 > 0; zb0004-- {
-				bts, err = msgp.Skip(bts)
+				bts, err = SkipZeroField(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
 					return
@@ -5415,7 +5625,7 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				break
 			}
 			for ; zb0005 > 0; zb0005-- {
-				bts, err = msgp.Skip(bts)
+				bts, err = SkipZeroField(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
 					return
@@ -5426,7 +5636,7 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -5509,7 +5719,7 @@ func (z *Registered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -5649,7 +5859,7 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -5847,7 +6057,7 @@ func (z *Replication) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -5960,7 +6170,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -6028,7 +6238,7 @@ func (z *RequestBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -6175,7 +6385,7 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -6243,7 +6453,7 @@ func (z *ResponseBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -6308,7 +6518,7 @@ func (z *Revision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -6410,7 +6620,7 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -6540,7 +6750,7 @@ func (z *RoutingReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -6591,7 +6801,7 @@ func (z *RoutingRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -6690,7 +6900,7 @@ func (z *ScrubCounts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -6769,7 +6979,7 @@ func (z *Seal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -6783,6 +6993,204 @@ func (z *Seal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Seal) Msgsize() (s int) {
 	s = 1 + z.Position.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 9
+	o = append(o, 0x99)
+	o = msgp.AppendDuration(o, z.Lease)
+	o = msgp.AppendDuration(o, z.IsolationTimeout)
+	o = msgp.AppendDuration(o, z.ProgressInterval)
+	o = msgp.AppendDuration(o, z.ReplaceLoneAfter)
+	o = msgp.AppendDuration(o, z.ReplaceAfter)
+	o = msgp.AppendInt(o, z.SyncRate)
+	o = msgp.AppendInt64(o, int64(z.LogSize))
+	o = msgp.AppendInt64(o, int64(z.MemoryTableSize))
+	o = msgp.AppendInt64(o, int64(z.CacheSize))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Lease, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lease")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsolationTimeout, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsolationTimeout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ProgressInterval, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ProgressInterval")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReplaceLoneAfter, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplaceLoneAfter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReplaceAfter, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplaceAfter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SyncRate, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SyncRate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LogSize")
+				return
+			}
+			z.LogSize = ByteSize(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MemoryTableSize")
+				return
+			}
+			z.MemoryTableSize = ByteSize(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CacheSize")
+				return
+			}
+			z.CacheSize = ByteSize(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Settings) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Software) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Build)
+	o = msgp.AppendUint8(o, uint8(z.Min))
+	o = msgp.AppendUint8(o, uint8(z.Max))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Software) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Build, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Build")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Min")
+				return
+			}
+			z.Min = ClusterVersion(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Max")
+				return
+			}
+			z.Max = ClusterVersion(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Software) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Build) + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 
@@ -6848,7 +7256,7 @@ func (z *Span) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -6901,7 +7309,7 @@ func (z *Startup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -7062,7 +7470,7 @@ func (z *TableFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -7165,7 +7573,7 @@ func (z *Task) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -7392,7 +7800,7 @@ func (z *TaskReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
@@ -7535,7 +7943,7 @@ func (z *Truncation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
+			bts, err = SkipZeroField(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return

@@ -25,7 +25,7 @@ const BallotsPerTerm = 1_000_000
 type (
 	// PartitionID is a partition's index.
 	PartitionID uint32
-	// NodeID is a storage node's index in the cluster file.
+	// NodeID is a storage node's index in Definition.NodeNames.
 	NodeID uint32
 	// Ballot orders a partition's primaries and fences: Raft term * BallotsPerTerm + a counter.
 	Ballot uint64

@@ -1,4 +1,4 @@
-package config
+package proto
 
 import (
 	"fmt"
@@ -8,6 +8,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 )
+
+// ByteSize is a number of bytes, written as text with a unit, as in 64MiB.
+type ByteSize int64
 
 // String returns the exact size in the largest binary unit that divides it.
 func (s ByteSize) String() string {
