@@ -41,6 +41,14 @@ func (f *faultFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	return count, err
 }
 
+func (f *faultFile) ReadDeviceAt(buffer []byte, offset int64) (int, error) {
+	return f.ReadAt(buffer, offset)
+}
+
+func (f *faultFile) SyncAndEvict() error { return f.Sync() }
+
+func (f *faultFile) Evict() error { return nil }
+
 func (f *faultFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	err = f.owner.runOperation(operationWrite, f.name, func() error {
 		if len(data) == 0 {

@@ -121,6 +121,10 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (count int, err error) 
 	return count, err
 }
 
+func (f *memoryFile) ReadDeviceAt(buffer []byte, offset int64) (int, error) {
+	return f.ReadAt(buffer, offset)
+}
+
 func (f *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
 	if err := f.runLocked("write", offset, func() { f.inode.write(data, offset) }); err != nil {
 		return 0, err
@@ -138,5 +142,9 @@ func (f *memoryFile) Truncate(size int64) error {
 }
 
 func (f *memoryFile) Sync() error { return f.runLocked("sync", 0, func() {}) }
+
+func (f *memoryFile) SyncAndEvict() error { return f.Sync() }
+
+func (f *memoryFile) Evict() error { return f.Sync() }
 
 func (f *memoryFile) Close() error { return f.runLocked("close", 0, func() { f.inode = nil }) }

@@ -15,6 +15,8 @@ import (
 // ErrCorrupt means that neither copy in a mirrored file is valid.
 var ErrCorrupt = errors.New("both copies are corrupt")
 
+var errInvalidCopy = errors.New("invalid copy")
+
 const (
 	mirrorVersion    = 1
 	mirrorHeaderSize = 24
@@ -71,7 +73,8 @@ func overwriteCopies(fileSystem FS, name string, encoded []byte) (err error) {
 
 // ReadMirrored returns the value that WriteMirrored stored, and writes nothing. If degraded is set, only
 // one copy holds the value and the caller should write it again. The error matches fs.ErrNotExist if no
-// value was stored, and ErrCorrupt if both copies are invalid or unreadable.
+// value was stored, and ErrCorrupt if both copies are invalid or on bad sectors. Any other error, such as
+// EACCES or EMFILE, says nothing about the value.
 func ReadMirrored(fileSystem FS, name string) (data []byte, degraded bool, err error) {
 	newest, degraded, err := readNewestCopy(fileSystem, name)
 	return newest.data, degraded, err
@@ -89,6 +92,11 @@ func readNewestCopy(fileSystem FS, name string) (newest mirrorCopy, degraded boo
 	}
 	first, firstErr := readMirrorCopy(file, name, 0, size/2)
 	second, secondErr := readMirrorCopy(file, name, size/2, size/2)
+	for _, err := range []error{firstErr, secondErr} {
+		if err != nil && !errors.Is(err, errInvalidCopy) && !IsBadSector(err) {
+			return mirrorCopy{}, false, err
+		}
+	}
 	switch {
 	case firstErr != nil && secondErr != nil:
 		return mirrorCopy{}, false, fmt.Errorf("read %s: %w: %w; %w", name, ErrCorrupt, firstErr, secondErr)
@@ -115,11 +123,11 @@ func readMirrorCopy(file File, name string, offset, length int64) (mirrorCopy, e
 		return mirrorCopy{}, err
 	}
 	if length < mirrorHeaderSize || binary.LittleEndian.Uint64(encoded) != computeMirrorChecksum(name, encoded) {
-		return mirrorCopy{}, fmt.Errorf("checksum mismatch in the copy at offset %d", offset)
+		return mirrorCopy{}, fmt.Errorf("%w at offset %d: checksum mismatch", errInvalidCopy, offset)
 	}
 	version, dataLength := binary.LittleEndian.Uint32(encoded[8:]), int64(binary.LittleEndian.Uint32(encoded[12:]))
 	if version != mirrorVersion || dataLength > length-mirrorHeaderSize {
-		return mirrorCopy{}, fmt.Errorf("unsupported version %d or length %d at offset %d", version, dataLength, offset)
+		return mirrorCopy{}, fmt.Errorf("%w at offset %d: unsupported version %d or length %d", errInvalidCopy, offset, version, dataLength)
 	}
 	return mirrorCopy{binary.LittleEndian.Uint64(encoded[16:]), encoded[mirrorHeaderSize:][:dataLength]}, nil
 }

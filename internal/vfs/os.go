@@ -66,7 +66,7 @@ func (o *osFS) openFile(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return NewFile(osFile{file}), nil
 }
 
 func (o *osFS) Remove(name string) error { return os.Remove(o.getPath(name)) }
@@ -118,27 +118,4 @@ func syncOSDirectory(path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
-}
-
-type osFile struct{ *os.File }
-
-func (f osFile) Size() (int64, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
-}
-
-func (f osFile) Sync() error {
-	connection, err := f.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var syncErr error
-	err = connection.Control(func(descriptor uintptr) { syncErr = unix.Fdatasync(int(descriptor)) })
-	if err = errors.Join(err, syncErr); err != nil {
-		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
-	}
-	return nil
 }

@@ -42,3 +42,4 @@ func (f readOnlyFile) WriteAt([]byte, int64) (int, error) {
 }
 func (f readOnlyFile) Truncate(int64) error { return newReadOnlyError("truncate", f.name) }
 func (f readOnlyFile) Sync() error          { return newReadOnlyError("sync", f.name) }
+func (f readOnlyFile) SyncAndEvict() error  { return f.Evict() }

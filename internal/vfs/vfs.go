@@ -17,8 +17,9 @@ import "io"
 const SectorSize = 4096
 
 // FS is one process's data directory. Names are slash-separated and relative to it, and "." is the
-// directory itself. Errors match fs.ErrNotExist, syscall.EIO and syscall.ENOSPC with errors.Is. An FS
-// and its files are safe for concurrent use.
+// directory itself. Errors match fs.ErrNotExist, syscall.EIO and syscall.ENOSPC with errors.Is. Only
+// EIO is evidence of damage: EACCES, EMFILE and the like say nothing about the data. An FS and its files
+// are safe for concurrent use.
 type FS interface {
 	// Create creates or truncates a file. The name is durable after SyncDirectory.
 	Create(name string) (File, error)
@@ -37,13 +38,27 @@ type FS interface {
 	GetFreeBytes() (int64, error)
 }
 
-// File is an open file.
+// File is an open file. Linux's page cache stands between it and the device, and can differ from the
+// device in two ways: it hides a sector that went bad, and after a failed sync it keeps content that
+// was never written, even for a later process.
 type File interface {
+	// ReadAt may read the page cache. It fails with EIO only if the range itself has a bad sector.
 	io.ReaderAt
+	// WriteAt makes a bad sector readable. Bytes of that sector outside the range become zeros.
 	io.WriterAt
 	io.Closer
+	// ReadDeviceAt is ReadAt without the page cache, for any offset and length. It first writes the
+	// range's unsynced data to the device, which does not make that data durable.
+	ReadDeviceAt(buffer []byte, offset int64) (int, error)
 	Size() (int64, error)
 	Truncate(size int64) error
-	// Sync makes the file's earlier writes and its size durable.
+	// Sync makes the file's earlier writes and its size durable. If it fails, with EIO or ENOSPC, those
+	// writes may be lost although reads return them and a later Sync succeeds.
 	Sync() error
+	// Evict removes the file's synced content from the page cache.
+	Evict() error
+	// SyncAndEvict makes every later read return durable content: it syncs the file, and removes it
+	// from the page cache. Call it before reading bytes that an earlier run may not have synced. Writes
+	// that an earlier sync lost are then absent, and are no error. On a read-only FS it only evicts.
+	SyncAndEvict() error
 }
