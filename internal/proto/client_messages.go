@@ -25,8 +25,8 @@ const MaxScanLimit = 1000
 // Status is the outcome of a client request.
 type Status uint8
 
-// Statuses. A write was applied with StatusOK, possibly applied with StatusUnknown, and not applied
-// with every other status.
+// Statuses. StatusOK tells that a write was applied, by this attempt or an earlier one. With StatusUnknown, the write
+// has a decree whose fate the node does not know. With every other status, this attempt has had no effect.
 const (
 	StatusOK Status = iota
 	// StatusWrongNode means that the node does not serve the partition: the client's route is stale.
@@ -42,16 +42,24 @@ const (
 
 // Request is one client operation.
 type Request struct {
-	// ID is echoed in the Response.
+	// ID is echoed in the Response. It rises from one attempt of a write to the next.
 	ID        uint64
 	Operation Operation
 	Partition PartitionID
 	Key       []byte `msg:",zerocopy"`
 	Value     []byte `msg:",zerocopy"`
 	Limit     int
+
+	// The remaining fields belong to writes. Write and Lag become those of the Entry.
+	Write    WriteID
+	Lag      uint64
+	Deadline Deadline
+	// Retry is nil unless an earlier attempt may have had an effect.
+	Retry *Retry
 }
 
-// RequestBatch carries requests from a client to a node. The node may answer them in any order.
+// RequestBatch carries requests from a client to a node. The node may answer them in any order. It answers an empty
+// batch with an empty ResponseBatch.
 type RequestBatch struct {
 	Requests []Request `msg:",limit=4096"`
 }
@@ -67,17 +75,23 @@ type Response struct {
 	Found bool
 	// Value is the key's value (get), or the Key of the next scan request.
 	Value []byte `msg:",zerocopy"`
-	// Ballot and Decree are a write's receipt.
+	// Ballot and Decree are a write's receipt. With StatusWrongNode, a nonzero Ballot is the one under which the
+	// node is the primary.
 	Ballot Ballot
 	Decree Decree
 	Keys   [][]byte
 	// Overloaded, with StatusTryAgain, asks the client to send fewer requests at once.
 	Overloaded bool
+	// Expired, with StatusTryAgain, tells that a write arrived after its deadline.
+	Expired bool
+	Finding Finding
 }
 
 // ResponseBatch carries responses from a node to a client.
 type ResponseBatch struct {
 	Responses []Response
+	// Time is a reading of the node's monotonic clock, in nanoseconds.
+	Time int64
 }
 
 // PartitionState is a partition's availability.
@@ -123,6 +137,8 @@ type Route struct {
 	Partition PartitionID
 	State     RouteState
 	Node      NodeID
+	// Ballot is the ballot of Node's role.
+	Ballot Ballot
 }
 
 // RoutingReply carries the routes and node addresses that changed since the connection's previous reply.
