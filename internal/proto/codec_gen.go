@@ -3609,8 +3609,8 @@ func (z *LostBlock) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Position")
@@ -3638,6 +3638,15 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.AcceptedBlocks[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "AcceptedBlocks", za0003)
+			return
+		}
+	}
+	if z.Receipts == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Receipts.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipts")
 			return
 		}
 	}
@@ -3732,6 +3741,25 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Receipts = nil
+		} else {
+			if z.Receipts == nil {
+				z.Receipts = new(ReceiptTable)
+			}
+			bts, err = z.Receipts.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Receipts")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -3757,6 +3785,11 @@ func (z *Manifest) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.AcceptedBlocks {
 		s += z.AcceptedBlocks[za0003].Msgsize()
+	}
+	if z.Receipts == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Receipts.Msgsize()
 	}
 	return
 }

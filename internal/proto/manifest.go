@@ -56,6 +56,8 @@ type Manifest struct {
 	// AcceptedBlocks lists the approved lost blocks whose keys this manifest or a predecessor has made absent. They
 	// have no Keys, and are in the order of LostBlock.Compare.
 	AcceptedBlocks []LostBlock
+	// Receipts answers the retries of writes up to Position. It is nil in a manifest of cluster version 1.
+	Receipts *ReceiptTable
 }
 
 // IsEmpty reports whether every key reads as absent.

@@ -39,7 +39,7 @@ func replaceLayers(base *proto.Manifest, layers []layer) *proto.Manifest {
 	for last := len(layers) - 1; last >= 0 && layers[last].gap != nil && layers[last].gap.Accepted; last-- {
 		layers = layers[:last]
 	}
-	result := &proto.Manifest{Position: base.Position, Time: base.Time, AcceptedBlocks: base.AcceptedBlocks}
+	result := &proto.Manifest{Position: base.Position, Time: base.Time, AcceptedBlocks: base.AcceptedBlocks, Receipts: base.Receipts}
 	for _, layer := range layers {
 		if layer.file != nil {
 			result.Files = append(result.Files, *layer.file)

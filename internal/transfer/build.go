@@ -17,9 +17,10 @@ type BuildRequest struct {
 	Base *proto.Manifest
 	// Entries holds the committed entries after Base, in decree order. They must not change.
 	Entries []proto.Entry
-	// Position and Time become those of the new manifest.
+	// Position, Time and Receipts become those of the new manifest.
 	Position proto.Position
 	Time     int64
+	Receipts *proto.ReceiptTable
 	// ID starts ReservedSequenceCount sequences that no other request uses.
 	ID proto.FileID
 	// Accepted lists the lost blocks whose loss is approved.
@@ -48,7 +49,7 @@ func (m *Manager) Build(partition proto.PartitionID, request BuildRequest, done 
 		done(manifest, err)
 	})
 	b.manifest = table.AcceptGaps(b.request.Base, request.Accepted)
-	b.manifest.Position, b.manifest.Time = request.Position, request.Time
+	b.manifest.Position, b.manifest.Time, b.manifest.Receipts = request.Position, request.Time, request.Receipts
 	b.rewriteFiles(slices.DeleteFunc(slices.Clone(b.request.Base.Files), func(file proto.TableFile) bool {
 		return !slices.ContainsFunc(request.Accepted, func(lost proto.LostBlock) bool { return lost.File == file.ID })
 	}), b.flushEntries)
