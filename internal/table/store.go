@@ -33,6 +33,8 @@ type Options struct {
 	CacheSize int64
 	// BlockSize is the block size of new files, a multiple of 16 from 64 to 262144. 0 means one sector.
 	BlockSize int
+	// MaxOpenFileCount bounds the descriptors of all tables. 0 means 1024.
+	MaxOpenFileCount int
 }
 
 // Store holds the tables of all of a node's partitions.
@@ -80,7 +82,7 @@ func Open(fileSystem vfs.FS, options Options) (*Store, error) {
 	pageBytes := cacheSize / 8
 	// Both constructors fail only for a capacity below 1.
 	s.pages, _ = lru.New[pageKey, []byte](int(max(pageBytes/s.blockSize, minPageCount)))
-	s.handles, _ = simplelru.NewLRU(maxIdleFileCount, func(_ FileKey, evicted *handle) { evicted.release() })
+	s.handles, _ = simplelru.NewLRU(cmp.Or(options.MaxOpenFileCount, maxIdleFileCount), func(_ FileKey, evicted *handle) { evicted.release() })
 	cache := pebble.NewCache(cacheSize - pageBytes)
 	defer cache.Unref()
 	s.readerOptions = sstable.ReaderOptions{

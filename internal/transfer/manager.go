@@ -77,7 +77,8 @@ type Manager struct {
 	lostFiles     map[table.FileKey]*lostFile
 	timers        []timer
 	// scrubTime is when the throttled scrubs have used up the bandwidth granted so far.
-	scrubTime time.Duration
+	scrubTime  time.Duration
+	localError error
 }
 
 type timer struct {
@@ -150,6 +151,9 @@ func (m *Manager) GetStats() Stats {
 	}
 	return stats
 }
+
+// GetLocalError returns an error that names a table, or their directory, that the node cannot use, or nil.
+func (m *Manager) GetLocalError() error { return m.localError }
 
 // runAfter runs callback at the first tick after delay.
 func (m *Manager) runAfter(delay time.Duration, callback func()) {

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -31,6 +32,7 @@ type Scrub struct {
 	queue       []queuedPartition
 	workerCount int
 	counts      proto.ScrubCounts
+	err         error
 	done        func()
 }
 
@@ -85,6 +87,9 @@ func (m *Manager) scrubFile(partition proto.PartitionID, file proto.TableFile) {
 
 // GetCounts returns the progress so far. Checked equals Total at the end.
 func (s *Scrub) GetCounts() proto.ScrubCounts { return s.counts }
+
+// GetError returns the first local error that kept a block from being checked or repaired.
+func (s *Scrub) GetError() error { return s.err }
 
 // countBlocks counts no blocks for an invalid descriptor.
 func countBlocks(files ...proto.TableFile) (count int64) {
@@ -188,6 +193,7 @@ func (w *scrubWorker) checkChunk() {
 func (w *scrubWorker) countResult(layout table.Layout, span table.Span, result verification, err error) (repeat bool) {
 	key := table.GetKey(w.partition, &w.files[0])
 	logRepairFailure(key, err)
+	w.err = cmp.Or(w.err, err)
 	if err != nil && len(result.bad) == 0 {
 		// The local disk failed, so no block of the chunk is known to be good.
 		for block := span.First; block < span.GetEnd(); block++ {

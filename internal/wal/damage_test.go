@@ -181,8 +181,8 @@ func TestRecoveryDecisionTable(t *testing.T) {
 		{"torn_frame_is_dropped", []int{4}, nil, []LSN{1, 2, 3}, nil, Replay{LastLSN: 3}},
 		{"last_frame_with_copy_is_damage", []int{3, 4}, nil, []LSN{1, 2, 3}, []LSN{3}, Replay{LastLSN: 3, DamageFound: true}},
 		{"unprepared_frame_is_dropped_with_its_successor", []int{3}, []int{3}, []LSN{1, 2}, nil, Replay{LastLSN: 2}},
-		{"prepared_frame_without_copy_is_a_loss", []int{2}, []int{2}, []LSN{1, 3, 4}, nil, Replay{4, true, true}},
-		{"leading_frames_without_copies_are_a_loss", []int{1, 2}, []int{1, 2}, []LSN{3, 4}, nil, Replay{4, true, true}},
+		{"prepared_frame_without_copy_is_a_loss", []int{2}, []int{2}, []LSN{1, 3, 4}, nil, Replay{LastLSN: 4, UnidentifiedLoss: true, DamageFound: true}},
+		{"leading_frames_without_copies_are_a_loss", []int{1, 2}, []int{1, 2}, []LSN{3, 4}, nil, Replay{LastLSN: 4, UnidentifiedLoss: true, DamageFound: true}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			fs, original, frames, copies := buildSingleRecordFrames(t, 4)

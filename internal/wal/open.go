@@ -14,7 +14,12 @@ const defaultMaxSize = 256 << 20
 type Options struct {
 	// MaxSize is the total size of the used segments above which GetReclaimCut requests reclamation.
 	// Zero means 256 MiB.
-	MaxSize int64
+	MaxSize  int64
+	Expected Expectation
+	// NewID becomes the ID of a log that has none. It differs between logs.
+	NewID uint64
+	// AcceptLoss makes Open continue with the records that remain after a LossError.
+	AcceptLoss bool
 }
 
 // Open visits the side file's records and then every record from the cut on, in LSN order. The visitor

@@ -18,10 +18,19 @@ type Replay struct {
 	UnidentifiedLoss bool
 	// DamageFound means that a sector of a retained frame is bad, even if no record was affected.
 	DamageFound bool
+	// ID distinguishes the log from every other.
+	ID uint64
+	// Loss is nil unless files are missing, truncated or replaced, and prepared records may be lost with them.
+	Loss *LossError
 }
 
 // Read visits the same records as Open and changes nothing.
 func Read(fs vfs.FS, visit func(Record) error) (Replay, error) {
+	return ReadExpecting(fs, Expectation{}, visit)
+}
+
+// ReadExpecting is Read for a caller with an Expectation.
+func ReadExpecting(fs vfs.FS, _ Expectation, visit func(Record) error) (Replay, error) {
 	names, err := listFiles(fs)
 	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
 		return Replay{}, fmt.Errorf("read log: %w", err)
