@@ -293,11 +293,3 @@ func (r *nodeRun) connectToLeader() {
 		}
 	})
 }
-
-func (r *nodeRun) IsCongested(uint64) bool { return false }
-
-func (r *nodeRun) SendClient(_ uint64, message proto.Message) {
-	for _, response := range copyMessage(message).(*proto.ResponseBatch).Responses {
-		r.cluster.handleResponse(response)
-	}
-}
