@@ -54,7 +54,7 @@ func deriveIdentity(stored proto.Identity, options *Options, replay wal.Replay, 
 	identity := proto.Identity{
 		Version: formatVersion, ClusterID: options.ClusterID, Name: options.Address.Name,
 		LastRun: stored.Run, Run: options.NewRun, Generation: stored.Generation, TrustFsync: options.TrustFsync,
-		TailEpoch: stored.TailEpoch, UnboundedEpoch: stored.UnboundedEpoch, HasNode: stored.HasNode, Node: stored.Node,
+		TailEpoch: stored.TailEpoch, UnboundedEpoch: stored.UnboundedEpoch, Definition: stored.Definition,
 	}
 	markRun, markLSN := options.Mark.Load()
 	var verified bool
@@ -76,13 +76,29 @@ func deriveIdentity(stored proto.Identity, options *Options, replay wal.Replay, 
 	return identity
 }
 
-// writeIdentity stores the current identity, and calls done if that succeeds.
+// logRun stores the identity of a run that has just registered.
+func (n *Node) logRun() { n.writeIdentity(func() {}) }
+
+// writeIdentity stores the current identity, and calls done if that succeeds. The calls that arrive during a write
+// share the next one.
 func (n *Node) writeIdentity(done func()) {
+	n.log.identityWaiters = append(n.log.identityWaiters, done)
+	n.startIdentityWrite()
+}
+
+func (n *Node) startIdentityWrite() {
+	waiters := n.log.identityWaiters
+	if n.identity.writing || len(waiters) == 0 {
+		return
+	}
+	n.log.identityWaiters, n.identity.writing = nil, true
 	data := proto.Append(nil, &n.identity.current)
-	n.identity.writing = true
 	n.runDiskWork("store the identity", func() error { return vfs.WriteMirrored(n.options.FS, identityFile, data) }, func() {
 		n.identity.writing = false
-		done()
+		for _, done := range waiters {
+			done()
+		}
+		n.startIdentityWrite()
 	})
 }
 

@@ -45,6 +45,11 @@ func loadNode(driver Driver, options Options, openLog func(visit func(wal.Record
 			n.identity.noteRevision(*header.Revision)
 			return nil
 		}
+		if header.Entry != nil {
+			if err := header.Entry.Entry.Validate(); err != nil {
+				return fmt.Errorf("log record %d: partition %d: %w", record.LSN, partition, err)
+			}
+		}
 		if header.State != nil {
 			highestTailEpoch = max(highestTailEpoch, header.State.TailEpoch)
 		}

@@ -35,6 +35,8 @@ type logState struct {
 	awaiting []*replica.Replica
 	// waiters is in LSN order.
 	waiters []syncWaiter
+	// identityWaiters awaits the next write of the identity.
+	identityWaiters []func()
 	// damaged is set while the log's files have a bad sector. Rewriting them from memory repairs it.
 	damaged bool
 	// isOutOfSpace is set while group commits find no disk space. Each tick repeats them.
@@ -69,9 +71,14 @@ func (n *Node) HasSpace() bool {
 	return n.log.tablesFullUntil == 0 && n.log.HasSpace()
 }
 
-// isDiskUnusable reports whether the disk is full, or has finished no group commit for two stall timeouts.
+// isDiskUnusable reports whether the disk is full or stalled.
 func (n *Node) isDiskUnusable() bool {
-	return !n.HasSpace() || n.log.isOutOfSpace || time.Duration(n.log.stalledTickCount)*TickInterval > 2*n.env.StallTimeout
+	return !n.HasSpace() || n.log.isOutOfSpace || n.isDiskStalled()
+}
+
+// isDiskStalled reports whether the disk has finished no group commit for two stall timeouts.
+func (n *Node) isDiskStalled() bool {
+	return time.Duration(n.log.stalledTickCount)*TickInterval > 2*n.env.StallTimeout
 }
 
 func (n *Node) requestSync() {

@@ -123,6 +123,7 @@ func (n *Node) dumpRecords() *proto.RecordDump {
 	identity := &n.identity.current
 	dump := &proto.RecordDump{
 		Address: n.options.Address, Generation: identity.Generation, HighestTerm: max(n.identity.newest.Term, n.lease.applied.Term),
+		Definition: identity.Definition,
 	}
 	dump.Address.Run = identity.LastRun
 	if identity.Registered {

@@ -52,6 +52,10 @@ type Evidence struct {
 	// Keys lists a bounded number of keys from the first damaged entry on.
 	Keys       []KnownKey
 	LostBlocks []LostBlock
+	// Run is the run that answered, or 0 for a disk that was read offline.
+	Run RunID
+	// RestoredRun, if not 0, exempts a role that was granted to that run from TailUnbounded.
+	RestoredRun RunID
 }
 
 // GetPrepared returns the position of the last entry, damaged or not.

@@ -22,10 +22,27 @@ type Identity struct {
 	UnboundedEpoch uint64
 	// Stopped is set by a clean shutdown, whose last log record was LastLSN.
 	Stopped bool
+	// LastLSN is a log record that was durable when the identity was stored.
 	LastLSN uint64
-	// HasNode is set once a registration has assigned Node. It is never set in format version 1.
-	HasNode bool
-	Node    NodeID
+	// Definition is nil in format version 1, and before the first registration.
+	Definition *Definition
+	// RunCount counts the runs on this disk, Run included.
+	RunCount uint64
+	// LoggedRun is the newest run whose LogHeader.Run record is durable, or 0.
+	LoggedRun RunID
+	// ShortRun is the last run whose log a start found to end before ShortLSN, or 0. ShortRunRestored is set once
+	// a later start has found that log whole again.
+	ShortRun         RunID
+	ShortLSN         uint64
+	ShortRunRestored bool
+}
+
+// GetRestoredRun returns the run whose lost log records have been put back, or 0.
+func (i *Identity) GetRestoredRun() RunID {
+	if i.ShortRunRestored {
+		return i.ShortRun
+	}
+	return 0
 }
 
 // GetTail returns the tail state of a replica whose ReplicaState has tailEpoch.

@@ -9,10 +9,12 @@ type NodeStats struct {
 	// BytesRemaining counts the table bytes that such transfers still have to fetch.
 	BytesRemaining int64
 	TableBytes     int64
-	// DiskUnusable is set while the disk is full or stalled.
+	// DiskUnusable is set while the disk is full or stalled, or LocalError is set.
 	DiskUnusable bool
 	// Alarms describes the late survivors that contradicted a decision.
 	Alarms []string
+	// LocalError describes the error that keeps the node from using its files, or is empty.
+	LocalError string
 }
 
 // PartitionBytes is a number of bytes of one partition.

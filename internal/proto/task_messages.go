@@ -58,6 +58,8 @@ type RecordDump struct {
 	// HighestTerm is at or above the term of every revision and ballot that the node has seen.
 	HighestTerm uint64
 	Records     []*Record
+	// Definition is the one in the node's identity, or nil.
+	Definition *Definition
 }
 
 // TaskReply is the state of a Task.

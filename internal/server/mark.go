@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,12 +14,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
 	"github.com/pinecrest-freight/salvor/internal/wal"
 )
 
 const (
 	markFile   = "mark-v1"
 	bootIDFile = "/proc/sys/kernel/random/boot_id"
+	markSize   = int(unsafe.Sizeof(markLayout{}))
 )
 
 // markLayout is the content of the mark file, in native byte order.
@@ -31,41 +34,61 @@ type markLayout struct {
 type SharedMark struct {
 	layout *markLayout
 	boot   uint64
+	// lock is nil for a read-only mark.
+	lock io.Closer
 }
 
-// OpenMark maps the mark in directory. If readOnly is set, it creates nothing, and Store changes no file.
+// OpenMark maps the mark in directory, which it locks until Close. If readOnly is set, it creates nothing,
+// and Store changes no file.
 func OpenMark(directory string, readOnly bool) (*SharedMark, error) {
 	bootID, err := os.ReadFile(bootIDFile)
 	if err != nil {
 		return nil, err
 	}
 	mark := &SharedMark{layout: &markLayout{}, boot: xxh3.Hash(bootID)}
-	path, size := filepath.Join(directory, markFile), int(unsafe.Sizeof(markLayout{}))
+	path := filepath.Join(directory, markFile)
 	if readOnly {
 		data, err := os.ReadFile(path)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		copy(unsafe.Slice((*byte)(unsafe.Pointer(mark.layout)), size), data)
+		copy(unsafe.Slice((*byte)(unsafe.Pointer(mark.layout)), markSize), data)
 		return mark, nil
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
+	if mark.lock, err = vfs.LockDirectory(directory); err != nil {
+		return nil, fmt.Errorf("%w; is a second process running as this node?", err)
+	}
+	if mark.layout, err = mapMark(path); err != nil {
+		return nil, errors.Join(err, mark.Close())
+	}
+	return mark, nil
+}
+
+// Close lets another process open the mark.
+func (m *SharedMark) Close() error {
+	if m.lock == nil {
+		return nil
+	}
+	return m.lock.Close()
+}
+
+func mapMark(path string) (*markLayout, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(size)); err != nil {
+	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(markSize)); err != nil {
 		return nil, fmt.Errorf("allocate %s: %w", path, err)
 	}
-	data, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	data, err := unix.Mmap(int(file.Fd()), 0, markSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
-	mark.layout = (*markLayout)(unsafe.Pointer(unsafe.SliceData(data)))
-	return mark, nil
+	return (*markLayout)(unsafe.Pointer(unsafe.SliceData(data))), nil
 }
 
 // Load returns the mark, or run 0 when it is from another boot.
