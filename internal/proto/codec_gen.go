@@ -1893,8 +1893,8 @@ func (z Epoch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o, err = z.Member.MarshalMsg(o)
@@ -1940,6 +1940,8 @@ func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, uint64(z.Run))
+	o = msgp.AppendUint64(o, uint64(z.RestoredRun))
 	return
 }
 
@@ -2107,6 +2109,30 @@ func (z *Evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0010 uint64
+			zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Run")
+				return
+			}
+			z.Run = RunID(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0011 uint64
+			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredRun")
+				return
+			}
+			z.RestoredRun = RunID(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -2133,6 +2159,7 @@ func (z *Evidence) Msgsize() (s int) {
 	for za0003 := range z.LostBlocks {
 		s += z.LostBlocks[za0003].Msgsize()
 	}
+	s += msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -2910,8 +2937,8 @@ func (z *Heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendInt(o, z.Version)
 	o = msgp.AppendString(o, z.ClusterID)
 	o = msgp.AppendString(o, z.Name)
@@ -2924,8 +2951,20 @@ func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.UnboundedEpoch)
 	o = msgp.AppendBool(o, z.Stopped)
 	o = msgp.AppendUint64(o, z.LastLSN)
-	o = msgp.AppendBool(o, z.HasNode)
-	o = msgp.AppendUint32(o, uint32(z.Node))
+	if z.Definition == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Definition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Definition")
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.RunCount)
+	o = msgp.AppendUint64(o, uint64(z.LoggedRun))
+	o = msgp.AppendUint64(o, uint64(z.ShortRun))
+	o = msgp.AppendUint64(o, z.ShortLSN)
+	o = msgp.AppendBool(o, z.ShortRunRestored)
 	return
 }
 
@@ -3046,22 +3085,69 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasNode, bts, err = msgp.ReadBoolBytes(bts)
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Definition = nil
+		} else {
+			if z.Definition == nil {
+				z.Definition = new(Definition)
+			}
+			bts, err = z.Definition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Definition")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RunCount, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "HasNode")
+			err = msgp.WrapError(err, "RunCount")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Node")
+				err = msgp.WrapError(err, "LoggedRun")
 				return
 			}
-			z.Node = NodeID(zb0005)
+			z.LoggedRun = RunID(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ShortRun")
+				return
+			}
+			z.ShortRun = RunID(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ShortLSN, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShortLSN")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ShortRunRestored, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShortRunRestored")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -3080,7 +3166,13 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Identity) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.StringPrefixSize + len(z.ClusterID) + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size
+	s = 3 + msgp.IntSize + msgp.StringPrefixSize + len(z.ClusterID) + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	if z.Definition == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Definition.Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -3983,8 +4075,8 @@ func (z NodeID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeStats) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.BytesCopied)
 	o = msgp.AppendInt64(o, z.BytesRemaining)
 	o = msgp.AppendInt64(o, z.TableBytes)
@@ -3993,6 +4085,7 @@ func (z *NodeStats) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Alarms {
 		o = msgp.AppendString(o, z.Alarms[za0001])
 	}
+	o = msgp.AppendString(o, z.LocalError)
 	return
 }
 
@@ -4058,6 +4151,14 @@ func (z *NodeStats) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LocalError, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LocalError")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -4076,6 +4177,7 @@ func (z *NodeStats) Msgsize() (s int) {
 	for za0001 := range z.Alarms {
 		s += msgp.StringPrefixSize + len(z.Alarms[za0001])
 	}
+	s += msgp.StringPrefixSize + len(z.LocalError)
 	return
 }
 
@@ -5728,8 +5830,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -5747,6 +5849,15 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Records", za0001)
 				return
 			}
+		}
+	}
+	if z.Definition == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Definition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Definition")
+			return
 		}
 	}
 	return
@@ -5821,6 +5932,25 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Definition = nil
+		} else {
+			if z.Definition == nil {
+				z.Definition = new(Definition)
+			}
+			bts, err = z.Definition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Definition")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -5842,6 +5972,11 @@ func (z *RecordDump) Msgsize() (s int) {
 		} else {
 			s += z.Records[za0001].Msgsize()
 		}
+	}
+	if z.Definition == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Definition.Msgsize()
 	}
 	return
 }
