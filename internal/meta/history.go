@@ -74,3 +74,6 @@ func (p *Partition) appendEvent(event *Event) {
 	}
 	p.History = append(p.History, *event)
 }
+
+// GetEvents returns the partition's stored events, oldest first.
+func (p *Partition) GetEvents() []Event { return p.History }

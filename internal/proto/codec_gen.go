@@ -4811,6 +4811,34 @@ func (z Progress) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Pruning) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Pruning) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Pruning(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Pruning) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *QuarantineItem) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
@@ -7726,8 +7754,8 @@ func (z *ScrubCounts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Seal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Position")
@@ -7736,6 +7764,7 @@ func (z *Seal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Fence))
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendBool(o, z.Approved)
+	o = msgp.AppendUint8(o, uint8(z.Pruned))
 	return
 }
 
@@ -7784,6 +7813,18 @@ func (z *Seal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pruned")
+				return
+			}
+			z.Pruned = Pruning(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -7798,7 +7839,7 @@ func (z *Seal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Seal) Msgsize() (s int) {
-	s = 1 + z.Position.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + z.Position.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
