@@ -43,6 +43,10 @@ A command acts on all its targets at once.`,
 		newTargetCommand("wipe", "Empty the data directories of stopped processes", "Wiped", (*local.Cluster).Wipe),
 		newCorruptCommand(),
 		newTargetCommand("disk-fail", "Make every I/O fail until the next start", "Failed the disks of", (*local.Cluster).FailDisk),
+		newSyncFailCommand(),
+		newTargetCommand("evict-cache", "Empty the page cache, as memory pressure or a remount does", "Emptied the page cache of", (*local.Cluster).EvictCache),
+		newDenyCommand(),
+		newTargetCommand("allow", "Undo deny", "Restored access on", (*local.Cluster).Allow),
 		newLimitCommand(),
 	)
 	command.PersistentFlags().String(directoryFlag, "", "the cluster's directory `DIR` (required)")

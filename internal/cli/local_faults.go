@@ -54,10 +54,11 @@ func newCorruptCommand() *cobra.Command {
 	sectorCount := addParsedFlag(command, "sectors", "damage `N` sectors of each target", parseCount)
 	mode := command.Flags().String("mode", fault.ModeFlip, "`MODE`: "+strings.Join(fault.Modes, ", "))
 	files := command.Flags().String("files", "all", "`FILES` to damage: all, log or table")
+	cached := command.Flags().Bool("cached", false, "keep the intact content in the page cache, until power-cut or evict-cache")
 	getSeed := addSeedFlag(command)
 	requireFlags(command, "sectors")
 	command.RunE = func(command *cobra.Command, targets []string) error {
-		corruption := fault.Corruption{Sectors: *sectorCount.value, Mode: *mode, Files: *files, Seed: getSeed()}
+		corruption := fault.Corruption{Sectors: *sectorCount.value, Mode: *mode, Files: *files, Cached: *cached, Seed: getSeed()}
 		if err := corruption.Validate(); err != nil {
 			return newUsageError("%w", err)
 		}

@@ -34,6 +34,9 @@ type Conditions struct {
 	DiskFreeBytes *int64
 	// DiskFailed fails every I/O with EIO. The next Open clears it.
 	DiskFailed bool
+	// SyncFailure fails the next sync of a file that it matches, which clears it.
+	SyncFailure *SyncFailure
+	Denial      Denial
 }
 
 type storedConditions struct {
@@ -81,7 +84,7 @@ func withControl(stateDirectory string, action func(control) error) (err error) 
 	return action(control{state: state, generation: generation})
 }
 
-// incrementGeneration makes a running process reload its conditions and unreadable sectors.
+// incrementGeneration makes a running process reload its conditions and its page cache.
 func (c control) incrementGeneration() error {
 	counter := make([]byte, generationSize)
 	if _, err := c.generation.ReadAt(counter, 0); err != nil && !errors.Is(err, io.EOF) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/vfs"
@@ -38,7 +39,10 @@ type Corruption struct {
 	Mode string
 	// Files is "all" (the default), "log" or "table".
 	Files string
-	Seed  uint64
+	// Cached leaves the sectors' intact content in the page cache, so that only a read of the device finds the
+	// damage until an eviction or a power cut.
+	Cached bool
+	Seed   uint64
 }
 
 func (c Corruption) applyDefaults() Corruption {
@@ -52,10 +56,14 @@ func (c Corruption) Validate() error {
 	if c.Sectors < 1 {
 		return fmt.Errorf("sector count %d is not positive", c.Sectors)
 	}
-	if fileClasses[c.Files] == nil {
-		return fmt.Errorf("unknown file class %q: expected all, log or table", c.Files)
+	return cmp.Or(validateFileClass(c.Files), validateMode(c.Mode))
+}
+
+func validateFileClass(files string) error {
+	if fileClasses[files] == nil {
+		return fmt.Errorf("unknown file class %q: expected all, log or table", files)
 	}
-	return validateMode(c.Mode)
+	return nil
 }
 
 func validateMode(mode string) error {
@@ -68,7 +76,16 @@ func validateMode(mode string) error {
 // DamageSector damages one sector that holds data. ModeEIO needs the FS of a Disk or a Layer; the other
 // modes work on any FS.
 func DamageSector(fileSystem vfs.FS, sector Sector, mode string, seed uint64) error {
-	if err := validateMode(mode); err != nil {
+	return damageChosenSector(fileSystem, sector, Corruption{Mode: mode, Seed: seed})
+}
+
+// DamageCachedSector is DamageSector with Corruption.Cached. It needs the FS of a Disk or a Layer.
+func DamageCachedSector(fileSystem vfs.FS, sector Sector, mode string, seed uint64) error {
+	return damageChosenSector(fileSystem, sector, Corruption{Mode: mode, Seed: seed, Cached: true})
+}
+
+func damageChosenSector(fileSystem vfs.FS, sector Sector, corruption Corruption) error {
+	if err := validateMode(corruption.Mode); err != nil {
 		return err
 	}
 	files := getRawFiles(fileSystem)
@@ -79,7 +96,7 @@ func DamageSector(fileSystem vfs.FS, sector Sector, mode string, seed uint64) er
 	if sector.Offset%vfs.SectorSize != 0 || vfs.IsZero(content) {
 		return fmt.Errorf("offset %d of %s does not start a sector that holds data", sector.Offset, sector.File)
 	}
-	return files.damageSector(sector, content, mode, rand.New(rand.NewPCG(seed, 0)))
+	return files.damageSector(sector, content, corruption, rand.New(rand.NewPCG(corruption.Seed, 0)))
 }
 
 // corruptSectors returns the sectors that it damaged, sorted by file and offset.
@@ -97,7 +114,7 @@ func (r rawFiles) corruptSectors(corruption Corruption) ([]Sector, error) {
 	for sector := range table.shuffleSectors(random) {
 		content, err := r.readSector(sector)
 		if err == nil && !vfs.IsZero(content) {
-			if err = r.damageSector(sector, content, corruption.Mode, random); err == nil {
+			if err = r.damageSector(sector, content, corruption, random); err == nil {
 				damaged = append(damaged, sector)
 			}
 		}
@@ -114,9 +131,12 @@ func (r rawFiles) corruptSectors(corruption Corruption) ([]Sector, error) {
 }
 
 // damageSector requires that content, the sector's current bytes, is not all zero.
-func (r rawFiles) damageSector(sector Sector, content []byte, mode string, random *rand.Rand) (err error) {
+func (r rawFiles) damageSector(sector Sector, content []byte, corruption Corruption, random *rand.Rand) (err error) {
+	if err := r.prepareCache(sector, content, corruption); err != nil {
+		return err
+	}
 	offset, replacement := sector.Offset, zeroSector[:len(content)]
-	switch mode {
+	switch corruption.Mode {
 	case ModeFlip:
 		index := random.IntN(len(content))
 		for content[index] == 0 {
@@ -125,11 +145,6 @@ func (r rawFiles) damageSector(sector Sector, content []byte, mode string, rando
 		offset, replacement = offset+int64(index), []byte{content[index] ^ 1<<random.IntN(8)}
 	case ModeMisdirect:
 		replacement, err = r.chooseOtherContent(sector, content, random)
-	case ModeEIO:
-		if r.markUnreadable == nil {
-			return errors.New("corruption mode eio needs a file system with the fault layer")
-		}
-		err = r.markUnreadable(sector)
 	}
 	if err != nil {
 		return err
@@ -138,6 +153,30 @@ func (r rawFiles) damageSector(sector Sector, content []byte, mode string, rando
 		_, err := file.WriteAt(replacement, offset)
 		return err
 	})
+}
+
+// prepareCache keeps or evicts the page of a sector that is about to be damaged, and applies ModeEIO.
+func (r rawFiles) prepareCache(sector Sector, content []byte, corruption Corruption) error {
+	if r.cache == nil {
+		if corruption.Mode == ModeEIO || corruption.Cached {
+			return errors.New("corruption mode eio, or damage to a cached sector, needs a file system with the fault layer")
+		}
+		return nil
+	}
+	info, err := r.cache.stale.device.Stat(path.Join(r.root, sector.File))
+	if err != nil {
+		return err
+	}
+	index := sector.Offset / vfs.SectorSize
+	if !corruption.Cached {
+		err = r.cache.stale.removeRange(info.Inode, sector.Offset, sector.Offset+1)
+	} else if !r.cache.stale.containsSector(info.Inode, index) {
+		err = r.cache.stale.addSector(info.Inode, index, content)
+	}
+	if err == nil && corruption.Mode == ModeEIO {
+		err = r.cache.unreadable.addSector(info.Inode, index, nil)
+	}
+	return err
 }
 
 // chooseOtherContent returns len(content) bytes of another sector that are neither zero nor content. If

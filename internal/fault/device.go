@@ -17,6 +17,7 @@ const (
 	undoDirectory       = "undo"
 	parkedDirectory     = "parked"
 	unreadableDirectory = "unreadable"
+	staleDirectory      = "stale"
 	// temporaryName holds a new data file until its inode is in the undo log.
 	temporaryName = "new"
 )
@@ -51,7 +52,7 @@ type device struct {
 	dataRoot, stateRoot string
 }
 
-var stateSubdirectories = []string{undoDirectory, parkedDirectory, unreadableDirectory}
+var stateSubdirectories = []string{undoDirectory, parkedDirectory, unreadableDirectory, staleDirectory}
 
 // openOSDevice creates the state directory, without syncs, if it is missing.
 func openOSDevice(dataDirectory, stateDirectory string) (device, error) {
@@ -91,7 +92,7 @@ func (d device) removeStateFiles(directory string, isObsolete func(name string) 
 	}
 	for _, name := range names {
 		if isObsolete(name) {
-			if err := d.Remove(d.getStatePath(directory, name)); err != nil {
+			if err := ignoreNotExist(d.Remove(d.getStatePath(directory, name))); err != nil {
 				return err
 			}
 		}

@@ -23,12 +23,17 @@ type Disk struct {
 
 	mutex     sync.Mutex
 	injection errorInjection
+	denial    Denial
 }
 
 // errorInjection counts operations down to an injected error. A zero countdown is inactive.
 type errorInjection struct {
-	isFailed                                     bool
+	// failure fails every operation.
+	failure                                      error
 	writeCountdown, syncCountdown, failCountdown int
+	// fileSyncCountdown counts the syncs of the files that syncFailure matches.
+	fileSyncCountdown int
+	syncFailure       SyncFailure
 }
 
 // Image is an immutable copy of a Disk's files.
@@ -71,7 +76,7 @@ func (d *Disk) startRun() {
 		mustSucceed(err)
 	})
 	mustSucceed(err)
-	mustSucceed(run.unreadable.reload())
+	mustSucceed(run.cache.reload())
 	mustSucceed(run.quota.setCapacity(device, d.capacityBytes))
 	d.run, d.injection = run, errorInjection{}
 }
@@ -79,7 +84,7 @@ func (d *Disk) startRun() {
 // FS returns the file system of the current run.
 func (d *Disk) FS() vfs.FS { return d.run }
 
-// Crash models SIGKILL: nothing is lost, and unsynced data stays unsynced.
+// Crash models SIGKILL: nothing is lost, unsynced data stays unsynced, and the page cache stays.
 func (d *Disk) Crash() {
 	mustSucceed(d.run.stop())
 	d.startRun()
@@ -101,13 +106,19 @@ func (d *Disk) Corrupt(corruption Corruption) ([]Sector, error) {
 	return getRawFiles(d.run).corruptSectors(corruption)
 }
 
+// EvictCache drops every clean page without ending the run, as memory pressure or a remount does.
+func (d *Disk) EvictCache() {
+	mustSucceed(d.getDevice().clearState(staleDirectory))
+	mustSucceed(d.run.cache.reload())
+}
+
 // Wipe removes every file and directory.
 func (d *Disk) Wipe() {
 	mustSucceed(d.run.stop())
 	d.mountMemory(vfs.NewMemory())
 }
 
-// Snapshot copies the files as a reader sees them, unsynced writes included.
+// Snapshot copies the files as ReadDeviceAt sees them: with unsynced writes, and without stale pages.
 func (d *Disk) Snapshot() Image { return Image{d.memory.Clone()} }
 
 // Restore replaces the files with those of an image of any Disk. All of them are then durable.
@@ -124,11 +135,19 @@ func (d *Disk) SetFreeBytes(freeBytes *int64) {
 	mustSucceed(d.run.quota.setCapacity(d.getDevice(), capacityBytes))
 }
 
-// Fail makes every operation fail with EIO until the run ends.
-func (d *Disk) Fail() { d.updateInjection(func(i *errorInjection) { i.isFailed = true }) }
+// SetDenial replaces what the disk denies, across runs. The zero Denial restores all access.
+func (d *Disk) SetDenial(denial Denial) {
+	mustSucceed(denial.Validate())
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.denial = denial
+}
 
-// FailFromMutation calls Fail just before the k-th next operation (from 1) that changes or syncs
-// anything. Followed by Crash or CutPower, it stops a procedure at any chosen step.
+// Fail makes every operation fail with EIO until the run ends. A sync then loses the file's dirty pages.
+func (d *Disk) Fail() { d.updateInjection(func(i *errorInjection) { i.failure = writebackError{} }) }
+
+// FailFromMutation makes every operation fail with EIO, and change nothing, from the k-th next one (from 1)
+// that changes or syncs anything. Followed by Crash or CutPower, it stops a procedure at any chosen step.
 func (d *Disk) FailFromMutation(k int) {
 	d.updateInjection(func(i *errorInjection) { i.failCountdown = k })
 }
@@ -136,8 +155,15 @@ func (d *Disk) FailFromMutation(k int) {
 // FailWrite makes the k-th next WriteAt or Truncate (from 1) fail with EIO and change nothing.
 func (d *Disk) FailWrite(k int) { d.updateInjection(func(i *errorInjection) { i.writeCountdown = k }) }
 
-// FailSync makes the k-th next Sync or SyncDirectory (from 1) fail with EIO and make nothing durable.
+// FailSync makes the k-th next Sync or SyncDirectory (from 1) fail with EIO and make nothing durable. A Sync
+// loses the file's dirty pages, as SyncFailure describes.
 func (d *Disk) FailSync(k int) { d.updateInjection(func(i *errorInjection) { i.syncCountdown = k }) }
+
+// FailFileSync applies failure to the k-th next Sync (from 1) of the files that it matches.
+func (d *Disk) FailFileSync(k int, failure SyncFailure) {
+	mustSucceed(failure.Validate())
+	d.updateInjection(func(i *errorInjection) { i.fileSyncCountdown, i.syncFailure = k, failure })
+}
 
 func (d *Disk) updateInjection(update func(*errorInjection)) {
 	d.mutex.Lock()
@@ -145,17 +171,25 @@ func (d *Disk) updateInjection(update func(*errorInjection)) {
 	update(&d.injection)
 }
 
-func (d *Disk) admitOperation(kind operation) error {
+func (d *Disk) admitOperation(kind operation, name string) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	injection := &d.injection
-	if kind != operationLookup && kind != operationRead && decrementCountdown(&injection.failCountdown) {
-		injection.isFailed = true
+	if err := d.denial.checkOperation(kind, name); err != nil {
+		return err
 	}
-	if injection.isFailed ||
-		kind == operationWrite && decrementCountdown(&injection.writeCountdown) ||
-		kind == operationSync && decrementCountdown(&injection.syncCountdown) {
+	injection := &d.injection
+	if kind.isMutation() && decrementCountdown(&injection.failCountdown) {
+		injection.failure = syscall.EIO
+	}
+	switch {
+	case injection.failure != nil:
+		return injection.failure
+	case kind.isWrite() && decrementCountdown(&injection.writeCountdown):
 		return syscall.EIO
+	case kind.isSync() && decrementCountdown(&injection.syncCountdown):
+		return writebackError{}
+	case kind == operationSync && injection.syncFailure.matchesFile(name) && decrementCountdown(&injection.fileSyncCountdown):
+		return writebackError{injection.syncFailure}
 	}
 	return nil
 }

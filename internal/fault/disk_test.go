@@ -2,7 +2,9 @@ package fault
 
 import (
 	"bytes"
+	"maps"
 	"path"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -86,9 +88,10 @@ func TestReusedInodeNumberVoidsEarlierRecords(t *testing.T) {
 
 func TestSyncDoesNotCoverAWriteThatBeganAfterIt(t *testing.T) {
 	disk := newFrozenDisk()
-	file := createDurable(t, disk.FS(), "a", makeSectors(1)).(*faultFile)
+	file := createDurable(t, disk.FS(), "a", makeSectors(1))
+	inode := slices.Collect(maps.Values(disk.run.openInodes))[0]
 	writeDuringSync := func() error { return writeAt(file, makeSectors(2), 0) }
-	require.NoError(t, disk.run.recordSync(&file.inode.mutex, writeDuringSync, record{kind: kindFileSync, inode: file.inode.number}))
+	require.NoError(t, disk.run.recordSync(&inode.mutex, writeDuringSync, record{kind: kindFileSync, inode: inode.number}))
 	require.NoError(t, disk.CutPower(PowerCut{}))
 	require.Equal(t, makeSectors(1), readAll(t, disk.FS(), "a"))
 }

@@ -7,15 +7,19 @@
 // at any instruction. The undo log is never synced, and holds the last 15 seconds of operations plus
 // older ones that are still unsynced. Directories themselves are durable at once and never reverted.
 //
+// The wrapper's files behave as Linux's do (see pageCache), and vfs.NewFile adds the same recovery to
+// them as to real ones.
+//
 // The state directory must be on the data directory's file system, because it holds hard links:
 //
 //	undo/NUMBER-START.segment  records from at most 5 s after START
 //	undo/NUMBER-START.base     the unsynced records of all segments up to NUMBER
 //	parked/SEQUENCE            the file that record SEQUENCE removed or replaced
 //	unreadable/INODE-SECTOR    an empty file for each sector whose reads fail
+//	stale/INODE-SECTOR         each clean page whose content differs from the device's
 //	identity                   the undo format version, the boot ID and the marker's inode and ctime
 //	conditions, capacity       JSON in mirrored files
-//	generation                 a shared counter that announces changes to conditions and unreadable/
+//	generation                 a shared counter that announces changes to conditions, unreadable/ and stale/
 //
 // The marker is an empty file in a real process's data directory, hidden from its FS. Replacing the
 // directory's content with a copy changes the marker, which invalidates the undo log.

@@ -1,6 +1,8 @@
 package fault
 
 import (
+	"cmp"
+	"errors"
 	"io/fs"
 	"math"
 	"sync"
@@ -20,6 +22,7 @@ type inodeState struct {
 	isUnlinked bool // the file no longer counts against the quota
 }
 
+// faultFile is a vfs.KernelFile.
 type faultFile struct {
 	owner    *faultFS
 	name     string
@@ -30,43 +33,95 @@ type faultFile struct {
 
 var oldContentPool = sync.Pool{New: func() any { return new([maxSavedBytes]byte) }}
 
+func (f *faultFile) newDeviceError(kind operation) error {
+	return &fs.PathError{Op: string(kind), Path: f.name, Err: syscall.EIO}
+}
+
 func (f *faultFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	err = f.owner.runOperation(operationRead, f.name, func() (err error) {
-		if f.owner.unreadable.overlapsRange(f.inode.number, offset, offset+int64(len(buffer))) {
-			return &fs.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
-		}
 		count, err = f.base.ReadAt(buffer, offset)
+		if f.owner.cache.failsRead(f.inode.number, offset, offset+int64(count)) {
+			count = 0
+			return f.newDeviceError(operationRead)
+		}
+		return cmp.Or(f.owner.cache.overlayStalePages(f.inode.number, buffer[:count], offset), err)
+	})
+	return count, err
+}
+
+func (f *faultFile) ReadDirectAt(sectors []byte, offset int64) (count int, err error) {
+	err = f.owner.runOperation(operationReadDirect, f.name, func() (err error) {
+		if len(f.owner.cache.unreadable.listRange(f.inode.number, offset, offset+int64(len(sectors)))) > 0 {
+			return f.newDeviceError(operationReadDirect)
+		}
+		count, err = f.base.ReadDeviceAt(sectors, offset)
 		return err
 	})
 	return count, err
 }
 
-func (f *faultFile) ReadDeviceAt(buffer []byte, offset int64) (int, error) {
-	return f.ReadAt(buffer, offset)
+func (f *faultFile) Evict() error {
+	return f.owner.runOperation(operationQuery, f.name, func() error {
+		return errors.Join(f.owner.cache.evictFile(f.inode.number), f.base.Evict())
+	})
 }
 
-func (f *faultFile) SyncAndEvict() error { return f.Sync() }
+func (f *faultFile) WriteAt(data []byte, offset int64) (int, error) {
+	if err := f.writePages(operationWrite, data, offset); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
 
-func (f *faultFile) Evict() error { return nil }
+func (f *faultFile) WriteDirectAt(sectors []byte, offset int64) error {
+	return f.writePages(operationWriteDirect, sectors, offset)
+}
 
-func (f *faultFile) WriteAt(data []byte, offset int64) (count int, err error) {
-	err = f.owner.runOperation(operationWrite, f.name, func() error {
+func (f *faultFile) writePages(kind operation, data []byte, offset int64) error {
+	return f.owner.runOperation(kind, f.name, func() error {
 		if len(data) == 0 {
 			return nil
 		}
 		f.inode.mutex.Lock()
 		defer f.inode.mutex.Unlock()
 		end := offset + int64(len(data))
-		err := f.applyChange(offset, end, max(end, f.inode.size), func() (err error) {
-			count, err = f.base.WriteAt(data, offset)
-			return err
-		})
-		if err != nil {
+		if f.owner.cache.failsWrite(f.inode.number, offset, end) {
+			return f.newDeviceError(kind)
+		}
+		if err := errors.Join(f.dirtyPartialPage(offset), f.dirtyPartialPage(end)); err != nil {
 			return err
 		}
-		return f.owner.unreadable.clearRange(f.inode.number, offset, end)
+		if err := f.writeLogged(data, offset); err != nil {
+			return err
+		}
+		return f.owner.cache.removeRange(f.inode.number, offset, end)
 	})
-	return count, err
+}
+
+// dirtyPartialPage prepares a change that starts or ends at offset. If that is within a stale page, the
+// change dirties the whole page, and so the rest of its content reaches the device too.
+func (f *faultFile) dirtyPartialPage(offset int64) error {
+	cache, index := f.owner.cache, offset/vfs.SectorSize
+	if offset%vfs.SectorSize == 0 || !cache.stale.containsSector(f.inode.number, index) {
+		return nil
+	}
+	page, err := cache.readPage(f.inode.number, f.base, index)
+	if err == nil {
+		err = f.writeLogged(page, index*vfs.SectorSize)
+	}
+	if err != nil {
+		return err
+	}
+	return cache.removeRange(f.inode.number, offset, offset+1)
+}
+
+// writeLogged writes to the data file so that a power cut can revert it. It requires the inode's mutex.
+func (f *faultFile) writeLogged(data []byte, offset int64) error {
+	end := offset + int64(len(data))
+	return f.applyChange(offset, end, max(end, f.inode.size), func() error {
+		_, err := f.base.WriteAt(data, offset)
+		return err
+	})
 }
 
 func (f *faultFile) Truncate(size int64) error {
@@ -76,11 +131,16 @@ func (f *faultFile) Truncate(size int64) error {
 func (f *faultFile) resize(size int64) error {
 	f.inode.mutex.Lock()
 	defer f.inode.mutex.Unlock()
+	if size < f.inode.size {
+		if err := f.dirtyPartialPage(size); err != nil {
+			return err
+		}
+	}
 	if err := f.applyChange(size, f.inode.size, size, func() error { return f.base.Truncate(size) }); err != nil {
 		return err
 	}
 	sectorCount := (size + vfs.SectorSize - 1) / vfs.SectorSize
-	return f.owner.unreadable.clearRange(f.inode.number, sectorCount*vfs.SectorSize, math.MaxInt64)
+	return f.owner.cache.removeRange(f.inode.number, sectorCount*vfs.SectorSize, math.MaxInt64)
 }
 
 // applyChange runs change, which replaces the range [start, end) and leaves the file with newSize
@@ -138,7 +198,7 @@ func (f *faultFile) saveOldContent(start, end int64) error {
 }
 
 func (f *faultFile) Size() (size int64, err error) {
-	err = f.owner.runOperation(operationLookup, f.name, func() (err error) {
+	err = f.owner.runOperation(operationQuery, f.name, func() (err error) {
 		size, err = f.base.Size()
 		return err
 	})
@@ -146,9 +206,16 @@ func (f *faultFile) Size() (size int64, err error) {
 }
 
 func (f *faultFile) Sync() error {
-	return f.owner.runOperation(operationSync, f.name, func() error {
+	f.owner.runMutex.RLock()
+	defer f.owner.runMutex.RUnlock()
+	err := f.owner.admitOperation(operationSync, f.name)
+	if err == nil {
 		return f.owner.recordSync(&f.inode.mutex, f.base.Sync, record{kind: kindFileSync, inode: f.inode.number})
-	})
+	}
+	if injected, isWriteback := errors.AsType[writebackError](err); isWriteback {
+		return cmp.Or(f.loseDirtyPages(injected.failure), err)
+	}
+	return err
 }
 
 // Close is never failed by a fault, so that no descriptor leaks.

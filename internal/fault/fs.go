@@ -13,25 +13,14 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
-// operation classifies a call for error and latency injection.
-type operation string
-
-const (
-	operationLookup operation = "lookup" // Open, List, Size
-	operationRead   operation = "read"
-	operationWrite  operation = "write"  // WriteAt, Truncate
-	operationUpdate operation = "update" // Create, Remove, Rename, MakeDirectory
-	operationSync   operation = "sync"   // Sync, SyncDirectory
-)
-
 // faultFS is the vfs.FS of one run of a process.
 type faultFS struct {
-	device     device
-	log        *undoLog
-	unreadable unreadableSet
-	quota      quota
+	device device
+	log    *undoLog
+	cache  *pageCache
+	quota  quota
 	// admit is called before each operation. It may block, and its error fails the operation.
-	admit func(operation) error
+	admit func(kind operation, name string) error
 
 	// runMutex is read-locked during each operation, so that stop can wait for them.
 	runMutex  sync.RWMutex
@@ -42,14 +31,14 @@ type faultFS struct {
 	openInodes map[uint64]*inodeState
 }
 
-func openFaultFS(d device, now func() time.Duration, admit func(operation) error, onNewSegment func()) (*faultFS, error) {
+func openFaultFS(d device, now func() time.Duration, admit func(operation, string) error, onNewSegment func()) (*faultFS, error) {
 	log, err := openUndoLog(d, now, onNewSegment)
 	if err != nil {
 		return nil, err
 	}
 	return &faultFS{
 		device: d, log: log, admit: admit, openInodes: map[uint64]*inodeState{},
-		unreadable: unreadableSet{device: d}, quota: quota{freeBytes: unlimitedCapacity},
+		cache: newPageCache(d), quota: quota{freeBytes: unlimitedCapacity},
 	}, nil
 }
 
@@ -65,14 +54,22 @@ func (f *faultFS) stop() error {
 func (f *faultFS) runOperation(kind operation, name string, action func() error) error {
 	f.runMutex.RLock()
 	defer f.runMutex.RUnlock()
+	if err := f.admitOperation(kind, name); err != nil {
+		return err
+	}
+	return action()
+}
+
+// admitOperation returns the injected error of an operation, if any. It requires runMutex.
+func (f *faultFS) admitOperation(kind operation, name string) error {
 	var err error = syscall.EIO
 	if !f.isStopped {
-		err = f.admit(kind)
+		err = f.admit(kind, name)
 	}
 	if err != nil {
 		return &fs.PathError{Op: string(kind), Path: name, Err: err}
 	}
-	return action()
+	return nil
 }
 
 // runNameOperation is runOperation under nameMutex.
@@ -90,7 +87,7 @@ func newNameRecord(kind recordKind, name string, oldInode uint64) record {
 
 func (f *faultFS) Create(name string) (vfs.File, error) {
 	var file *faultFile
-	err := f.runNameOperation(operationUpdate, name, func() (err error) {
+	err := f.runNameOperation(operationCreate, name, func() (err error) {
 		file, err = f.openFile(name)
 		if errors.Is(err, fs.ErrNotExist) {
 			file, err = f.createFile(name)
@@ -104,11 +101,11 @@ func (f *faultFS) Create(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file, nil
+	return vfs.NewFile(file), nil
 }
 
 // createFile creates the file in the state directory first: its inode number may be a reused one, whose
-// records and unreadable sectors must be void before the file is visible.
+// records, unreadable sectors and stale pages must be void before the file is visible.
 func (f *faultFS) createFile(name string) (*faultFile, error) {
 	temporaryPath := f.device.getStatePath("", temporaryName)
 	if err := writeUnsynced(f.device, temporaryPath, nil); err != nil {
@@ -118,7 +115,7 @@ func (f *faultFS) createFile(name string) (*faultFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := f.unreadable.clearRange(info.Inode, 0, math.MaxInt64); err != nil {
+	if err := f.cache.removeRange(info.Inode, 0, math.MaxInt64); err != nil {
 		return nil, err
 	}
 	if _, err := f.log.appendRecords(record{kind: kindNewInode, inode: info.Inode}, newNameRecord(kindName, name, 0)); err != nil {
@@ -132,14 +129,14 @@ func (f *faultFS) createFile(name string) (*faultFile, error) {
 
 func (f *faultFS) Open(name string) (vfs.File, error) {
 	var file *faultFile
-	err := f.runNameOperation(operationLookup, name, func() (err error) {
+	err := f.runNameOperation(operationOpen, name, func() (err error) {
 		file, err = f.openFile(name)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return file, nil
+	return vfs.NewFile(file), nil
 }
 
 func (f *faultFS) openFile(name string) (*faultFile, error) {
@@ -224,7 +221,7 @@ func (f *faultFS) MakeDirectory(name string) error {
 }
 
 func (f *faultFS) List(directory string) (names []string, err error) {
-	err = f.runOperation(operationLookup, directory, func() (err error) {
+	err = f.runOperation(operationOpen, directory, func() (err error) {
 		names, err = f.device.List(f.device.getDataPath(directory))
 		return err
 	})
@@ -232,7 +229,7 @@ func (f *faultFS) List(directory string) (names []string, err error) {
 }
 
 func (f *faultFS) SyncDirectory(directory string) error {
-	return f.runOperation(operationSync, directory, func() error {
+	return f.runOperation(operationSyncDirectory, directory, func() error {
 		sync := func() error { return f.device.SyncDirectory(f.device.getDataPath(directory)) }
 		return f.recordSync(&f.nameMutex, sync, newNameRecord(kindDirectorySync, directory, 0))
 	})

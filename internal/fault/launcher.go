@@ -61,13 +61,24 @@ func CutPower(dataDirectory, stateDirectory string, cut PowerCut) error {
 // Corrupt damages sectors of a stopped or running process, and returns them.
 func Corrupt(dataDirectory, stateDirectory string, corruption Corruption) (damaged []Sector, err error) {
 	err = withDevice(dataDirectory, stateDirectory, func(d device, c control) (err error) {
-		damaged, err = d.getRawFiles().corruptSectors(corruption)
-		if corruption.Mode != ModeEIO || len(damaged) == 0 {
+		cache := newPageCache(d)
+		if err := cache.reload(); err != nil {
 			return err
 		}
-		return errors.Join(err, d.renewIdentity(), c.incrementGeneration())
+		damaged, err = d.getRawFiles(cache).corruptSectors(corruption)
+		if len(damaged) > 0 && (corruption.Mode == ModeEIO || corruption.Cached) {
+			err = errors.Join(err, d.renewIdentity())
+		}
+		return errors.Join(err, c.incrementGeneration())
 	})
 	return damaged, err
+}
+
+// EvictCache empties the page cache of a stopped or running process, as memory pressure or a remount does.
+func EvictCache(dataDirectory, stateDirectory string) error {
+	return withDevice(dataDirectory, stateDirectory, func(d device, c control) error {
+		return errors.Join(d.clearState(staleDirectory), c.incrementGeneration())
+	})
 }
 
 // Wipe empties the data directory of a process that has exited. Its conditions remain.

@@ -1,13 +1,13 @@
 package fault
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -102,17 +102,35 @@ func (l *Layer) FS() vfs.FS { return l.fileSystem }
 // Close makes all later file operations fail. Unsynced data stays unsynced.
 func (l *Layer) Close() error { return l.closeOnce() }
 
-func (l *Layer) admitOperation(kind operation) error {
+func (l *Layer) admitOperation(kind operation, name string) error {
 	active, err := l.loadConditions()
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case active.DiskFailed:
-		return syscall.EIO
-	case kind == operationRead || kind == operationSync:
+	}
+	if err := active.Denial.checkOperation(kind, name); err != nil {
+		return err
+	}
+	if active.DiskFailed {
+		return writebackError{}
+	}
+	if kind.isRead() || kind.isSync() {
 		time.Sleep(active.DiskLatency)
 	}
+	if kind == operationSync && active.SyncFailure != nil && active.SyncFailure.matchesFile(name) {
+		return l.takeSyncFailure()
+	}
 	return nil
+}
+
+// takeSyncFailure clears Conditions.SyncFailure and returns its error, unless a concurrent sync has done so.
+func (l *Layer) takeSyncFailure() error {
+	var injected error
+	err := UpdateConditions(l.fileSystem.device.stateRoot, func(conditions *Conditions) {
+		if conditions.SyncFailure != nil {
+			injected, conditions.SyncFailure = writebackError{*conditions.SyncFailure}, nil
+		}
+	})
+	return cmp.Or(err, injected)
 }
 
 // loadConditions returns the current conditions. Unless they have changed, it costs two atomic loads.
@@ -132,7 +150,7 @@ func (l *Layer) loadConditions() (*activeConditions, error) {
 	if err == nil && next.DiskFreeVersion != previous.DiskFreeVersion {
 		err = l.applyDiskFree(next.storedConditions)
 	}
-	if err = errors.Join(err, l.fileSystem.unreadable.reload()); err != nil {
+	if err = errors.Join(err, l.fileSystem.cache.reload()); err != nil {
 		return nil, fmt.Errorf("load fault conditions: %w", err)
 	}
 	next.send, next.receive = previous.send, previous.receive

@@ -169,7 +169,7 @@ func TestIdleLayerReleasesExpiredParkedFiles(t *testing.T) {
 	process := getDirectories(t.TempDir())
 	d, err := openOSDevice(process.data, process.state)
 	require.NoError(t, err)
-	earlierRun, err := openFaultFS(d, func() time.Duration { return 0 }, func(operation) error { return nil }, func() {})
+	earlierRun, err := openFaultFS(d, func() time.Duration { return 0 }, func(operation, string) error { return nil }, func() {})
 	require.NoError(t, err)
 	for range 2 {
 		createDurable(t, earlierRun, "a", makeSectors(1))

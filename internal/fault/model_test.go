@@ -265,7 +265,7 @@ func (d *osDisk) Crash() {
 		require.NoError(d.t, d.run.stop())
 	}
 	var err error
-	d.run, err = openFaultFS(d.device, d.now, func(operation) error { return nil }, func() {
+	d.run, err = openFaultFS(d.device, d.now, func(operation, string) error { return nil }, func() {
 		_, err := d.device.compactUndoLog(d.now())
 		require.NoError(d.t, err)
 	})

@@ -15,7 +15,7 @@ import (
 const MaxLoseSynced = 10 * time.Second
 
 // PowerCut describes what a power cut loses besides every unsynced write, truncate, create, rename and
-// remove.
+// remove, and the page cache.
 type PowerCut struct {
 	// Torn keeps a random subset of the unsynced sectors, and sometimes a file's unsynced size.
 	Torn bool
@@ -72,7 +72,7 @@ func (d device) cutPower(cut PowerCut, now time.Duration) error {
 	if err := d.restoreNames(durableInodes, paths); err != nil {
 		return err
 	}
-	return d.clearState(undoDirectory, parkedDirectory)
+	return d.clearState(undoDirectory, parkedDirectory, staleDirectory)
 }
 
 // restoreNames makes each name in durableInodes refer to its inode, which it finds through paths.

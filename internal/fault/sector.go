@@ -17,29 +17,24 @@ type Sector struct {
 	Offset int64  `json:"offset"`
 }
 
-// rawFiles is a data directory below any fault layer: its reads never fail by injection, and a power
-// cut does not revert its writes.
+// rawFiles is a data directory below any fault layer: its reads never fail by injection and see no stale
+// page, and a power cut does not revert its writes.
 type rawFiles struct {
 	fileSystem vfs.FS
 	root       string
-	// markUnreadable is nil if there is no fault layer.
-	markUnreadable func(Sector) error
+	// cache is nil if there is no fault layer.
+	cache *pageCache
 }
 
-func (d device) getRawFiles() rawFiles {
-	return rawFiles{fileSystem: d, root: d.dataRoot, markUnreadable: d.markUnreadable}
+func (d device) getRawFiles(cache *pageCache) rawFiles {
+	return rawFiles{fileSystem: d, root: d.dataRoot, cache: cache}
 }
 
 func getRawFiles(fileSystem vfs.FS) rawFiles {
-	layered, isLayered := fileSystem.(*faultFS)
-	if !isLayered {
-		return rawFiles{fileSystem: fileSystem, root: "."}
+	if layered, isLayered := fileSystem.(*faultFS); isLayered {
+		return layered.device.getRawFiles(layered.cache)
 	}
-	files := layered.device.getRawFiles()
-	files.markUnreadable = func(sector Sector) error {
-		return errors.Join(layered.device.markUnreadable(sector), layered.unreadable.reload())
-	}
-	return files
+	return rawFiles{fileSystem: fileSystem, root: "."}
 }
 
 // ListSectors returns every sector that holds data (a byte other than zero), sorted by file and offset.

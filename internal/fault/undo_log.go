@@ -3,6 +3,7 @@ package fault
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -76,6 +77,9 @@ type undoLog struct {
 	now    func() time.Duration
 	// onNewSegment is called under mutex. The owner then schedules a compaction.
 	onNewSegment func()
+
+	// compactionMutex keeps a compaction from removing segments that are being read.
+	compactionMutex sync.Mutex
 
 	mutex        sync.Mutex
 	current      segment
@@ -155,7 +159,26 @@ func (l *undoLog) compactSegments() (delay time.Duration, err error) {
 	if err != nil {
 		return 0, err
 	}
+	l.compactionMutex.Lock()
+	defer l.compactionMutex.Unlock()
 	return l.device.compactUndoLog(now)
+}
+
+// listUnsyncedChanges returns, newest first, the content records of inode that no sync has made durable.
+func (l *undoLog) listUnsyncedChanges(inode uint64) (records []record, err error) {
+	l.compactionMutex.Lock()
+	defer l.compactionMutex.Unlock()
+	segments, err := l.device.listSegments()
+	if err != nil {
+		return nil, err
+	}
+	err = l.device.scanUndoLog(segments, math.MaxInt64, func(r record) error {
+		if r.kind == kindContent && r.inode == inode {
+			records = append(records, r)
+		}
+		return nil
+	})
+	return records, err
 }
 
 // closeSegment requires mutex, or that no operation is in progress.

@@ -76,6 +76,40 @@ func (c *Cluster) FailDisk(targets ...string) error {
 	return c.updateConditions(targets, func(_ string, conditions *fault.Conditions) { conditions.DiskFailed = true })
 }
 
+// FailSync applies failure to the next fsync of a matching file on each target.
+func (c *Cluster) FailSync(failure fault.SyncFailure, targets ...string) error {
+	if err := failure.Validate(); err != nil {
+		return err
+	}
+	return c.updateConditions(targets, func(name string, conditions *fault.Conditions) {
+		conditions.SyncFailure = new(failure)
+		conditions.SyncFailure.Seed = deriveSeed(failure.Seed, name)
+	})
+}
+
+// EvictCache empties the page cache of the targets.
+func (c *Cluster) EvictCache(targets ...string) error {
+	return c.applyToTargets(targets, func(names []string) error {
+		return RunForEach(names, func(name string) error { return fault.EvictCache(c.GetDataDirectory(name), c.getFaultDirectory(name)) })
+	})
+}
+
+// Deny adds denial to what the targets' disks deny, across restarts.
+func (c *Cluster) Deny(denial fault.Denial, targets ...string) error {
+	if err := denial.Validate(); err != nil {
+		return err
+	}
+	return c.updateConditions(targets, func(_ string, conditions *fault.Conditions) {
+		conditions.Denial.Paths = append(conditions.Denial.Paths, denial.Paths...)
+		conditions.Denial.Descriptors = conditions.Denial.Descriptors || denial.Descriptors
+	})
+}
+
+// Allow undoes every Deny of the targets.
+func (c *Cluster) Allow(targets ...string) error {
+	return c.updateConditions(targets, func(_ string, conditions *fault.Conditions) { conditions.Denial = fault.Denial{} })
+}
+
 // Limits are the resource limits to change. A nil field keeps its limit, and a bandwidth or latency of 0 removes it.
 type Limits struct {
 	BandwidthBytesPerSecond *int64

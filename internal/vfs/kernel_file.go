@@ -69,6 +69,11 @@ func (f sectorFile) WriteAt(data []byte, offset int64) (int, error) {
 	if !IsBadSector(err) {
 		return count, err
 	}
+	// An EIO with another cause, such as an aborted journal, stands.
+	start, end := alignRange(offset, len(data))
+	if _, readErr := f.KernelFile.ReadAt(make([]byte, end-start), start); !IsBadSector(readErr) {
+		return count, err
+	}
 	if err := f.writeWholeSectors(data, offset); err != nil {
 		return count, err
 	}

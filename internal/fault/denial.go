@@ -1,0 +1,42 @@
+package fault
+
+import (
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"syscall"
+)
+
+// Denial makes operations fail for a reason that is no fault of the disk. The zero value denies nothing.
+type Denial struct {
+	// Paths are files and directories, relative to the data directory, that behave as with mode 0 for a user
+	// other than root: opening one, or using any name below one, fails with EACCES. Open files keep working,
+	// except for ReadDeviceAt.
+	Paths []string
+	// Descriptors fails every operation that needs a new file descriptor with EMFILE.
+	Descriptors bool
+}
+
+// Validate returns an error if a path is outside the data directory.
+func (d Denial) Validate() error {
+	for _, name := range d.Paths {
+		if name == "" || !fs.ValidPath(path.Clean(name)) {
+			return fmt.Errorf("path %q is not relative to the data directory, as \"tables\" or \".\" is", name)
+		}
+	}
+	return nil
+}
+
+func (d Denial) checkOperation(kind operation, name string) error {
+	if d.Descriptors && kind.needsDescriptor() {
+		return syscall.EMFILE
+	}
+	if slices.ContainsFunc(d.Paths, func(denied string) bool {
+		denied = path.Clean(denied)
+		return kind.needsDescriptor() && path.Clean(name) == denied || kind.resolvesName() && isUnder(name, denied)
+	}) {
+		return syscall.EACCES
+	}
+	return nil
+}
