@@ -216,12 +216,12 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 
 // explainDeparture completes a sentence about a survivor that is not in the last write set.
 func (l *Leader) explainDeparture(partition proto.PartitionID, node proto.NodeID) string {
-	for _, event := range slices.Backward(l.state.Partitions[partition].History) {
+	for _, event := range slices.Backward(l.state.Partitions[partition].GetEvents()) {
 		if slices.Contains(event.Dropped, node) {
 			return fmt.Sprintf(" left the write set at epoch %d (ballot %d), and may lack the writes after that", event.Epoch, event.Ballot)
 		}
 	}
-	return " has not finished copying the partition"
+	return " is not in the last write set"
 }
 
 // completeLoss adds to loss the end of the time window, which for the decree limit only the leader can tell.
@@ -230,7 +230,7 @@ func (l *Leader) completeLoss(record *proto.Record, loss *recovery.Loss) *Stored
 		return nil
 	}
 	stored := StoredLoss(*loss)
-	if history := l.state.Partitions[record.Partition].History; stored.FromTime == 0 && len(history) > 0 && history[0].Epoch <= 2 {
+	if history := l.state.Partitions[record.Partition].GetEvents(); stored.FromTime == 0 && len(history) > 0 && history[0].Epoch <= 2 {
 		stored.FromTime = history[0].Time // The partition was first opened then.
 	}
 	if stored.ToTime == 0 {
