@@ -77,6 +77,8 @@ func (l *Leader) findFailure(state *partitionState, member *proto.Copy) (string,
 		return "stopped", session.unavailableSince
 	case !l.holdsRole(member):
 		return "is down", session.unavailableSince
+	case session.stats.LocalError != "":
+		return "has a local error: " + session.stats.LocalError, session.unavailableSince
 	case session.stats.DiskUnusable:
 		return "has a full or stalled disk", session.unavailableSince
 	default:

@@ -29,7 +29,7 @@ func (l *Leader) planSealed(record *proto.Record) {
 	for index := range record.Copies {
 		holder := &record.Copies[index]
 		switch request := state.findRequest(proto.ChangeAssembled, holder); {
-		case !l.holdsRole(holder) || !l.getSession(holder.Node).live:
+		case !l.holdsRole(holder) || !l.getSession(holder.Node).live || l.hasLocalError(holder):
 		case holder.Role == proto.RoleReader:
 			complete = append(complete, holder)
 		case request != nil:
@@ -38,7 +38,9 @@ func (l *Leader) planSealed(record *proto.Record) {
 			assemblingCount++
 		}
 	}
-	if len(complete) == 0 && !l.isSealReachable(record) {
+	reader := record.FindServer()
+	isReaderUnusable := reader != nil && l.hasLocalError(reader)
+	if len(complete) == 0 && !isReaderUnusable && !l.isSealReachable(record) {
 		return
 	}
 	slices.SortStableFunc(complete, func(a, b *proto.Copy) int { return l.rankPrimary(state, a) - l.rankPrimary(state, b) })
@@ -55,9 +57,9 @@ func (l *Leader) planSealed(record *proto.Record) {
 	} else if len(complete) > 0 {
 		successor = complete[0]
 	}
-	reader, next := record.FindServer(), newEpoch(record)
+	next := newEpoch(record)
 	switch {
-	case reader != nil && successor != nil && successor != reader:
+	case isReaderUnusable || reader != nil && successor != nil && successor != reader:
 		// A reader that is replaced must first be recorded as a lease holder.
 		next.FindCopy(reader.Node).Role = proto.RoleAssembler
 		l.grantRole(next, proto.RoleAssembler)
@@ -86,6 +88,10 @@ func (l *Leader) planSealed(record *proto.Record) {
 			l.proposeRecord(next, &Event{Kind: EventReader, Reason: "one replica holds the sealed position"})
 		}
 	}
+}
+
+func (l *Leader) hasLocalError(holder *proto.Copy) bool {
+	return l.getSession(holder.Node).stats.LocalError != ""
 }
 
 // rankPrimary orders the candidates for the primary role: lower is better, and ties keep the order of the

@@ -12,6 +12,8 @@ type LogHeader struct {
 	Record *Record
 	// Revision is the newest revision that the node has seen, for rollback detection.
 	Revision *Revision
+	// Run is the identity of a run, which stores it before its other records. It binds the log to the identity file.
+	Run *Identity
 }
 
 // EntryHeader identifies a log entry.
