@@ -3372,8 +3372,8 @@ func (z *LeaseHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -3418,6 +3418,15 @@ func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Revision.Term)
 		o = msgp.AppendUint64(o, z.Revision.Index)
 		o = msgp.AppendUint64(o, z.Revision.Stamp)
+	}
+	if z.Run == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Run.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Run")
+			return
+		}
 	}
 	return
 }
@@ -3560,6 +3569,25 @@ func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Run = nil
+		} else {
+			if z.Run == nil {
+				z.Run = new(Identity)
+			}
+			bts, err = z.Run.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Run")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -3599,6 +3627,11 @@ func (z *LogHeader) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	}
+	if z.Run == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Run.Msgsize()
 	}
 	return
 }
