@@ -35,8 +35,11 @@ type partitionState struct {
 	avoidPrimary proto.RunID
 	// preferPrimary is the run that has the only copy without a lost block.
 	preferPrimary proto.RunID
+	// salvagingPrimary is the preferPrimary of the last opening. It gets no handoff while a block is lost.
+	salvagingPrimary proto.RunID
 	// lostBlocksUntil is when the last report of lost blocks expires.
 	lostBlocksUntil time.Duration
+	verification    verification
 	approval        *approval
 	stages          stageTimes
 	// size is the bytes of one copy, as last reported. heldCount is the new copies that await the end of a pause.

@@ -30,7 +30,10 @@ func (l *Leader) handleChangeRequest(session *session, request proto.ChangeReque
 		if state.lostBlocksUntil <= l.now {
 			l.markDirty(request.Partition)
 		}
-		state.lostBlocksUntil = l.now + l.cluster.Settings.Lease
+		state.lostBlocksUntil, state.verification = l.now+l.cluster.Settings.Lease, verification{}
+		return
+	case proto.ChangeVerified:
+		l.handleVerified(request.Partition, sender.Run, request.Since)
 		return
 	case proto.ChangeAssembled, proto.ChangeDeleted, proto.ChangeWholeCopy:
 		request.Node = session.node
@@ -134,6 +137,7 @@ func newEpoch(record *proto.Record) *proto.Record {
 
 // revokeRoles leaves every copy of next without a role.
 func revokeRoles(next *proto.Record) {
+	next.Verification = 0
 	for index, holder := range next.Copies {
 		next.Copies[index] = proto.Copy{Node: holder.Node}
 	}
@@ -150,7 +154,7 @@ func (l *Leader) grantRole(next *proto.Record, role proto.Role) (granted bool) {
 	for index := range next.Copies {
 		holder := &next.Copies[index]
 		switch session := l.getSession(holder.Node); {
-		case !session.live || l.holdsRole(holder) || role == proto.RoleLearner && !l.isAvailable(holder.Node):
+		case !session.live || l.holdsRole(holder) || role == proto.RoleLearner && !l.mayBeLearner(next.Partition, holder.Node):
 		case role == proto.RoleLearner && session.heardAt <= session.droppedAt:
 			l.awaitHeartbeat(session, next.Partition) // It was probably dropped because it is dead.
 		default:
@@ -159,6 +163,16 @@ func (l *Leader) grantRole(next *proto.Record, role proto.Role) (granted bool) {
 		}
 	}
 	return granted
+}
+
+// mayBeLearner reports whether node may follow partition's primary. A decommissioned node may do so to salvage a lost block.
+func (l *Leader) mayBeLearner(partition proto.PartitionID, node proto.NodeID) bool {
+	return l.isAvailable(node) || l.hasLostBlocks(partition) && l.canStoreEntries(node) && !l.isDraining(node)
+}
+
+// hasLostBlocks reports whether a report of a lost block is current. If so, it has partition planned when that expires.
+func (l *Leader) hasLostBlocks(partition proto.PartitionID) bool {
+	return !l.hasPassed(partition, l.partitions[partition].lostBlocksUntil)
 }
 
 // proposeRecord stores next, the successor of the current record. A server that loses its role by it becomes a

@@ -60,7 +60,8 @@ func (l *Leader) planOpen(record *proto.Record) {
 // planMaintenance proposes the first change, if any, that an open partition without a failure needs.
 func (l *Leader) planMaintenance(record *proto.Record, primary *proto.Copy) {
 	proposed := l.planDrain(record) || l.planLearners(record) || l.planLimit(record, primary)
-	if !proposed && l.needsHandoff(record, primary) {
+	isSalvaging := primary.Run == l.partitions[record.Partition].salvagingPrimary && l.hasLostBlocks(record.Partition)
+	if !proposed && !isSalvaging && l.needsHandoff(record, primary) {
 		l.planRecovery(record, "planned handoff to the preferred primary")
 	}
 }
@@ -149,7 +150,7 @@ func (l *Leader) planLearners(record *proto.Record) bool {
 	next, changed := newEpoch(record), false
 	var event *Event
 	// A surplus copy may hold the keys of a lost block, so it follows the primary instead of being deleted.
-	hasLostBlocks := !l.hasPassed(record.Partition, state.lostBlocksUntil)
+	hasLostBlocks := l.hasLostBlocks(record.Partition)
 	for index := range next.Copies {
 		holder := &next.Copies[index]
 		if holder.Role != proto.RoleLearner {
@@ -165,30 +166,19 @@ func (l *Leader) planLearners(record *proto.Record) bool {
 			event = &Event{Kind: EventAdd, Reason: "a learner holds every committed write"}
 		}
 	}
-	changed = l.removeCopies(next) || changed
+	areFormerCopiesSurplus := memberCount >= proto.ReplicaCount && !hasLostBlocks
+	changed = l.settleRetiredCopies(next, areFormerCopiesSurplus) || changed
 	if memberCount < proto.ReplicaCount {
 		changed = l.addReplacements(next) || changed
 	}
-	if memberCount < proto.ReplicaCount || hasLostBlocks {
+	if !areFormerCopiesSurplus {
 		changed = l.grantRole(next, proto.RoleLearner) || changed
-	} else if event == nil && l.isKnownWhole(record) {
-		changed = l.grantRole(next, proto.RoleRetired) || changed
 	}
+	changed = l.retireFormerCopies(next, areFormerCopiesSurplus) || changed
 	if changed {
 		l.proposeRecord(next, event)
 	}
 	return changed
-}
-
-// isKnownWhole reports whether every member has been heard from after a lease in which this leader had no report
-// of a lost block. Silence proves nothing.
-func (l *Leader) isKnownWhole(record *proto.Record) bool {
-	var members []*proto.Copy
-	for _, member := range record.WriteSet {
-		members = append(members, record.FindCopy(member.Node))
-	}
-	reportsExpireAt := max(l.partitions[record.Partition].lostBlocksUntil, l.startedAt+l.cluster.Settings.Lease)
-	return l.haveOutlived(record.Partition, members, reportsExpireAt)
 }
 
 // planLimit raises the decree limit as the primary asks, and reports whether it did.

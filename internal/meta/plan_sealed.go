@@ -158,6 +158,6 @@ func (l *Leader) proposeOpen(record *proto.Record, writable []*proto.Copy) {
 	next.Sealed, next.Ballot, next.LeaseHolders = false, l.issueBallot(record), nil
 	next.DecreeLimit = max(record.LastSeal().Position.Decree, record.LostThrough) + proto.MinDecreeLead
 	state.proven, state.provenBy, state.stages.assembledAt = false, nil, l.now
-	state.avoidPrimary, state.preferPrimary = 0, 0
+	state.avoidPrimary, state.preferPrimary, state.salvagingPrimary = 0, 0, state.preferPrimary
 	l.proposeRecord(next, &Event{Kind: EventOpen, Reason: "the write set holds the sealed position"})
 }

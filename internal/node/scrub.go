@@ -16,7 +16,7 @@ const (
 	scrubInterval = 7 * 24 * time.Hour
 )
 
-// backgroundScrub is the throttled scrub.
+// backgroundScrub is the throttled scrub, and the reads that the retirement of a copy awaits.
 type backgroundScrub struct {
 	// queue lists the replicas with markScrub. Their scrub starts at startAt.
 	queue   []*replica.Replica
@@ -24,6 +24,7 @@ type backgroundScrub struct {
 	running bool
 	// nextFullScrubAt is 0 until the first tick.
 	nextFullScrubAt time.Duration
+	verifier        verifier
 }
 
 func (n *Node) scheduleScrub(r *replica.Replica) {
@@ -35,6 +36,7 @@ func (n *Node) scheduleScrub(r *replica.Replica) {
 }
 
 func (n *Node) tickScrub(now time.Duration) {
+	n.advanceVerifications()
 	state := &n.tasks.scrub
 	if now >= state.nextFullScrubAt {
 		if state.nextFullScrubAt != 0 {

@@ -23,6 +23,8 @@ const (
 	ChangeLostBlocks
 	// ChangeWholeCopy asks for the primary role, because the sender can rebuild tables that have a lost block.
 	ChangeWholeCopy
+	// ChangeVerified reports that the sender has found its whole copy intact on its device, for the Record.Verification Since.
+	ChangeVerified
 )
 
 // ChangeRequest is a replica's request about its record. It is repeated until the record reflects it.

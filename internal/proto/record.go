@@ -79,6 +79,9 @@ type Record struct {
 	Rebuilt bool
 	// CopyingSince is the start of the rebuild deadline in Unix nanoseconds, or 0 without a learner or assembler.
 	CopyingSince int64
+	// Verification is the epoch at which the members were asked to read their copies from their devices, or 0. No
+	// former copy is retired before all have.
+	Verification Epoch
 }
 
 // FindCopy returns node's element of Copies, or nil.

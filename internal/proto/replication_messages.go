@@ -61,6 +61,9 @@ type EntryReply struct {
 	Epoch      Epoch
 	Entries    []Entry
 	Checkpoint *Manifest
+	// Last is the end of the donor's log, and Committed is its settled decree. They prove entries whose seals were pruned.
+	Last      Position
+	Committed Decree
 }
 
 // Replication batches the messages of all partitions from one node to another.

@@ -46,6 +46,10 @@ type Replica struct {
 
 	tables tableState
 	index  memoryIndex
+	// verification is nil unless the record asks this member for one.
+	verification *Verification
+	// isDeleted is set once the replica has deleted its data under the retired role that it holds.
+	isDeleted bool
 	// orphans are writes that were pending when the replica lost the primary role.
 	orphans orphanedWrites
 }
@@ -115,6 +119,7 @@ func (r *Replica) ApplyRecord(record *proto.Record) {
 	if !sameGrant && grant.Role != proto.RoleNone {
 		r.takeRole()
 	}
+	r.updateVerification()
 	if r.primary != nil {
 		r.updateFollowers()
 		r.assignBlockedWrites()
@@ -143,8 +148,7 @@ func (r *Replica) takeRole() {
 	case proto.RoleAssembler, proto.RoleReader:
 		r.becomeAssembler()
 	case proto.RoleRetired:
-		r.discardLog(proto.Truncation{Retired: true})
-		r.env.ScheduleChanges(r)
+		r.maybeDeleteRetiredCopy()
 	}
 }
 
@@ -153,8 +157,8 @@ func (r *Replica) dropRole() {
 		r.orphanWrites()
 	}
 	r.cancelFetches()
-	r.grant, r.grantBallot = proto.Copy{}, 0
-	r.primary, r.follower, r.assembly = nil, nil, nil
+	r.grant, r.grantBallot, r.isDeleted = proto.Copy{}, 0, false
+	r.primary, r.follower, r.assembly, r.verification = nil, nil, nil, nil
 }
 
 // Fence makes the replica refuse every ballot below ballot. The node sends the evidence only after the
@@ -261,6 +265,7 @@ func (r *Replica) Flush() {
 func (r *Replica) Tick(now time.Duration) {
 	r.expireOrphans(now)
 	r.tickDamage()
+	r.maybeDeleteRetiredCopy()
 	switch {
 	case r.primary != nil:
 		r.tickPrimary(now)
@@ -282,13 +287,16 @@ func (r *Replica) AppendChanges(changes []proto.ChangeRequest) []proto.ChangeReq
 		add(proto.ChangeRequest{Kind: proto.ChangeAssembled, Since: r.grant.Since})
 	case r.follower != nil && r.tables.isHoldingBack:
 		add(proto.ChangeRequest{Kind: proto.ChangeWholeCopy, Since: r.grant.Since})
-	case r.grant.Role == proto.RoleRetired:
+	case r.isDeleted:
 		add(proto.ChangeRequest{Kind: proto.ChangeDeleted, Since: r.grant.Since})
 	case r.grant.Role == proto.RoleNone && r.getRecordedGrant().Role != proto.RoleNone:
 		add(proto.ChangeRequest{Kind: proto.ChangeNoRole})
 	}
 	if r.grant.Role != proto.RoleNone && r.hasLostBlocks() {
 		add(proto.ChangeRequest{Kind: proto.ChangeLostBlocks})
+	}
+	if r.isVerified() {
+		add(proto.ChangeRequest{Kind: proto.ChangeVerified, Since: r.verification.epoch})
 	}
 	return changes
 }

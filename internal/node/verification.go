@@ -1,0 +1,114 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/replica"
+	"github.com/pinecrest-freight/salvor/internal/transfer"
+)
+
+const (
+	// verificationPauseFactor is the pause after each read, as a multiple of its duration. It leaves the device to the clients.
+	verificationPauseFactor = 1
+	// verificationBurst is how far the reads may run ahead of those pauses. It exceeds a tick.
+	verificationBurst = 200 * time.Millisecond
+	// verificationRetryInterval is the pause after a read that has failed or has found damage.
+	verificationRetryInterval = time.Second
+)
+
+// verifier reads the replicas with a pending replica.Verification from the device, in batches: the log, which they
+// share, and then their tables, one at a time.
+type verifier struct {
+	// batch holds the replicas whose tables are left to read.
+	batch     []*replica.Replica
+	isReading bool
+	readyAt   time.Duration
+}
+
+// advanceVerifications starts the next read, unless one is running or its pause has not ended.
+func (n *Node) advanceVerifications() {
+	state := &n.tasks.scrub.verifier
+	if state.isReading || !n.isActive() || n.driver.Now() < state.readyAt {
+		return
+	}
+	for ; len(state.batch) > 0; state.batch = state.batch[1:] {
+		r := state.batch[0]
+		if r.GetPendingVerification() != nil && r.FindUnverifiedFile() != nil {
+			n.verifyTable(r, *r.FindUnverifiedFile())
+			return
+		}
+	}
+	var needsLog []*replica.Verification
+	for _, r := range n.replicas {
+		if verification := r.GetPendingVerification(); verification != nil {
+			state.batch = append(state.batch, r)
+			if !verification.IsLogVerified {
+				needsLog = append(needsLog, verification)
+			}
+		}
+	}
+	if len(needsLog) > 0 {
+		n.verifyLog(needsLog)
+	}
+}
+
+// startVerificationRead returns the function that ends the read. If the read has passed, that reports the progress of
+// replicas, and otherwise it moves the first of the batch to the next batch.
+func (n *Node) startVerificationRead(replicas ...*replica.Replica) (finish func(hasPassed bool)) {
+	state, startedAt := &n.tasks.scrub.verifier, n.driver.Now()
+	state.isReading = true
+	return func(hasPassed bool) {
+		now := n.driver.Now()
+		state.isReading = false
+		state.readyAt = max(state.readyAt, startedAt-verificationBurst) + (1+verificationPauseFactor)*(now-startedAt)
+		if !hasPassed {
+			state.batch, state.readyAt = state.batch[1:], now+verificationRetryInterval
+		}
+		for _, r := range replicas {
+			if r.GetPendingVerification() == nil {
+				n.env.ScheduleChanges(r)
+			}
+		}
+		n.advanceVerifications()
+	}
+}
+
+// verifyLog passes only a log that needs no repair, so the pass after a repair reads what that has written.
+func (n *Node) verifyLog(verifications []*replica.Verification) {
+	finish := n.startVerificationRead(n.tasks.scrub.verifier.batch...)
+	var damagedCount int64
+	var err error
+	n.driver.Go(func() { _, damagedCount, err = n.log.Verify() }, func() {
+		if err != nil {
+			n.options.Logger.Warn("failed to verify the log", "error", err)
+		}
+		n.log.damaged = n.log.damaged || damagedCount > 0
+		hasPassed := err == nil && !n.log.damaged
+		for _, verification := range verifications {
+			verification.IsLogVerified = hasPassed
+		}
+		finish(hasPassed)
+	})
+}
+
+// verifyTable passes only a table that needs no repair, like verifyLog.
+func (n *Node) verifyTable(r *replica.Replica, file proto.TableFile) {
+	finish, verification := n.startVerificationRead(r), r.GetPendingVerification()
+	manifest := &proto.Manifest{Files: []proto.TableFile{file}}
+	var scrub *transfer.Scrub
+	scrub = n.env.Tables.Scrub(func(proto.PartitionID) *proto.Manifest {
+		if !slices.Contains(r.GetManifest().Files, file) {
+			manifest = nil
+		}
+		return manifest
+	}, []proto.PartitionID{r.GetPartition()}, false, func() {
+		counts := scrub.GetCounts()
+		hasPassed := scrub.GetError() == nil && counts.Repaired+counts.Unrepairable == 0
+		if hasPassed && manifest != nil {
+			verification.Files = append(verification.Files, file.ID)
+		}
+		finish(hasPassed)
+	})
+}
