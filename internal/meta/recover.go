@@ -83,7 +83,7 @@ var errStaleToken = errors.New("the token does not match the partition's present
 
 // findApproval returns the stored approval of token, or nil.
 func (l *Leader) findApproval(partition proto.PartitionID, token string) *Event {
-	history := l.state.Partitions[partition].History
+	history := l.state.Partitions[partition].GetEvents()
 	if index := slices.IndexFunc(history, func(event Event) bool { return event.Loss != nil && event.Loss.Token == token }); index >= 0 {
 		return &history[index]
 	}

@@ -1652,8 +1652,8 @@ func (z EntryKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
@@ -1673,6 +1673,12 @@ func (z *EntryReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Committed))
 	return
 }
 
@@ -1749,6 +1755,26 @@ func (z *EntryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Last.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Committed")
+				return
+			}
+			z.Committed = Decree(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -1772,6 +1798,7 @@ func (z *EntryReply) Msgsize() (s int) {
 	} else {
 		s += z.Checkpoint.Msgsize()
 	}
+	s += z.Last.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -5552,8 +5579,8 @@ func (z *ReceiptTable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 3
@@ -5607,6 +5634,7 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Rebuilt)
 	o = msgp.AppendInt64(o, z.CopyingSince)
+	o = msgp.AppendUint64(o, uint64(z.Verification))
 	return
 }
 
@@ -5850,6 +5878,18 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0013 uint64
+			zb0013, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Verification")
+				return
+			}
+			z.Verification = Epoch(zb0013)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -5884,7 +5924,7 @@ func (z *Record) Msgsize() (s int) {
 	for za0005 := range z.AcceptedBlocks {
 		s += z.AcceptedBlocks[za0005].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size
+	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 
