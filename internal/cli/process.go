@@ -55,6 +55,9 @@ func (f *processFlags) runProcess(
 	}
 	process := server.Process{Cluster: cluster, Name: f.name, Logger: slog.New(logHandler).With("process", f.name)}
 	var err error
+	if process.Descriptors, err = server.PlanDescriptors(cluster, role); err != nil {
+		return err
+	}
 	if process.Credential, err = credentials.LoadProcess(cluster, f.name, role); err != nil {
 		return err
 	}
@@ -100,7 +103,8 @@ func (f *processFlags) runProcess(
 		defer pprof.StopCPUProfile()
 	}
 	process.Logger.Info("started", "version", getVersion(), "cluster", cluster.ID, "tls", process.Credential != nil,
-		"address", process.Listener.Addr().String(), "service_address", serviceListener.Addr().String())
+		"address", process.Listener.Addr().String(), "service_address", serviceListener.Addr().String(),
+		"descriptor_budget", process.Descriptors)
 	if err := run(command.Context(), process, serviceListener); err != nil && !errors.Is(err, context.Canceled) {
 		return err
 	}

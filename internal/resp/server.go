@@ -21,6 +21,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/transport"
 )
 
+// RefusalCount is the sockets that a Server holds, beyond its connection limit, to send that limit to clients.
+const RefusalCount = 16
+
 // limits are the bounds of a Server.
 type limits struct {
 	connectionCount int

@@ -2,25 +2,12 @@ package server
 
 import (
 	"cmp"
-	"crypto/tls"
 	"fmt"
-	"log/slog"
-	"net"
 	"net/http"
-	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/credentials"
 	"github.com/pinecrest-freight/salvor/internal/metrics"
-)
-
-// Limits of an HTTP listener.
-const (
-	maxHTTPConnCount  = 1024
-	maxHTTPHeaderSize = 16 << 10
-	// httpHeaderTimeout also bounds the TLS handshake.
-	httpHeaderTimeout = 10 * time.Second
-	httpIdleTimeout   = 2 * time.Minute
 )
 
 // roleAnyone needs no certificate.
@@ -68,26 +55,4 @@ func (p *Process) checkAccess(request *http.Request) (int, error) {
 		return http.StatusForbidden, fmt.Errorf("%s requires the role %s, and the credential identifies %s",
 			request.URL.Path, required, identity)
 	}
-}
-
-// serveHTTP serves handler behind checkAccess, with TLS if the process has a credential, until stop is called.
-func (p *Process) serveHTTP(listener net.Listener, handler http.Handler, exitOnError func(error)) (stop func() error) {
-	listener = limitListener(listener, maxHTTPConnCount)
-	if p.Credential != nil {
-		listener = tls.NewListener(listener, p.Credential.NewServerConfig(tls.VerifyClientCertIfGiven))
-	}
-	server := &http.Server{
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if status, err := p.checkAccess(request); err != nil {
-				admin.WriteJSON(writer, status, admin.Error{Message: err.Error()})
-			} else {
-				handler.ServeHTTP(writer, request)
-			}
-		}),
-		MaxHeaderBytes: maxHTTPHeaderSize, ReadHeaderTimeout: httpHeaderTimeout, IdleTimeout: httpIdleTimeout,
-		// A command abandons its handshakes with the other members once the leader has answered.
-		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
-	}
-	go func() { exitOnError(server.Serve(listener)) }()
-	return server.Close
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/credentials"
+	"github.com/pinecrest-freight/salvor/internal/resp"
 	"github.com/pinecrest-freight/salvor/internal/transport"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
@@ -25,7 +26,16 @@ type Process struct {
 	Listener net.Listener
 	// WrapConn, if not nil, puts the fault layer under a connection.
 	WrapConn func(conn net.Conn, peer string) net.Conn
-	Logger   *slog.Logger
+	// Descriptors comes from PlanDescriptors. The zero value is the budget under an ample limit.
+	Descriptors DescriptorBudget
+	Logger      *slog.Logger
+}
+
+// clientMemorySize bounds the buffers of a process's connections from Go clients and forwarding nodes.
+const clientMemorySize = 256 << 20
+
+func (p *Process) newRESPServer(endpoint *transport.Endpoint) *resp.Server {
+	return resp.NewServer(p.Cluster, endpoint, p.Name)
 }
 
 func (p *Process) newEndpoint() *transport.Endpoint {

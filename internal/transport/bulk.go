@@ -7,12 +7,12 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
-// stripeCount connections share the striped replies to one peer. One goroutine encrypts and writes under 1 GB/s.
-const stripeCount = 4
+// BulkStripeCount connections share the striped replies to one peer. One goroutine encrypts and writes under 1 GB/s.
+const BulkStripeCount = 4
 
 // BulkLink is an outbound stream on ChannelBulk, which may lose and reorder messages. It is not safe for concurrent use.
 type BulkLink struct {
-	stripes    [stripeCount]*Link
+	stripes    [BulkStripeCount]*Link
 	lastStripe int
 }
 
@@ -29,7 +29,7 @@ func (e *Endpoint) NewBulkLink(peerName, address string) *BulkLink {
 func (l *BulkLink) Send(message proto.Message) {
 	stripe := 0
 	if reply, isReply := message.(*proto.BlockReply); isReply && reply.Striped {
-		l.lastStripe = (l.lastStripe + 1) % stripeCount
+		l.lastStripe = (l.lastStripe + 1) % BulkStripeCount
 		stripe = l.lastStripe
 	}
 	l.stripes[stripe].Send(message)

@@ -33,6 +33,8 @@ func releaseSendBuffer(buffer *[]byte) {
 // the other methods. An idle Conn has no goroutine and no send buffer.
 type Conn struct {
 	reader frameReader
+	// account is nil unless the connection belongs to a MemoryPool.
+	account *memoryAccount
 
 	mutex sync.Mutex
 	// socket is nil while a Link dials.
@@ -88,11 +90,16 @@ func (c *Conn) enqueueMessage(message proto.Message, unencodedLimit int) bool {
 			c.closeLocked(err)
 			return false
 		}
-		c.queuedBytes += len(queue) - len(*c.queue)
+		c.addQueuedBytes(len(queue) - len(*c.queue))
 		*c.queue, c.unencoded = queue, slices.Delete(c.unencoded, 0, len(c.unencoded))
 	}
 	c.startFlush()
 	return true
+}
+
+func (c *Conn) addQueuedBytes(byteCount int) {
+	c.queuedBytes += byteCount
+	c.account.addBytes(byteCount)
 }
 
 func appendFrames(buffer []byte, messages []proto.Message) (_ []byte, err error) {
@@ -135,7 +142,7 @@ func (c *Conn) flushQueue() {
 			_, err = c.socket.Write(*buffer)
 		}
 		c.mutex.Lock()
-		c.queuedBytes -= countedBytes
+		c.addQueuedBytes(-countedBytes)
 		releaseSendBuffer(buffer)
 		if err != nil {
 			c.closeLocked(err)
@@ -149,12 +156,14 @@ func (c *Conn) flushQueue() {
 
 // Receive returns the next message, which owns the buffer that it refers to. An error closes the connection.
 func (c *Conn) Receive() (proto.Message, error) {
+	c.reader.releaseAccount()
 	payload, err := c.reader.readFrame()
-	if err != nil {
-		return nil, c.closeWithCause(err)
+	var message proto.Message
+	if err == nil {
+		message, err = proto.DecodeMessage(payload)
 	}
-	message, err := proto.DecodeMessage(payload)
 	if err != nil {
+		c.reader.releaseAccount()
 		return nil, c.closeWithCause(err)
 	}
 	return message, nil
@@ -188,8 +197,11 @@ func (c *Conn) closeLocked(cause error) {
 		return
 	}
 	c.closeCause = cause
+	if c.account != nil {
+		c.account.pool.removeConn(c)
+	}
 	if c.queue != nil {
-		c.queuedBytes -= len(*c.queue)
+		c.addQueuedBytes(-len(*c.queue))
 		c.queue, c.unencoded = nil, nil
 	}
 	if c.socket != nil {

@@ -48,6 +48,9 @@ type frameReader struct {
 	idleBuffer []byte
 	// allocate, if not nil, supplies the buffer of a payload whose size suits the buffer pool.
 	allocate func(length int) []byte
+	// account, if not nil, counts the chunks of the current frame, which have accountedBytes.
+	account        *memoryAccount
+	accountedBytes int
 }
 
 // readFrame returns the verified payload of the next frame, in a new buffer of exactly its size.
@@ -56,8 +59,12 @@ func (r *frameReader) readFrame() ([]byte, error) {
 		return nil, err
 	}
 	length, checksum := binary.LittleEndian.Uint32(r.unread), binary.LittleEndian.Uint32(r.unread[4:])
-	if length > proto.MaxMessageSize {
-		return nil, fmt.Errorf("frame declares %d bytes, limit is %d", length, proto.MaxMessageSize)
+	limit := uint32(proto.MaxMessageSize)
+	if r.account != nil {
+		limit = maxClientFrameSize
+	}
+	if length > limit {
+		return nil, fmt.Errorf("frame declares %d bytes, limit is %d", length, limit)
 	}
 	r.unread = r.unread[frameHeaderSize:]
 	payload, err := r.readPayload(int(length))
@@ -97,6 +104,8 @@ func (r *frameReader) readPayload(length int) ([]byte, error) {
 		length -= len(r.unread)
 		chunk := chunkPool.Get().(*[chunkSize]byte)
 		r.chunks = append(r.chunks, chunk)
+		r.accountedBytes += chunkSize
+		r.account.addBytes(chunkSize)
 		count, err := io.ReadAtLeast(r.source, chunk[:], min(length, chunkSize))
 		r.unread = chunk[:count]
 		if err != nil {
@@ -108,6 +117,11 @@ func (r *frameReader) readPayload(length int) ([]byte, error) {
 	r.unread = r.unread[length:]
 	r.releaseChunks(max(len(r.chunks)-1, 0))
 	return payload, nil
+}
+
+func (r *frameReader) releaseAccount() {
+	r.account.addBytes(-r.accountedBytes)
+	r.accountedBytes = 0
 }
 
 // releaseChunks returns the first count chunks to the pool.

@@ -1,0 +1,77 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/transport"
+)
+
+// Limits of an HTTP listener.
+const (
+	// maxHTTPRequestCount bounds the running requests, and with them the memory of their replies.
+	maxHTTPRequestCount = 64
+	maxHTTPHeaderSize   = 16 << 10
+	// httpReadTimeout bounds the TLS handshake, and the reading of a request.
+	httpReadTimeout = 10 * time.Second
+	httpIdleTimeout = 2 * time.Minute
+	// httpEvictionDelay replaces both timeouts while the quota is full.
+	httpEvictionDelay = 100 * time.Millisecond
+)
+
+// connKey is the context key of a request's *transport.QuotaConn.
+type connKey struct{}
+
+// serveHTTP serves handler on a port of its own, until stop is called.
+func (p *Process) serveHTTP(listener net.Listener, handler http.Handler, exitOnError func(error)) (stop func() error) {
+	return p.serveAdmittedHTTP(transport.NewQuota(p.getBudget().HTTPCount).LimitListener(listener), handler, exitOnError)
+}
+
+// serveAdmittedHTTP serves handler behind checkAccess, with TLS if the process has a credential. The connections of
+// listener have the type *transport.QuotaConn, and are evictable between requests.
+func (p *Process) serveAdmittedHTTP(listener net.Listener, handler http.Handler, exitOnError func(error)) (stop func() error) {
+	if p.Credential != nil {
+		listener = tls.NewListener(listener, p.Credential.NewServerConfig(tls.VerifyClientCertIfGiven))
+	}
+	// Running requests leave a part of the quota to new connections, which can then be told of the limit.
+	requestLimit := min(maxHTTPRequestCount, p.getBudget().HTTPCount*3/4)
+	running := semaphore.NewWeighted(int64(requestLimit))
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if status, err := p.checkAccess(request); err != nil {
+				admin.WriteJSON(writer, status, admin.Error{Message: err.Error()})
+				return
+			}
+			if !running.TryAcquire(1) {
+				message := fmt.Sprintf("%s is at its limit of %d concurrent HTTP requests", p.Name, requestLimit)
+				admin.WriteJSON(writer, http.StatusTooManyRequests, admin.Error{Message: message})
+				return
+			}
+			defer running.Release(1)
+			conn := request.Context().Value(connKey{}).(*transport.QuotaConn)
+			conn.ForbidEviction()
+			defer conn.AllowEviction(httpEvictionDelay)
+			handler.ServeHTTP(writer, request)
+		}),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			if secured, isTLS := conn.(*tls.Conn); isTLS {
+				conn = secured.NetConn()
+			}
+			conn.(*transport.QuotaConn).AllowEviction(httpEvictionDelay)
+			return context.WithValue(ctx, connKey{}, conn)
+		},
+		MaxHeaderBytes: maxHTTPHeaderSize, ReadTimeout: httpReadTimeout, IdleTimeout: httpIdleTimeout,
+		// A command abandons its handshakes with the other members once the leader has answered.
+		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
+	}
+	go func() { exitOnError(server.Serve(listener)) }()
+	return server.Close
+}
