@@ -5,8 +5,7 @@
 package admin
 
 import (
-	"time"
-
+	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
@@ -29,6 +28,11 @@ const (
 	PathSetRebuild       = "/v1/rebuild/set"       // Takes Rebuild. Returns RebuildStatus.
 	PathEstimateRebuild  = "/v1/rebuild/estimate"  // Takes Nodes. Returns RebuildEstimate.
 	PathDecommission     = "/v1/decommission"      // Takes Nodes. Returns an empty object.
+	PathRecommission     = "/v1/recommission"      // Takes Nodes. Returns an empty object.
+	PathBootstrap        = "/v1/bootstrap"         // Takes Cluster. Returns Bootstrap.
+	PathSettings         = "/v1/settings"          // Returns Settings.
+	PathSetSettings      = "/v1/settings/set"      // Takes Assignments. Returns Settings.
+	PathFinalizeUpgrade  = "/v1/upgrade/finalize"  // Returns Upgrade.
 )
 
 // Request holds the parameters of all endpoints.
@@ -45,6 +49,10 @@ type Request struct {
 	Name    string        `json:"name,omitempty"`
 	Cursor  []byte        `json:"cursor,omitempty"`
 	Rebuild RebuildChange `json:"rebuild,omitzero"`
+	// PartitionCount is that of the caller's cluster file. If it is not 0, it must be the cluster's.
+	PartitionCount int             `json:"partition_count,omitempty"`
+	Cluster        *config.Cluster `json:"cluster,omitempty"`
+	Assignments    []string        `json:"assignments,omitempty"`
 }
 
 // Error is the body of a failed request.
@@ -61,6 +69,10 @@ type Status struct {
 	Partitions PartitionCounts `json:"partitions"`
 	Rebuild    RebuildStatus   `json:"rebuild"`
 	Alarms     []string        `json:"alarms"`
+	Metas      []MetaStatus    `json:"metas"`
+	// Recovery is the stored recovery mode.
+	Recovery       string               `json:"recovery"`
+	ClusterVersion proto.ClusterVersion `json:"cluster_version"`
 }
 
 // NodeStatus describes one storage node.
@@ -79,6 +91,7 @@ type NodeStatus struct {
 	RebuildBytesSent     int64 `json:"rebuild_bytes_sent"`
 	// RebuildBudget is the node's bytes per second for background work in each direction.
 	RebuildBudget int64 `json:"rebuild_budget"`
+	Software
 }
 
 // PartitionCounts counts the partitions in each state.
@@ -188,6 +201,8 @@ type StopCheck struct {
 	AtRisk []proto.PartitionID `json:"at_risk"`
 	// WaitingFor names their other copies that are down, silent, draining or catching up.
 	WaitingFor []string `json:"waiting_for"`
+	// LocalErrors has "name: cause" for each live node that a local error keeps from holding roles.
+	LocalErrors []string `json:"local_errors"`
 }
 
 // DrainState is the progress of a drain. Callers repeat the request until Done is set.
@@ -209,41 +224,4 @@ type TaskState struct {
 	Errors []string `json:"errors"`
 	// Unreachable names the nodes that are down or did not answer.
 	Unreachable []string `json:"unreachable"`
-}
-
-// QuarantineList lists what recoveries discarded.
-type QuarantineList struct {
-	Items       []QuarantineItem `json:"items"`
-	Unreachable []string         `json:"unreachable"`
-}
-
-// QuarantineItem is the data that one seal removed from one replica.
-type QuarantineItem struct {
-	Node        string            `json:"node"`
-	Name        string            `json:"name"`
-	Partition   proto.PartitionID `json:"partition"`
-	Time        time.Time         `json:"time"`
-	FirstDecree proto.Decree      `json:"first_decree"`
-	LastDecree  proto.Decree      `json:"last_decree"`
-	Committed   proto.Decree      `json:"committed"`
-	EntryCount  int               `json:"entry_count"`
-	TableBytes  int64             `json:"table_bytes"`
-}
-
-// QuarantinePage is one page of an item's content.
-type QuarantinePage struct {
-	Writes []QuarantinedWrite `json:"writes"`
-	// Cursor starts the next page, and is empty after the last.
-	Cursor []byte `json:"cursor"`
-}
-
-// QuarantinedWrite is one discarded write. A key from a discarded checkpoint has decree 0.
-type QuarantinedWrite struct {
-	Ballot proto.Ballot `json:"ballot"`
-	Decree proto.Decree `json:"decree"`
-	Time   time.Time    `json:"time"`
-	// Operation is "set", "delete", or "damaged" for a set whose value is lost.
-	Operation string `json:"operation"`
-	Key       Text   `json:"key"`
-	Value     Text   `json:"value"`
 }

@@ -90,6 +90,7 @@ func NewClient(cluster *config.Cluster) *Client {
 // callLeader sends the request to all members at once, and decodes the leader's answer. Requests are
 // repeatable and the other members do nothing but decline, so no member's failure can delay the call.
 func callLeader[Response any](ctx context.Context, c *Client, path string, request Request) (*Response, error) {
+	request.PartitionCount = c.cluster.Partitions
 	body, err := json.Marshal(request)
 	if err != nil {
 		return nil, err

@@ -64,6 +64,12 @@ func (c *Client) Decommission(ctx context.Context, nodes []string) error {
 	return err
 }
 
+// Recommission undoes Decommission.
+func (c *Client) Recommission(ctx context.Context, nodes []string) error {
+	_, err := callLeader[struct{}](ctx, c, PathRecommission, Request{Nodes: nodes})
+	return err
+}
+
 // RebuildMeta restores a lost or rolled-back metadata service from the records of every node except goneNodes.
 func (c *Client) RebuildMeta(ctx context.Context, goneNodes []string) (*MetaRebuild, error) {
 	return callLeader[MetaRebuild](ctx, c, PathRebuildMeta, Request{Nodes: goneNodes})

@@ -79,7 +79,7 @@ func TestRefusalIsFinal(t *testing.T) {
 	})
 	_, err := client.Approve(t.Context(), 0, "token", "ada@host")
 	require.Equal(t, &RefusalError{StatusCode: http.StatusConflict, Message: "the report has changed"}, err)
-	require.Equal(t, Request{Partition: new(proto.PartitionID(0)), Token: "token", Operator: "ada@host"}, <-requests)
+	require.Equal(t, Request{Partition: new(proto.PartitionID(0)), Token: "token", Operator: "ada@host", PartitionCount: 4}, <-requests)
 	require.Empty(t, requests)
 }
 

@@ -96,7 +96,7 @@ func printInitResult(output io.Writer, cluster *config.Cluster, path string) {
 	fmt.Fprintln(output, "Then start each process:")
 	fmt.Fprintf(output, "  %s\n", suggest.formatCommand("meta --name %s --data-dir DIR", cluster.Metas[0].Name))
 	fmt.Fprintf(output, "  %s\n", suggest.formatCommand("node --name %s --data-dir DIR", cluster.Nodes[0].Name))
-	fmt.Fprintf(output, "When all are running:\n  %s\n", suggest.formatCommand("status"))
+	fmt.Fprintf(output, "When all are running, create the partitions:\n  %s\n", suggest.formatCommand("bootstrap"))
 }
 
 func addGeneratedProcesses(cluster *config.Cluster, metaCount, nodeCount, rackCount, basePort int) error {

@@ -29,6 +29,7 @@ func newOKToStopCommand() *cobra.Command {
 			} else {
 				fmt.Fprintf(output, "No: %s.\n", describeStopRisk(check))
 			}
+			printRows(output, check.LocalErrors, maxListedRows, func(cause string) string { return "Local error: " + cause })
 		})
 	})
 }
@@ -88,6 +89,23 @@ func newDecommissionCommand() *cobra.Command {
 		}
 		return printResult(o.Command, map[string][]string{"decommissioned": o.arguments}, func(output io.Writer) {
 			fmt.Fprintf(output, "Decommissioned %s.\n", strings.Join(o.arguments, " "))
+		})
+	})
+}
+
+func newRecommissionCommand() *cobra.Command {
+	return newOperatorCommand(&cobra.Command{
+		Use:   "recommission NODE...",
+		Short: "Undo a decommission: the nodes take copies again",
+		Args:  cobra.MinimumNArgs(1),
+
+		ValidArgsFunction: completeNodeName,
+	}, func(o operation) error {
+		if err := o.client.Recommission(o.Context(), o.arguments); err != nil {
+			return err
+		}
+		return printResult(o.Command, map[string][]string{"recommissioned": o.arguments}, func(output io.Writer) {
+			fmt.Fprintf(output, "Recommissioned %s.\n", strings.Join(o.arguments, " "))
 		})
 	})
 }

@@ -9,9 +9,10 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
+	"runtime"
 	"syscall"
 
+	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/spf13/cobra"
 )
 
@@ -64,11 +65,15 @@ Exit codes: 0 done; 1 failed or refused; 2 wrong usage; 3 the command ran, and n
 		newOKToStopCommand(),
 		newDrainCommand(),
 		newDecommissionCommand(),
+		newRecommissionCommand(),
 		newRebuildCommand(),
+		newSettingsCommand(),
+		newUpgradeCommand(),
 	)
 	addGroup(root, "Run a cluster:",
 		newLocalCommand(),
 		newInitCommand(),
+		newBootstrapCommand(),
 		newIssueCommand(),
 		newMetaCommand(),
 		newNodeCommand(),
@@ -82,11 +87,7 @@ Exit codes: 0 done; 1 failed or refused; 2 wrong usage; 3 the command ran, and n
 	return root
 }
 
-// getVersion returns the module version that the Go toolchain recorded: a tag, or a pseudo-version of the commit.
-func getVersion() string {
-	info, _ := debug.ReadBuildInfo() // Every binary that is built in module mode has it.
-	return info.Main.Version + " " + info.GoVersion
-}
+func getVersion() string { return proto.GetSoftware().Build + " " + runtime.Version() }
 
 // addGroup adds commands under one heading of the help text.
 func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {

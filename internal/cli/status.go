@@ -79,6 +79,7 @@ func printClusterSummary(output io.Writer, status *admin.Status) {
 	}
 	fmt.Fprintln(table)
 	fmt.Fprintf(table, "Metadata leader\t%s\n", status.Leader)
+	printVersions(table, status)
 	if len(status.Nodes) <= maxListedNames {
 		for _, node := range status.Nodes {
 			fmt.Fprintf(table, "RESP on %s\t%s (rack %s)\n", node.Name, node.ClientAddress, node.Rack)

@@ -34,8 +34,7 @@ type Cluster struct {
 	Credentials string   `yaml:"credentials,omitempty"`
 	Settings    Settings `yaml:"settings"`
 	Metas       []Meta   `yaml:"metas"`
-	// Nodes is append-only: a node's index is its proto.NodeID.
-	Nodes []Node `yaml:"nodes"`
+	Nodes       []Node   `yaml:"nodes"`
 
 	// baseDirectory is that of the cluster file, if Credentials is set.
 	baseDirectory string
@@ -68,7 +67,8 @@ func NewCluster(partitionCount int) *Cluster {
 	}
 }
 
-// FindNode returns the ID of the storage node with the given name.
+// FindNode returns the index in Nodes of the storage node with the given name. That is its ID only in the
+// cluster that this file bootstraps.
 func (c *Cluster) FindNode(name string) (proto.NodeID, bool) {
 	index := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name })
 	return proto.NodeID(max(index, 0)), index >= 0
@@ -114,6 +114,11 @@ type Node struct {
 	Address string `yaml:"address"`
 	// ClientAddress serves RESP.
 	ClientAddress string `yaml:"client_address"`
+}
+
+// GetAddress returns the location of the node, whose ID is id.
+func (n Node) GetAddress(id proto.NodeID) proto.NodeAddress {
+	return proto.NodeAddress{Node: id, Name: n.Name, Rack: n.Rack, Address: n.Address, ClientAddress: n.ClientAddress}
 }
 
 // Types that the cluster file shares with the stored definition.

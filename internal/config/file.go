@@ -10,8 +10,8 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-const fileHeader = "# Salvor cluster file. Every process and operator command needs the same copy.\n" +
-	"# Only append to nodes: a node's index is its identity.\n"
+const fileHeader = "# Salvor cluster file. It tells processes and operator commands how to reach the cluster.\n" +
+	"# `salvor bootstrap` stores recovery and settings once; after that, change them with `salvor settings set`.\n"
 
 // Load reads and validates a cluster file. Omitted settings have their defaults.
 func Load(path string) (*Cluster, error) {

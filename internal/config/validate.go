@@ -39,13 +39,21 @@ func (c *Cluster) findInvalidField() *fieldError {
 		return newFieldError("version", "expected %d, found %d", FormatVersion, c.Version)
 	case c.Partitions < 1 || c.Partitions > MaxPartitionCount:
 		return newFieldError("partitions", "expected 1 to %d, found %d", MaxPartitionCount, c.Partitions)
-	case c.Recovery != RecoveryAuto && c.Recovery != RecoveryManual:
-		return newFieldError("recovery", "expected %s or %s, found %q", RecoveryAuto, RecoveryManual, c.Recovery)
 	}
-	if err := findInvalidSetting(c.Settings); err != nil {
+	if err := checkRecovery(c.Recovery); err != nil {
+		return err
+	}
+	if err := findInvalidSetting(c.Settings, DefaultSettings()); err != nil {
 		return err.addPrefix("settings")
 	}
 	return cmp.Or(checkName("id", c.ID), checkProcessCounts(len(c.Metas), len(c.Nodes)), c.findInvalidProcess())
+}
+
+func checkRecovery(mode string) *fieldError {
+	if mode != RecoveryAuto && mode != RecoveryManual {
+		return newFieldError(recoverySetting, "expected %s or %s, found %q", RecoveryAuto, RecoveryManual, mode)
+	}
+	return nil
 }
 
 func checkProcessCounts(metaCount, nodeCount int) *fieldError {
@@ -58,8 +66,12 @@ func checkProcessCounts(metaCount, nodeCount int) *fieldError {
 	return nil
 }
 
-func findInvalidSetting(s Settings) *fieldError {
+// findInvalidSetting checks the fields of s that differ from valid.
+func findInvalidSetting(s, valid Settings) *fieldError {
 	for field, value := range reflect.ValueOf(s).Fields() {
+		if value.Equal(reflect.ValueOf(valid).FieldByIndex(field.Index)) {
+			continue
+		}
 		if value.CanInt() && value.Int() <= 0 {
 			return newFieldError(field.Tag.Get("yaml"), "expected a positive value, found %v", value)
 		}

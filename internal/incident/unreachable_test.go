@@ -79,7 +79,7 @@ func TestLateRegistrationOfADeadRunEndsNoLaterRun(t *testing.T) {
 		s.waitUntil("the next run has registered", func() bool { return s.GetState().GetNode(s.c.ID).Generation == 2 })
 		registered := *s.GetState().GetNode(s.c.ID)
 
-		s.GetLeader().HandleNodeMessage(s.c.ID, late)
+		s.GetLeader().HandleNodeMessage(meta.Connection{ID: 1, Name: getName(s.c)}, late)
 		s.Run(time.Second)
 		require.Equal(s.t, registered, *s.GetState().GetNode(s.c.ID))
 		require.True(s.t, s.c.IsRunning())

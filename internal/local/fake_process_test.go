@@ -105,6 +105,11 @@ func serveFakeLeader(cluster *config.Cluster, index int, startsDead bool) {
 	address := cluster.Metas[index].AdminAddress
 	fmt.Println(http.ListenAndServe(address, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		status := admin.Status{Leader: cluster.Metas[index].Name, Partitions: admin.PartitionCounts{Healthy: cluster.Partitions}}
+		status.Recovery = cluster.Recovery
+		if request.URL.Path == admin.PathBootstrap {
+			_ = json.NewEncoder(writer).Encode(admin.Bootstrap{})
+			return
+		}
 		if request.URL.Path == admin.PathRecover {
 			isRecovered.Store(true)
 			_ = json.NewEncoder(writer).Encode(admin.Recovery{})

@@ -20,7 +20,7 @@ import (
 const exitPollInterval = 200 * time.Millisecond
 
 // Up starts every process, and waits until all nodes are alive and all partitions are healthy, or ctx ends.
-// When it restarts a cluster, it heals the network, and in manual mode applies the proven recoveries. On failure
+// It bootstraps a new cluster. When it restarts one, it heals the network, and in manual mode applies the proven recoveries. On failure
 // it stops the processes that it started, and the error ends with the log of the process that most likely failed.
 func (c *Cluster) Up(ctx context.Context) error {
 	_, launched, err := c.findProcesses(c.listProcesses())
@@ -35,7 +35,7 @@ func (c *Cluster) Up(ctx context.Context) error {
 		}
 	}
 	if err = c.Start(TargetAll); err == nil {
-		err = c.waitUntilServing(ctx, isRestart && c.Config.Recovery == config.RecoveryManual)
+		err = c.waitUntilServing(ctx, isRestart)
 	}
 	switch {
 	case err == nil:
@@ -47,7 +47,7 @@ func (c *Cluster) Up(ctx context.Context) error {
 	}
 }
 
-func (c *Cluster) waitUntilServing(parent context.Context, needsRecovery bool) error {
+func (c *Cluster) waitUntilServing(parent context.Context, isRestart bool) error {
 	client, err := admin.OpenClient(c.Config, "")
 	if err != nil {
 		return err
@@ -57,20 +57,26 @@ func (c *Cluster) waitUntilServing(parent context.Context, needsRecovery bool) e
 	defer cancel(nil)
 	var background errgroup.Group
 	background.Go(func() error { return c.watchForExit(ctx, cancel) })
-	err = client.WaitForStatus(ctx, func(status *admin.Status) bool {
+	isServing := func(status *admin.Status) bool {
 		reportedName = status.Leader
 		index := slices.IndexFunc(status.Nodes, func(node admin.NodeStatus) bool { return !node.Alive && !node.Decommissioned })
 		if index >= 0 {
 			reportedName = status.Nodes[index].Name
 			return false
 		}
-		if needsRecovery && status.Partitions.Dead > 0 {
+		if isRestart && status.Recovery == config.RecoveryManual && status.Partitions.Dead > 0 {
 			if _, err := client.Recover(ctx, nil); err != nil && !errors.Is(err, admin.ErrNoLeader) {
 				cancel(err)
 			}
 		}
 		return status.Partitions.Healthy == c.Config.Partitions
-	})
+	}
+	if !isRestart {
+		err = bootstrapCluster(ctx, client)
+	}
+	if err == nil {
+		err = client.WaitForStatus(ctx, isServing)
+	}
 	cancel(nil)
 	if exitErr := background.Wait(); exitErr != nil {
 		return exitErr
@@ -79,6 +85,15 @@ func (c *Cluster) waitUntilServing(parent context.Context, needsRecovery bool) e
 		return fmt.Errorf("the cluster did not become healthy: %w\n%s", err, c.formatLogTail(reportedName))
 	}
 	return err
+}
+
+// bootstrapCluster waits for the first election for as long as ctx lasts.
+func bootstrapCluster(ctx context.Context, client *admin.Client) error {
+	for {
+		if _, err := client.Bootstrap(ctx); !errors.Is(err, admin.ErrNoLeader) {
+			return err
+		}
+	}
 }
 
 // watchForExit cancels ctx when a process exits. It checks once more after ctx has ended.

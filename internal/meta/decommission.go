@@ -1,27 +1,65 @@
 package meta
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
-// Decommission records that the named nodes are permanently lost. Their copies are replaced without delay.
+// Decommission records that the named nodes are permanently lost. Their copies are replaced without delay. It
+// refuses to leave fewer nodes than a partition has copies.
 func (l *Leader) Decommission(names []string, done func(error)) {
 	nodes, err := l.findNodes(names)
 	if err != nil {
 		done(err)
 		return
 	}
-	l.command.Decommissions = append(l.command.Decommissions, nodes...)
-	isStored := func() bool {
-		return !slices.ContainsFunc(nodes, func(node proto.NodeID) bool { return !l.state.GetNode(node).Decommissioned })
-	}
-	l.startOperation(storeTimeout, &operation{isComplete: isStored, finish: func(error) {
-		if isStored() {
-			done(nil)
-		} else {
-			done(ErrNotLeader)
+	remainingCount, hasEffect := 0, false
+	for _, session := range l.sessions {
+		switch {
+		case l.GetNodeName(session.node) == "" || l.isDecommissionProposed(session.node):
+		case slices.Contains(nodes, session.node):
+			hasEffect = true
+		default:
+			remainingCount++
 		}
-	}})
+	}
+	if hasEffect && remainingCount < proto.ReplicaCount {
+		done(fmt.Errorf("without %s the cluster would have %d nodes, and each partition needs %d; add nodes first",
+			strings.Join(names, ", "), remainingCount, proto.ReplicaCount))
+		return
+	}
+	l.proposeCommissions(nodes, true, done)
+}
+
+// Recommission undoes Decommission.
+func (l *Leader) Recommission(names []string, done func(error)) {
+	if nodes, err := l.findNodes(names); err != nil {
+		done(err)
+	} else {
+		l.proposeCommissions(nodes, false, done)
+	}
+}
+
+func (l *Leader) proposeCommissions(nodes []proto.NodeID, isDecommissioned bool, done func(error)) {
+	added, removed := &l.command.Decommissions, &l.command.Recommissions
+	if !isDecommissioned {
+		added, removed = removed, added
+	}
+	*added = append(*added, nodes...)
+	*removed = slices.DeleteFunc(*removed, func(node proto.NodeID) bool { return slices.Contains(nodes, node) })
+	l.waitUntilStored(func() bool {
+		return !slices.ContainsFunc(nodes, func(node proto.NodeID) bool { return l.state.GetNode(node).Decommissioned != isDecommissioned })
+	}, done)
+}
+
+// isDecommissionProposed reports whether node is decommissioned once every proposal has been applied.
+func (l *Leader) isDecommissionProposed(node proto.NodeID) bool {
+	result := l.state.GetNode(node).Decommissioned
+	for _, command := range append(slices.Clip(l.proposals), &l.command) {
+		result = (result || slices.Contains(command.Decommissions, node)) && !slices.Contains(command.Recommissions, node)
+	}
+	return result
 }

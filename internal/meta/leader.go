@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/placement"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
@@ -13,8 +12,6 @@ const (
 	// settleTimeout is how long a new leader waits to hear from every node before it decides anything, so
 	// that a reachable node can reveal a rollback first.
 	settleTimeout = 300 * time.Millisecond
-	// bootstrapTimeout is how long a new cluster waits for every node before it creates the partitions.
-	bootstrapTimeout = 10 * time.Second
 	// maxProposalCount bounds the Raft entries in flight. Work that arrives meanwhile shares the next one.
 	maxProposalCount = 2
 	// maxBacklogProposalCount replaces it while there is work for a full entry, which gains nothing by waiting.
@@ -57,6 +54,12 @@ type Leader struct {
 	// outgoing lists the sessions that have something to send.
 	outgoing []*session
 
+	// connections holds each node's newest connection, whether or not its run is registered.
+	connections map[string]uint64
+	// dumps is not nil while a rebuild collects the nodes' records, by name.
+	dumps map[string]*proto.RecordDump
+
+	definition definitionState
 	renewals   renewalState
 	operations operationState
 	copying    copyingState
@@ -72,7 +75,9 @@ func newLeader(service *Service, term, stamp uint64) *Leader {
 	now := service.driver.Now()
 	l := &Leader{Service: service, term: term, stamp: stamp, now: now, startedAt: now, tickedAt: now, calmAt: now}
 	l.halted, l.bootstrapped = service.state.Rollback != "", len(service.state.Partitions) > 0
-	for node := range max(len(service.cluster.Nodes), len(service.state.Nodes)) {
+	l.connections = make(map[string]uint64)
+	l.startDefinition()
+	for node := range max(len(service.cluster.NodeNames), len(service.state.Nodes)) {
 		l.getSession(proto.NodeID(node))
 	}
 	for _, partition := range service.state.Partitions {
@@ -111,10 +116,14 @@ func (l *Leader) schedulePlan(partition proto.PartitionID, deadline time.Duratio
 // handleApplied follows a command that the state has just executed.
 func (l *Leader) handleApplied(command *Command) {
 	l.now = l.driver.Now()
+	if command.Definition != nil {
+		l.handleDefinitionChanged()
+	}
 	for index := range command.Registrations {
 		l.finishRegistration(&command.Registrations[index])
 	}
-	for _, node := range command.Decommissions {
+	for _, node := range slices.Concat(command.Decommissions, command.Recommissions) {
+		l.scheduleBalancing()
 		l.markNodeDirty(l.getSession(node))
 	}
 	for _, address := range command.Drains {
@@ -159,6 +168,7 @@ func (l *Leader) tick() {
 	l.expireSessions()
 	l.tickedAt = l.now
 	l.updateDemand()
+	l.expireFormerPeriods()
 	for len(l.timers) > 0 && l.timers[0].deadline <= l.now {
 		expired := heap.Pop(&l.timers).(timer)
 		if state := &l.partitions[expired.partition]; state.wakeAt == expired.deadline {
@@ -175,9 +185,8 @@ func (l *Leader) tick() {
 
 func (l *Leader) flush() {
 	l.now = l.driver.Now()
-	if !l.settled {
-		waited := l.now - l.startedAt
-		l.settled = waited >= bootstrapTimeout || l.bootstrapped && waited >= settleTimeout ||
+	if !l.settled && l.state.Definition != nil {
+		l.settled = l.now-l.definition.changedAt >= bootstrapTimeout || l.bootstrapped && l.now-l.startedAt >= settleTimeout ||
 			!slices.ContainsFunc(l.sessions, func(s *session) bool { return !s.live })
 	}
 	if len(l.proposals) < maxProposalCount || len(l.dirty) >= maxPlanCount && len(l.proposals) < maxBacklogProposalCount {
@@ -236,31 +245,6 @@ func (l *Leader) proposeCommand() {
 	command := l.command
 	command.Stamp, l.command, l.proposals = l.stamp, Command{}, append(l.proposals, &command)
 	l.driver.Propose(l.term, encodeVersioned(&command))
-}
-
-// createPartitions proposes each partition as sealed at the empty history, from where it opens like any other.
-func (l *Leader) createPartitions() {
-	l.bootstrapped = true
-	ballot := l.getBallotBase()
-	for partition, nodes := range l.placePartitions() {
-		record := &proto.Record{
-			Partition: proto.PartitionID(partition), Epoch: 1, Ballot: ballot, Sealed: true,
-			Seals: []proto.Seal{{Fence: ballot, Time: l.driver.GetWallTime()}},
-		}
-		for _, node := range nodes {
-			record.Copies = append(record.Copies, proto.Copy{Node: node})
-		}
-		l.grantRole(record, proto.RoleAssembler)
-		l.command.Changes = append(l.command.Changes, Change{Record: record})
-	}
-}
-
-func (l *Leader) placePartitions() [][proto.ReplicaCount]proto.NodeID {
-	racks := make([]string, len(l.cluster.Nodes))
-	for index, node := range l.cluster.Nodes {
-		racks[index] = node.Rack
-	}
-	return placement.Place(racks, l.cluster.Partitions)
 }
 
 type timer struct {

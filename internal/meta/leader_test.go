@@ -14,6 +14,12 @@ import (
 // testRun is the registered run of every node.
 const testRun proto.RunID = 7
 
+var testNames = []string{"n0", "n1", "n2"}
+
+func getTestConnection(node proto.NodeID) Connection {
+	return Connection{ID: uint64(node) + 1, Name: testNames[node]}
+}
+
 // testDriver records a leader's output. It commits no proposal.
 type testDriver struct {
 	now                                     time.Duration
@@ -30,7 +36,7 @@ func (d *testDriver) ConfirmLeadership(_ uint64, done func(bool)) {
 	d.confirmations = append(d.confirmations, done)
 }
 
-func (d *testDriver) SendNode(_ proto.NodeID, message proto.Message) {
+func (d *testDriver) SendNode(_ uint64, message proto.Message) {
 	if assignment, isAssignment := message.(*proto.Assignment); isAssignment && assignment.Renewal != 0 {
 		d.renewalCount++
 	} else if _, isFence := message.(*proto.Fence); isFence {
@@ -42,6 +48,9 @@ func (d *testDriver) SendNode(_ proto.NodeID, message proto.Message) {
 func newTestLeader() (*Leader, *testDriver) {
 	driver := &testDriver{now: time.Minute}
 	service := NewService(driver, &config.Cluster{Partitions: 1, Settings: config.DefaultSettings()}, slog.New(slog.DiscardHandler))
+	applyNext(service.state, Command{
+		Definition: &proto.Definition{Version: proto.MinClusterVersion, Partitions: 1, Settings: config.DefaultSettings(), NodeNames: testNames},
+	})
 	record := proto.Record{Epoch: 1, Ballot: 5, Seals: []proto.Seal{{}}}
 	for node, role := range []proto.Role{proto.RolePrimary, proto.RoleBackup, proto.RoleLearner} {
 		applyNext(service.state, Command{
@@ -58,7 +67,7 @@ func newTestLeader() (*Leader, *testDriver) {
 // receiveHeartbeats delivers a heartbeat with changes from each of nodes.
 func receiveHeartbeats(l *Leader, changes []proto.ChangeRequest, nodes ...proto.NodeID) {
 	for _, node := range nodes {
-		l.HandleNodeMessage(node, &proto.Heartbeat{Node: node, Run: testRun, Changes: changes})
+		l.HandleNodeMessage(getTestConnection(node), &proto.Heartbeat{Run: testRun, Changes: changes})
 	}
 	l.Flush()
 }
@@ -84,7 +93,7 @@ func TestEvidenceNeedsTheFenceOfItsRound(t *testing.T) {
 	receiveHeartbeats(l, roleLossReport, 0, 1, 2)
 	receiveEvidence := func(promised proto.Ballot) {
 		evidence := proto.Evidence{Epoch: 1, Member: proto.Member{Generation: 1}, Promised: promised, Tail: proto.TailVerified}
-		l.HandleNodeMessage(0, &proto.FenceReply{Run: testRun, Evidence: []proto.Evidence{evidence}})
+		l.HandleNodeMessage(getTestConnection(0), &proto.FenceReply{Run: testRun, Evidence: []proto.Evidence{evidence}})
 		l.Flush()
 	}
 	receiveEvidence(l.partitions[0].round.ballot - 1)
@@ -105,7 +114,7 @@ func TestPromotionNeedsARequestForThePresentGrant(t *testing.T) {
 func TestRenewalNeedsAConfirmedLeadership(t *testing.T) {
 	for isConfirmed, expectedCount := range map[bool]int{false: 0, true: 1} {
 		l, driver := newTestLeader()
-		l.HandleNodeMessage(0, &proto.Heartbeat{Run: testRun, Sequence: 1})
+		l.HandleNodeMessage(getTestConnection(0), &proto.Heartbeat{Run: testRun, Sequence: 1})
 		l.Flush()
 		require.Zero(t, driver.renewalCount)
 		driver.confirmations[0](isConfirmed)

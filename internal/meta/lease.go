@@ -7,12 +7,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
-const (
-	// maxClockDriftPercent bounds how much slower one monotonic clock runs than another.
-	maxClockDriftPercent = 2
-	// confirmationInterval is the least time between the starts of two leadership confirmations.
-	confirmationInterval = 20 * time.Millisecond
-)
+// confirmationInterval is the least time between the starts of two leadership confirmations.
+const confirmationInterval = 20 * time.Millisecond
 
 // renewalState batches lease renewals. Each is granted only after a quorum has confirmed the leadership
 // since its heartbeat arrived, so no later leader can have started before the lease did.
@@ -24,7 +20,7 @@ type renewalState struct {
 
 // addDrift returns when a period that a node started by start has certainly ended on the node's clock.
 func (l *Leader) addDrift(start, period time.Duration) time.Duration {
-	return start + period + period*maxClockDriftPercent/100
+	return start + period + period*proto.MaxClockDriftPercent/100
 }
 
 func (l *Leader) requestRenewal(session *session, sequence uint64) {

@@ -49,6 +49,17 @@ func (l *Leader) startOperation(timeout time.Duration, started *operation) {
 	l.operations.running = append(l.operations.running, started)
 }
 
+// waitUntilStored calls done with nil once isStored holds, or else with ErrNotLeader.
+func (l *Leader) waitUntilStored(isStored func() bool, done func(error)) {
+	l.startOperation(storeTimeout, &operation{isComplete: isStored, finish: func(error) {
+		if isStored() {
+			done(nil)
+		} else {
+			done(ErrNotLeader)
+		}
+	}})
+}
+
 // newReplyID returns an identifier that no earlier leader has used.
 func (l *Leader) newReplyID() uint64 {
 	l.operations.lastID++
@@ -64,7 +75,7 @@ func (l *Leader) askNodes(replyID uint64, nodes []proto.NodeID, getMessage func(
 	started.finish = func(err error) { finish(started.awaiting, err) }
 	l.startOperation(timeout, started)
 	for _, node := range nodes {
-		l.driver.SendNode(node, getMessage(node))
+		l.driver.SendNode(l.getSession(node).connection, getMessage(node))
 	}
 }
 
@@ -103,6 +114,10 @@ func (l *Leader) CheckReady(partition *proto.PartitionID) error {
 	switch {
 	case l.state.Rollback != "":
 		return fmt.Errorf("%w: %s; run `salvor meta rebuild`", ErrRolledBack, l.state.Rollback)
+	case !l.halted && l.definition.newest == nil && l.now-l.startedAt >= settleTimeout:
+		return ErrNotBootstrapped
+	case l.state.Definition == nil:
+		return ErrNotLeader
 	case partition != nil && int(*partition) >= l.cluster.Partitions:
 		return fmt.Errorf("partition %d does not exist: the cluster has partitions 0 to %d", *partition, l.cluster.Partitions-1)
 	case !l.halted && !l.bootstrapped:
@@ -140,8 +155,8 @@ func (l *Leader) findNodes(names []string) (nodes []proto.NodeID, err error) {
 }
 
 func (l *Leader) findNode(name string) (*session, error) {
-	if index := slices.IndexFunc(l.sessions, func(s *session) bool { return l.GetNodeName(s.node) == name }); index >= 0 {
-		return l.sessions[index], nil
+	if session := l.findSession(name); session != nil {
+		return session, nil
 	}
 	return nil, fmt.Errorf("the cluster has no node %q", name)
 }

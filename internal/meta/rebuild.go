@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/proto"
@@ -18,57 +20,89 @@ const unknownDecreeLead = 1 << 40
 // except those named in gone, which count as wiped and are decommissioned.
 func (l *Leader) Rebuild(gone []string, done func(admin.MetaRebuild, error)) {
 	var result admin.MetaRebuild
-	goneNodes, err := l.findNodes(gone)
-	if err == nil && l.state.Rollback == "" {
-		err = errors.New("no node contradicts the metadata service, so there is nothing to rebuild")
-	}
-	if err != nil {
-		done(result, err)
+	if l.state.Rollback == "" {
+		done(result, errors.New("no node contradicts the metadata service, so there is nothing to rebuild"))
+		return
+	} else if l.dumps != nil {
+		done(result, fmt.Errorf("another rebuild is running: %w", ErrNotLeader))
 		return
 	}
-	var asked []proto.NodeID
-	for _, session := range l.sessions {
-		if !slices.Contains(goneNodes, session.node) {
-			asked = append(asked, session.node)
-		}
+	dumps := make(map[string]*proto.RecordDump)
+	l.dumps = dumps
+	for _, name := range slices.Sorted(maps.Keys(l.connections)) {
+		l.driver.SendNode(l.connections[name], &proto.Task{Kind: proto.TaskDumpRecords})
 	}
-	dumps := make([]*proto.RecordDump, len(l.sessions))
-	l.askForTask(&proto.Task{ID: l.newReplyID(), Kind: proto.TaskDumpRecords}, asked, func(_ string, reply *proto.TaskReply) {
-		if dump := reply.Dump; dump != nil && int(dump.Address.Node) < len(dumps) {
-			dumps[dump.Address.Node] = dump
+	listSilent := func() []string {
+		return slices.DeleteFunc(slices.Clone(l.mergeDefinitions(dumps).NodeNames), func(name string) bool {
+			return name == "" || dumps[name] != nil || slices.Contains(gone, name)
+		})
+	}
+	isComplete := func() bool { return len(dumps)+len(gone) >= len(l.connections) && len(listSilent()) == 0 }
+	l.startOperation(taskTimeout, &operation{isComplete: isComplete, finish: func(err error) {
+		l.dumps = nil
+		definition := l.mergeDefinitions(dumps)
+		for _, name := range gone {
+			if _, found := definition.FindNode(name); !found {
+				err = cmp.Or(err, fmt.Errorf("the cluster has no node %q", name))
+			}
 		}
-	}, func(silent []proto.NodeID, err error) {
-		if err == nil && len(silent) > 0 {
+		if silent := listSilent(); err == nil && len(silent) > 0 {
 			err = fmt.Errorf("a rebuild needs the records of every node, and %s did not answer; "+
-				"start them, or pass --gone for those that are lost for good", strings.Join(l.getNodeNames(silent), ", "))
+				"start them, or pass --gone for those that are lost for good", strings.Join(silent, ", "))
 		}
 		if err != nil {
 			done(result, err)
 			return
 		}
-		l.command.Rebuild, result = l.mergeDumps(dumps)
-		// Applying the rebuild replaces this Leader, which ends the operation.
-		l.startOperation(storeTimeout, &operation{finish: func(err error) {
-			err = cmp.Or(err, ErrNotLeader)
-			if l.state.Rollback == "" {
-				err = nil
+		indexed := make([]*proto.RecordDump, len(definition.NodeNames))
+		for node, name := range definition.NodeNames {
+			if !slices.Contains(gone, name) {
+				indexed[node] = dumps[name]
 			}
-			done(result, err)
-		}})
-	})
+		}
+		l.command.Rebuild, result = l.mergeDumps(definition, indexed)
+		// Applying the rebuild replaces this Leader, which ends the operation.
+		l.waitUntilStored(func() bool { return l.state.Rollback == "" }, func(err error) { done(result, err) })
+	}})
+}
+
+// mergeDefinitions returns the newest definition on a node with records, with the longest periods on any node.
+// Only disks of format version 1 have none.
+func (l *Leader) mergeDefinitions(dumps map[string]*proto.RecordDump) *proto.Definition {
+	var newest *proto.Definition
+	var lease, isolationTimeout time.Duration
+	for _, dump := range dumps {
+		if held := dump.Definition; held != nil {
+			lease = max(lease, held.Settings.Lease, held.FormerLease)
+			isolationTimeout = max(isolationTimeout, held.Settings.IsolationTimeout, held.FormerIsolationTimeout)
+			if len(dump.Records) > 0 && (newest == nil || held.Revision.IsAfter(newest.Revision)) {
+				newest = held
+			}
+		}
+	}
+	if newest = cmp.Or(newest, l.state.Definition); newest == nil {
+		newest = newDefinition(l.file, l.state, proto.MinClusterVersion)
+	}
+	merged := *newest
+	merged.FormerLease, merged.FormerIsolationTimeout = lease, isolationTimeout
+	return &merged
 }
 
 // mergeDumps builds a state from the dumps, which are indexed by node and nil for a node that is gone.
-func (l *Leader) mergeDumps(dumps []*proto.RecordDump) (*State, admin.MetaRebuild) {
-	state := &State{Partitions: make([]Partition, l.cluster.Partitions), TermOffset: l.state.TermOffset + l.term}
-	holders := make([][]proto.NodeID, l.cluster.Partitions)
+func (l *Leader) mergeDumps(definition *proto.Definition, dumps []*proto.RecordDump) (*State, admin.MetaRebuild) {
+	state := &State{Definition: definition, Partitions: make([]Partition, definition.Partitions), TermOffset: l.state.TermOffset + l.term}
+	holders := make([][]proto.NodeID, definition.Partitions)
+	for _, address := range listFileAddresses(l.file, definition) {
+		state.getOrCreateNode(address.Node).Address = address
+	}
 	for node, dump := range dumps {
 		stored := state.getOrCreateNode(proto.NodeID(node))
 		if dump == nil {
 			stored.Decommissioned = true
 			continue
 		}
-		stored.Address, stored.Generation = dump.Address, max(stored.Generation, dump.Generation)
+		dump.Address.Node = proto.NodeID(node)
+		stored.Address, stored.Generation = dump.Address, dump.Generation
 		state.TermOffset = max(state.TermOffset, dump.HighestTerm)
 		dump.Records = slices.DeleteFunc(dump.Records, func(record *proto.Record) bool {
 			return record == nil || int(record.Partition) >= len(holders) || len(record.Seals) == 0
@@ -81,7 +115,7 @@ func (l *Leader) mergeDumps(dumps []*proto.RecordDump) (*State, admin.MetaRebuil
 			}
 			for _, member := range record.WriteSet {
 				named := state.getOrCreateNode(member.Node)
-				named.Generation = max(named.Generation, member.Generation)
+				named.HighestGeneration = max(named.HighestGeneration, member.Generation)
 			}
 		}
 	}
@@ -94,13 +128,14 @@ func (l *Leader) mergeDumps(dumps []*proto.RecordDump) (*State, admin.MetaRebuil
 		}
 	}
 	for index := range state.Nodes {
-		if stored := &state.Nodes[index]; stored.Address.Run == 0 {
-			stored.Generation++ // A wiped or gone node is of no generation that a write set names.
+		if stored := &state.Nodes[index]; stored.Address.Run == 0 || stored.Generation < stored.HighestGeneration {
+			// A node that is wiped, gone or on an earlier disk is of no generation that a write set names.
+			stored.Generation = max(stored.Generation, stored.HighestGeneration) + 1
 		}
 	}
 
 	var result admin.MetaRebuild
-	placements := l.placePartitions()
+	placements := placePartitions(state)
 	for index := range state.Partitions {
 		partition := &state.Partitions[index]
 		if partition.Record == nil {

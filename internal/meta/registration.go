@@ -1,64 +1,124 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
+	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
-// checkRollback halts the leader if its log lacks a revision that a node has seen. A deposed leader also
+// duplicateAlarmPeriod is how long the refusal of a second process of a node is reported.
+const duplicateAlarmPeriod = 10 * time.Minute
+
+// challenge is a request to register that waits, because the registered run may be alive.
+type challenge struct {
+	connection uint64
+	// sequence is the registered run's newest heartbeat at the first request. Only a run that is still alive can
+	// receive the renewal of a later one.
+	sequence uint64
+}
+
+// checkRollback halts the leader if its log lacks a revision that the named node has seen. A deposed leader also
 // lacks some, but cannot commit the finding.
-func (l *Leader) checkRollback(node proto.NodeID, seen proto.Revision) {
+func (l *Leader) checkRollback(name string, seen proto.Revision) {
 	if !l.halted && !l.state.contains(seen) {
 		l.halted = true
 		l.command = Command{
-			Rollback: fmt.Sprintf("node %s has seen entry %d of term %d, which the metadata log lacks",
-				l.GetNodeName(node), seen.Index, seen.Term),
+			Rollback: fmt.Sprintf("node %s has seen entry %d of term %d, which the metadata log lacks", name, seen.Index, seen.Term),
 		}
 		l.logger.Error("the metadata service was rolled back, or this leader is deposed", "evidence", l.command.Rollback)
 	}
 }
 
-func (l *Leader) handleRegister(session *session, request *proto.Register) {
-	name := l.GetNodeName(session.node)
-	if name != "" && name != request.Address.Name || request.Address.Node != session.node || request.Address.Run == 0 {
-		l.driver.SendNode(session.node, &proto.Registered{
-			Run:     request.Address.Run,
-			Refusal: fmt.Sprintf("node %d of the cluster is %s, not %s", session.node, name, request.Address.Name),
-		})
+// handleRegister stores a registration, answers it, or leaves it to the node's next attempt.
+func (l *Leader) handleRegister(connection Connection, request proto.Register) {
+	refuse := func(reason string) {
+		l.driver.SendNode(connection.ID, &proto.Registered{Run: request.Address.Run, Refusal: reason})
+	}
+	if request.Address.Name != connection.Name {
+		refuse(fmt.Sprintf("the connection belongs to %s, not %s", connection.Name, request.Address.Name))
 		return
 	}
-	l.checkRollback(session.node, request.Newest)
-	switch {
-	case l.halted || session.registering != 0:
-	case request.Address.Run == l.getRun(session.node):
-		l.answerRegistration(request)
-	default:
-		session.registering = request.Address.Run
-		l.command.Registrations = append(l.command.Registrations, *request)
+	l.checkRollback(connection.Name, request.Newest)
+	if l.halted || l.state.Definition == nil || request.Address.Run == 0 {
+		return
 	}
+	node, isKnown := l.nodeIDs[connection.Name]
+	request.Address.Node = node
+	switch err := cmp.Or(request.Software.CheckVersion(l.definition.newest.Version), l.CheckPartitionCount(request.PartitionCount)); {
+	case err != nil:
+		refuse(err.Error())
+	case !isKnown && len(l.definition.newest.NodeNames) >= config.MaxNodeCount:
+		refuse(fmt.Sprintf("the cluster has reached its limit of %d nodes", config.MaxNodeCount))
+	case !isKnown:
+		l.addNode(request.Address)
+	case l.getSession(node).registering != 0:
+	case request.Address.Run == l.getRun(node):
+		l.answerRegistration(connection.ID, &request)
+	case l.isChallenge(&request):
+		l.handleChallenge(connection, &request)
+	default:
+		l.getSession(node).registering = connection.ID
+		l.command.Registrations = append(l.command.Registrations, request)
+	}
+}
+
+// isChallenge reports whether request would end a run that may be alive. The disk of that run itself waits only for
+// the end of its connection, so a restart costs no time.
+func (l *Leader) isChallenge(request *proto.Register) bool {
+	session, stored := l.getSession(request.Address.Node), l.state.GetNode(request.Address.Node)
+	if request.LastRun == stored.Address.Run {
+		return session.live && !session.disconnected
+	}
+	_, takesEffect := stored.getGeneration(request)
+	return takesEffect && session.mayBeAlive()
+}
+
+// handleChallenge refuses request once the registered run has renewed its lease since the first attempt.
+func (l *Leader) handleChallenge(connection Connection, request *proto.Register) {
+	session := l.getSession(request.Address.Node)
+	if session.challenge.connection != connection.ID {
+		session.challenge = challenge{connection.ID, session.sequence}
+	}
+	if session.renewalReceived <= session.challenge.sequence {
+		session.probe = true // A machine that has rebooted answers by resetting the connection.
+		l.scheduleAssignment(session)
+		return
+	}
+	session.duplicateUntil = l.now + duplicateAlarmPeriod
+	registered := l.state.GetNode(session.node).Address
+	l.logger.Error("refused a second process of a running node", "node", connection.Name, "address", request.Address.Address)
+	l.driver.SendNode(connection.ID, &proto.Registered{
+		Run: request.Address.Run, Current: registered.Run,
+		Refusal: fmt.Sprintf("another process of %s is running at %s, and keeps that identity", connection.Name, registered.Address),
+	})
 }
 
 // finishRegistration follows an applied registration.
 func (l *Leader) finishRegistration(request *proto.Register) {
 	session := l.getSession(request.Address.Node)
+	connection := session.registering
 	session.registering = 0
-	if l.state.GetNode(session.node).Index == l.state.Applied.Index {
+	if stored := l.state.GetNode(session.node); stored.Index == l.state.Applied.Index && stored.Address.Run == request.Address.Run {
 		l.retiredBytesCopied += session.stats.BytesCopied
 		session.formerRenewedAt, session.stats, session.report = session.renewedAt, proto.NodeStats{}, nil
 		session.applied, session.sent, session.requestedRenewal, session.renewal, session.fences = 0, 0, 0, 0, nil
 		session.isCurrent, session.changed, session.startup, session.registeredAt = false, nil, request.Startup, l.now
 		l.markDead(session)
 		session.left, session.renewalReceived, session.unreceivedCount = false, 0, 0
+		session.connection, session.sequence, session.challenge = 0, 0, challenge{}
 	}
-	l.answerRegistration(request)
+	l.answerRegistration(connection, request)
 }
 
-func (l *Leader) answerRegistration(request *proto.Register) {
-	node := l.state.GetNode(request.Address.Node)
+func (l *Leader) answerRegistration(connection uint64, request *proto.Register) {
+	node, session := l.state.GetNode(request.Address.Node), l.getSession(request.Address.Node)
 	reply := &proto.Registered{Run: request.Address.Run, Generation: node.Generation, Current: node.Address.Run}
-	l.driver.SendNode(request.Address.Node, reply)
 	if reply.Current == reply.Run && !request.Stored {
-		l.markHeard(l.getSession(request.Address.Node))
+		reply.Definition, session.connection = l.state.Definition, max(session.connection, connection)
+		l.markHeard(session)
 	}
+	l.driver.SendNode(connection, reply)
 }

@@ -23,7 +23,7 @@ func (s *Service) markAllRoutes() {
 
 // GetRoutes returns the whole published routing, which later PublishRoutes calls update.
 func (s *Service) GetRoutes() *proto.RoutingReply {
-	return &proto.RoutingReply{PartitionCount: s.cluster.Partitions, Nodes: s.state.listAddresses(0), Routes: s.routes.routes}
+	return &proto.RoutingReply{PartitionCount: len(s.state.Partitions), Nodes: s.state.listAddresses(0), Routes: s.routes.routes}
 }
 
 // listAddresses returns the addresses registered after the Raft entry at index.
@@ -48,7 +48,7 @@ func (s *Service) computeRoute(partition proto.PartitionID) proto.Route {
 		}
 	}
 	if server != nil {
-		route.State, route.Node = proto.RouteWritable, server.Node
+		route.State, route.Node, route.Ballot = proto.RouteWritable, server.Node, record.Ballot
 		if record.Sealed {
 			route.State = proto.RouteReadOnly
 		}
@@ -61,7 +61,7 @@ func (s *Service) publishRoutes() {
 	if len(table.changed) == 0 && table.nodesIndex == s.state.Applied.Index {
 		return
 	}
-	reply := proto.RoutingReply{PartitionCount: s.cluster.Partitions, Nodes: s.state.listAddresses(table.nodesIndex)}
+	reply := proto.RoutingReply{PartitionCount: len(s.state.Partitions), Nodes: s.state.listAddresses(table.nodesIndex)}
 	for _, partition := range table.changed {
 		route := s.computeRoute(partition)
 		if int(partition) == len(table.routes) {

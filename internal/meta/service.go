@@ -28,25 +28,40 @@ type Driver interface {
 	Propose(term uint64, command []byte)
 	// ConfirmLeadership later calls done with whether a quorum acknowledged term after this call.
 	ConfirmLeadership(term uint64, done func(confirmed bool))
-	SendNode(node proto.NodeID, message proto.Message)
+	// SendNode sends on the Connection with that ID, if it is open.
+	SendNode(connection uint64, message proto.Message)
 	// PublishRoutes sends changes to every routing subscriber.
 	PublishRoutes(reply *proto.RoutingReply)
 }
 
+// Connection is a connection from a process of the node Name. A later connection has a higher, nonzero ID.
+type Connection struct {
+	ID   uint64
+	Name string
+}
+
 // Service is one member's state machine.
 type Service struct {
-	driver  Driver
-	cluster *config.Cluster
-	logger  *slog.Logger
-	state   *State
+	driver Driver
+	// file is this member's cluster file. It supplies the members, and a definition that was never stored.
+	file *config.Cluster
+	// cluster is the definition, with the longest periods that a renewal may still grant. nodeIDs indexes its names.
+	cluster *proto.Definition
+	nodeIDs map[string]proto.NodeID
+	// memberSoftware holds the program of each member that this one has connected to.
+	memberSoftware map[string]proto.Software
+	logger         *slog.Logger
+	state          *State
 	// leader is nil on a follower.
 	leader *Leader
 	routes routeTable
 }
 
 // NewService returns a member with an empty state.
-func NewService(driver Driver, cluster *config.Cluster, logger *slog.Logger) *Service {
-	return &Service{driver: driver, cluster: cluster, logger: logger, state: &State{}}
+func NewService(driver Driver, file *config.Cluster, logger *slog.Logger) *Service {
+	s := &Service{driver: driver, file: file, logger: logger, state: &State{}, memberSoftware: make(map[string]proto.Software)}
+	_ = s.loadDefinition() // An empty state has no version.
+	return s
 }
 
 // GetState returns the replicated state, which the caller must not change.
@@ -57,10 +72,10 @@ func (s *Service) GetLeader() *Leader { return s.leader }
 
 // GetNodeName returns the name that owns node, or "" for an unused ID.
 func (s *Service) GetNodeName(node proto.NodeID) string {
-	if int(node) < len(s.cluster.Nodes) {
-		return s.cluster.Nodes[node].Name
+	if int(node) < len(s.cluster.NodeNames) {
+		return s.cluster.NodeNames[node]
 	}
-	return s.state.GetNode(node).Address.Name
+	return ""
 }
 
 // Apply executes a committed command.
@@ -73,6 +88,11 @@ func (s *Service) Apply(revision proto.Revision, data []byte) error {
 		return fmt.Errorf("raft entry %d: %w", revision.Index, err)
 	}
 	s.state.apply(revision, command)
+	if command.Definition != nil || command.Rebuild != nil {
+		if err := s.loadDefinition(); err != nil {
+			return err
+		}
+	}
 	for _, change := range command.Changes {
 		s.routes.markChanged(change.Record.Partition)
 	}
@@ -84,13 +104,6 @@ func (s *Service) Apply(revision proto.Revision, data []byte) error {
 		s.markAllRoutes()
 	} else if s.leader != nil {
 		s.leader.handleApplied(command)
-	}
-	return s.checkPartitionCount()
-}
-
-func (s *Service) checkPartitionCount() error {
-	if count := len(s.state.Partitions); count != 0 && count != s.cluster.Partitions {
-		return fmt.Errorf("the cluster file has %d partitions, and the stored cluster has %d", s.cluster.Partitions, count)
 	}
 	return nil
 }
@@ -109,11 +122,12 @@ func (s *Service) Restore(data []byte) error {
 	}
 	s.state = state
 	s.markAllRoutes()
-	return s.checkPartitionCount()
+	return s.loadDefinition()
 }
 
 // BecomeLeader starts a leadership, once every earlier entry has been applied. stamp is random.
 func (s *Service) BecomeLeader(term, stamp uint64) {
+	_ = s.loadDefinition() // Apply has checked the version. Entries of format version 1 change the definition implicitly.
 	s.leader = newLeader(s, term, stamp)
 	s.markAllRoutes()
 }

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// maxNodeCount bounds the node IDs that may register.
-	maxNodeCount = 1 << 16
 	// disconnectTimeout is how long a node may be without a connection before it counts as dead.
 	disconnectTimeout = 50 * time.Millisecond
 	// stallThreshold is a gap between ticks that shows the leader itself to have been stalled.
@@ -49,8 +47,13 @@ type session struct {
 	applied, sent uint64
 	// waiters lists the partitions to plan when the run is next heard from.
 	waiters []proto.PartitionID
-	// registering is the run whose registration is in flight.
-	registering proto.RunID
+	// connection is the run's newest connection, and registering that of the registration in flight, or 0.
+	connection, registering uint64
+	// sequence is the newest renewal that the run has asked for.
+	sequence  uint64
+	challenge challenge
+	// duplicateUntil is when the alarm about a second process of the node ends.
+	duplicateUntil time.Duration
 	// drainingRun is the run whose drain this leader has proposed.
 	drainingRun proto.RunID
 	// requestedRenewal is the newest heartbeat that awaits a leadership confirmation.
@@ -96,12 +99,7 @@ func (l *Leader) getSession(node proto.NodeID) *session {
 	return l.sessions[node]
 }
 
-func (l *Leader) getRack(node proto.NodeID) string {
-	if int(node) < len(l.cluster.Nodes) {
-		return l.cluster.Nodes[node].Rack
-	}
-	return l.state.GetNode(node).Address.Rack
-}
+func (l *Leader) getRack(node proto.NodeID) string { return l.state.GetNode(node).Address.Rack }
 
 func (l *Leader) getRun(node proto.NodeID) proto.RunID { return l.state.GetNode(node).Address.Run }
 
@@ -111,37 +109,44 @@ func (l *Leader) markNodeDirty(session *session) {
 	}
 }
 
-// HandleNodeMessage handles a message from node.
-func (l *Leader) HandleNodeMessage(node proto.NodeID, message proto.Message) {
+// HandleNodeMessage handles a message from a process of a node.
+func (l *Leader) HandleNodeMessage(connection Connection, message proto.Message) {
 	l.now = l.driver.Now()
-	if node >= maxNodeCount {
-		return
-	}
-	session := l.getSession(node)
+	l.connections[connection.Name] = max(l.connections[connection.Name], connection.ID)
+	session := l.findSession(connection.Name)
+	isRegistered := session != nil && session.connection == connection.ID
 	switch message := message.(type) {
 	case *proto.Register:
-		l.handleRegister(session, message)
+		l.handleRegister(connection, *message)
 	case *proto.Heartbeat:
-		l.handleHeartbeat(session, message)
+		l.handleHeartbeat(connection, session, message)
 	case *proto.FenceReply:
-		if message.Run != l.getRun(node) {
-			return
-		}
-		if message.Survey != 0 {
-			l.collectReply(message.Survey, node, message)
-		} else {
+		if isRegistered && message.Survey != 0 {
+			l.collectReply(message.Survey, session.node, message)
+		} else if isRegistered {
 			l.handleEvidence(session, message)
 		}
 	case *proto.TaskReply:
-		l.collectReply(message.ID, node, message)
+		if message.Dump != nil && l.dumps != nil {
+			l.dumps[connection.Name] = message.Dump
+		} else if isRegistered {
+			l.collectReply(message.ID, session.node, message)
+		}
 	}
 }
 
-// HandleDisconnect reports that node's connection has closed.
-func (l *Leader) HandleDisconnect(node proto.NodeID) {
-	if int(node) < len(l.sessions) && l.sessions[node].live {
-		l.sessions[node].expiresAt = min(l.sessions[node].expiresAt, l.driver.Now()+disconnectTimeout)
-		l.sessions[node].disconnected = true
+// findSession returns the session of the named node, or nil.
+func (l *Leader) findSession(name string) *session {
+	if node, isKnown := l.nodeIDs[name]; isKnown {
+		return l.getSession(node)
+	}
+	return nil
+}
+
+// HandleDisconnect reports that connection has closed.
+func (l *Leader) HandleDisconnect(connection Connection) {
+	if session := l.findSession(connection.Name); session != nil && session.connection == connection.ID && session.live {
+		session.expiresAt, session.disconnected = min(session.expiresAt, l.driver.Now()+disconnectTimeout), true
 	}
 }
 
@@ -187,20 +192,25 @@ func (l *Leader) expireSessions() {
 	}
 }
 
-func (l *Leader) handleHeartbeat(session *session, heartbeat *proto.Heartbeat) {
-	l.checkRollback(session.node, heartbeat.Applied)
-	if l.halted {
+// handleHeartbeat takes the session of connection's node, which is nil for an unknown name.
+func (l *Leader) handleHeartbeat(connection Connection, session *session, heartbeat *proto.Heartbeat) {
+	refuse := func(reason string) {
+		l.driver.SendNode(connection.ID, &proto.Registered{Run: heartbeat.Run, Refusal: reason})
+	}
+	l.checkRollback(connection.Name, heartbeat.Applied)
+	switch {
+	case l.halted || l.state.Definition == nil:
+		return
+	case session == nil || heartbeat.Run != l.getRun(session.node):
+		refuse("another run of the node has registered since")
+		return
+	case heartbeat.Run == l.state.GetNode(session.node).ExpelledRun:
+		refuse("the node was decommissioned while it was unreachable")
+		return
+	case connection.ID < session.connection:
 		return
 	}
-	if node := l.state.GetNode(session.node); heartbeat.Run != node.Address.Run {
-		l.driver.SendNode(session.node, &proto.Registered{Run: heartbeat.Run, Refusal: "another run of the node has registered since"})
-		return
-	} else if heartbeat.Run == node.ExpelledRun {
-		l.driver.SendNode(session.node, &proto.Registered{
-			Run: heartbeat.Run, Refusal: "the node was decommissioned while it was unreachable",
-		})
-		return
-	}
+	session.connection, session.sequence = connection.ID, max(session.sequence, heartbeat.Sequence)
 	if heartbeat.Renewed > session.renewalReceived {
 		session.renewalReceived, session.unreceivedCount = heartbeat.Renewed, 0
 	}
@@ -282,9 +292,13 @@ func (l *Leader) flushSession(session *session) {
 	run := l.getRun(session.node)
 	isExpelled := run == l.state.GetNode(session.node).ExpelledRun
 	if (session.live || session.renewal != 0) && !l.halted && session.assignmentDue && !isExpelled {
+		definition := l.state.Definition
 		assignment := &proto.Assignment{
 			Run: run, After: session.sent, Revision: l.state.Applied, Renewal: session.renewal, Probe: session.probe,
-			Budget: l.getBudget(session.node),
+			Budget: l.getBudget(session.node), Lease: definition.Settings.Lease, IsolationTimeout: definition.Settings.IsolationTimeout,
+		}
+		if session.sent < definition.Revision.Index {
+			assignment.Definition = definition
 		}
 		if session.sent < l.state.Applied.Index {
 			assignment.Nodes = l.state.listAddresses(session.sent)
@@ -293,10 +307,10 @@ func (l *Leader) flushSession(session *session) {
 			assignment.Records = append(assignment.Records, l.getRecord(partition))
 		}
 		session.sent = l.state.Applied.Index
-		l.driver.SendNode(session.node, assignment)
+		l.driver.SendNode(session.connection, assignment)
 	}
 	if session.live && !l.halted && len(session.fences) > 0 {
-		l.driver.SendNode(session.node, &proto.Fence{Run: run, Items: session.fences})
+		l.driver.SendNode(session.connection, &proto.Fence{Run: run, Items: session.fences})
 	}
 	session.queued, session.assignmentDue, session.renewal, session.probe = false, false, 0, false
 	session.fences = nil

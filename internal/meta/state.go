@@ -15,14 +15,14 @@ func encodeVersioned(value msgp.MarshalSizer) []byte {
 }
 
 func decodeVersioned(data []byte, value msgp.Unmarshaler) error {
-	if len(data) == 0 || data[0] != formatVersion {
-		return fmt.Errorf("stored %T does not have format version %d", value, formatVersion)
+	if len(data) == 0 || data[0] < 1 || data[0] > formatVersion {
+		return fmt.Errorf("stored %T does not have a format version from 1 to %d", value, formatVersion)
 	}
 	return proto.Decode(data[1:], value)
 }
 
 func (c *Command) isEmpty() bool {
-	return c.Rollback == "" && c.Rebuild == nil && c.Policy == nil &&
+	return c.Rollback == "" && c.Rebuild == nil && c.Policy == nil && c.Definition == nil && len(c.Addresses)+len(c.Recommissions) == 0 &&
 		len(c.Registrations)+len(c.Decommissions)+len(c.Drains)+len(c.Changes)+len(c.Limits)+len(c.Progress) == 0
 }
 
@@ -70,11 +70,22 @@ func (s *State) apply(revision proto.Revision, command *Command) {
 	if command.Rebuild != nil {
 		s.stampAll()
 	}
+	if command.Definition != nil {
+		command.Definition.Revision, s.Definition = revision, command.Definition
+	}
+	for _, address := range command.Addresses {
+		if node := s.getOrCreateNode(address.Node); node.Address.Name == "" {
+			node.Address, node.Index = address, revision.Index
+		}
+	}
 	for index := range command.Registrations {
 		s.applyRegistration(&command.Registrations[index])
 	}
 	for _, node := range command.Decommissions {
 		s.getOrCreateNode(node).Decommissioned = true
+	}
+	for _, node := range command.Recommissions {
+		s.getOrCreateNode(node).Decommissioned = false
 	}
 	if command.Policy != nil {
 		s.Policy = *command.Policy
@@ -102,6 +113,9 @@ func (s *State) apply(revision proto.Revision, command *Command) {
 
 // stampAll makes every node and record part of the entry being applied.
 func (s *State) stampAll() {
+	if s.Definition != nil {
+		s.Definition.Revision = s.Applied
+	}
 	for index := range s.Nodes {
 		if node := &s.Nodes[index]; node.Address.Name != "" { // A node that is gone has no address.
 			node.Index = s.Applied.Index
@@ -110,19 +124,6 @@ func (s *State) stampAll() {
 	for _, partition := range s.Partitions {
 		partition.Record.Revision = s.Applied
 	}
-}
-
-// applyRegistration is the compare-and-swap of I5: a record that matches either run ID proves continuity.
-func (s *State) applyRegistration(request *proto.Register) {
-	node := s.getOrCreateNode(request.Address.Node)
-	continuous := node.Address.Run != 0 && node.Address.Run == request.LastRun
-	if node.Address.Run == request.Address.Run || !continuous && (request.Stored || request.Replaces != node.Address.Run) {
-		return
-	}
-	if !continuous {
-		node.Generation++
-	}
-	node.Address, node.Index = request.Address, s.Applied.Index
 }
 
 func (s *State) applyChange(change Change) {

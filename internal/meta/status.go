@@ -40,7 +40,8 @@ func (l *Leader) countState(partition proto.PartitionID) {
 
 // GetStatus summarizes the cluster. It asks no node.
 func (l *Leader) GetStatus() admin.Status {
-	status := admin.Status{Nodes: []admin.NodeStatus{}, Alarms: []string{}}
+	status := admin.Status{Nodes: []admin.NodeStatus{}, Alarms: []string{}, Metas: l.listMembers()}
+	status.ClusterVersion, status.Recovery = l.cluster.Version, l.cluster.Recovery
 	status.Rebuild.BytesCopied = l.retiredBytesCopied
 	if l.state.Rollback != "" {
 		status.Alarms = append(status.Alarms, l.CheckReady(nil).Error())
@@ -50,15 +51,15 @@ func (l *Leader) GetStatus() admin.Status {
 		if name == "" {
 			continue
 		}
-		address := node.Address.ClientAddress
-		if address == "" {
-			address = l.cluster.Nodes[session.node].ClientAddress
-		}
 		status.Nodes = append(status.Nodes, admin.NodeStatus{
-			Name: name, Rack: l.getRack(session.node), Alive: session.live, ClientAddress: address,
+			Name: name, Rack: l.getRack(session.node), Alive: session.live, ClientAddress: node.Address.ClientAddress,
 			Generation: node.Generation, Decommissioned: node.Decommissioned, TableBytes: session.stats.TableBytes,
-			Draining: l.isDraining(session.node),
+			Draining: l.isDraining(session.node), Software: admin.Software(node.Software),
 		})
+		if l.now < session.duplicateUntil {
+			status.Alarms = append(status.Alarms, name+": a second process tried to register as this node while it was running, "+
+				"and was refused; stop the duplicate, which may run on a copy of the data directory")
+		}
 		if report := session.report; report != nil {
 			added := &status.Nodes[len(status.Nodes)-1]
 			added.RebuildBytesReceived, added.RebuildBytesSent, added.RebuildBudget = report.BytesReceived, report.BytesSent, report.Rate

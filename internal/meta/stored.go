@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false
 
-//msgp:vartuple NodeRecord State Change LimitChange Command RebuildPolicy
+//msgp:vartuple FormerDisk NodeRecord State Change LimitChange Command RebuildPolicy
 //msgp:replace proto.NodeID with:uint32
 //msgp:replace proto.PartitionID with:uint32
 //msgp:replace proto.Generation with:uint32
@@ -18,8 +18,8 @@ import (
 //msgp:replace proto.Decree with:uint64
 
 // formatVersion is the first byte of every Raft command and snapshot. The types in this file are encoded as
-// arrays in field order: append new fields, and never reorder or remove one.
-const formatVersion = 1
+// arrays in field order: append new fields, and never reorder or remove one. Version 1 lacks the newest fields.
+const formatVersion = 2
 
 // NodeRecord is a node's registration. Address.Run is 0 until the node has registered.
 type NodeRecord struct {
@@ -32,6 +32,18 @@ type NodeRecord struct {
 	Index uint64
 	// DrainingRun is the run that is being prepared for a restart.
 	DrainingRun proto.RunID
+	// HighestGeneration exceeds Generation after a former disk has returned.
+	HighestGeneration proto.Generation
+	// FormerDisks lists the earlier generations, oldest first.
+	FormerDisks []FormerDisk
+	// Software is the program of Address.Run.
+	Software proto.Software
+}
+
+// FormerDisk is a generation that another disk ended.
+type FormerDisk struct {
+	Generation proto.Generation
+	LastRun    proto.RunID
 }
 
 // RebuildPolicy is the operator's settings for the rebuild. A zero field has its default.
@@ -57,6 +69,8 @@ type State struct {
 	// TermOffset is added to each Raft term. A rebuild raises it above every term of the cluster's past.
 	TermOffset uint64
 	Policy     RebuildPolicy
+	// Definition is nil before the bootstrap, and in format version 1.
+	Definition *proto.Definition
 }
 
 // Change replaces the record whose epoch precedes Record's.
@@ -83,7 +97,11 @@ type Command struct {
 	Limits   []LimitChange
 	Progress []proto.Progress
 	// Rebuild replaces a state that was rolled back.
-	Rebuild *State
-	Drains  []proto.NodeAddress
-	Policy  *RebuildPolicy
+	Rebuild    *State
+	Drains     []proto.NodeAddress
+	Policy     *RebuildPolicy
+	Definition *proto.Definition
+	// Addresses locates nodes that have never registered.
+	Addresses     []proto.NodeAddress
+	Recommissions []proto.NodeID
 }

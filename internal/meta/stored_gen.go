@@ -111,8 +111,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendString(o, z.Rollback)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Registrations)))
@@ -176,6 +176,27 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Policy")
 			return
 		}
+	}
+	if z.Definition == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Definition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Definition")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Addresses)))
+	for za0007 := range z.Addresses {
+		o, err = z.Addresses[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Addresses", za0007)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Recommissions)))
+	for za0008 := range z.Recommissions {
+		o = msgp.AppendUint32(o, uint32(z.Recommissions[za0008]))
 	}
 	return
 }
@@ -419,6 +440,71 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Definition = nil
+		} else {
+			if z.Definition == nil {
+				z.Definition = new(proto.Definition)
+			}
+			bts, err = z.Definition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Definition")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Addresses")
+			return
+		}
+		if cap(z.Addresses) >= int(zb0013) {
+			z.Addresses = (z.Addresses)[:zb0013]
+		} else {
+			z.Addresses = make([]proto.NodeAddress, zb0013)
+		}
+		for za0007 := range z.Addresses {
+			bts, err = z.Addresses[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Addresses", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recommissions")
+			return
+		}
+		if cap(z.Recommissions) >= int(zb0014) {
+			z.Recommissions = (z.Recommissions)[:zb0014]
+		} else {
+			z.Recommissions = make([]proto.NodeID, zb0014)
+		}
+		for za0008 := range z.Recommissions {
+			{
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recommissions", za0008)
+					return
+				}
+				z.Recommissions[za0008] = proto.NodeID(zb0015)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = proto.SkipZeroField(bts)
 			if err != nil {
@@ -459,6 +545,77 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Policy.Msgsize()
 	}
+	if z.Definition == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Definition.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0007 := range z.Addresses {
+		s += z.Addresses[za0007].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Recommissions) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z FormerDisk) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Generation))
+	o = msgp.AppendUint64(o, uint64(z.LastRun))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FormerDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = proto.Generation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastRun")
+				return
+			}
+			z.LastRun = proto.RunID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = proto.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FormerDisk) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -539,8 +696,8 @@ func (z LimitChange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -551,6 +708,19 @@ func (z *NodeRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Decommissioned)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendUint64(o, uint64(z.DrainingRun))
+	o = msgp.AppendUint32(o, uint32(z.HighestGeneration))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
+	for za0001 := range z.FormerDisks {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.FormerDisks[za0001].Generation))
+		o = msgp.AppendUint64(o, uint64(z.FormerDisks[za0001].LastRun))
+	}
+	o, err = z.Software.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Software")
+		return
+	}
 	return
 }
 
@@ -623,6 +793,81 @@ func (z *NodeRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HighestGeneration")
+				return
+			}
+			z.HighestGeneration = proto.Generation(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerDisks")
+			return
+		}
+		if cap(z.FormerDisks) >= int(zb0006) {
+			z.FormerDisks = (z.FormerDisks)[:zb0006]
+		} else {
+			z.FormerDisks = make([]FormerDisk, zb0006)
+		}
+		for za0001 := range z.FormerDisks {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerDisks", za0001)
+				return
+			}
+			for zb0007 > 0 {
+				{
+					var zb0008 uint32
+					zb0008, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FormerDisks", za0001, "Generation")
+						return
+					}
+					z.FormerDisks[za0001].Generation = proto.Generation(zb0008)
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				{
+					var zb0009 uint64
+					zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FormerDisks", za0001, "LastRun")
+						return
+					}
+					z.FormerDisks[za0001].LastRun = proto.RunID(zb0009)
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = proto.SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Software.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Software")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = proto.SkipZeroField(bts)
 			if err != nil {
@@ -637,7 +882,7 @@ func (z *NodeRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeRecord) Msgsize() (s int) {
-	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FormerDisks) * (20 + msgp.Uint32Size + msgp.Uint64Size)) + z.Software.Msgsize()
 	return
 }
 
@@ -724,8 +969,8 @@ func (z *RebuildPolicy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -761,6 +1006,15 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Policy")
 		return
+	}
+	if z.Definition == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Definition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Definition")
+			return
+		}
 	}
 	return
 }
@@ -869,6 +1123,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Definition = nil
+		} else {
+			if z.Definition == nil {
+				z.Definition = new(proto.Definition)
+			}
+			bts, err = z.Definition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Definition")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = proto.SkipZeroField(bts)
 			if err != nil {
@@ -896,5 +1169,10 @@ func (z *State) Msgsize() (s int) {
 		s += z.Partitions[za0003].Msgsize()
 	}
 	s += msgp.Uint64Size + z.Policy.Msgsize()
+	if z.Definition == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Definition.Msgsize()
+	}
 	return
 }

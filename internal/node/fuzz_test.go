@@ -85,7 +85,9 @@ func startPrimary(t *testing.T) *queueDriver {
 	t.Cleanup(func() { require.NoError(t, driver.node.Close()) })
 	driver.runUntilIdle()
 	driver.node.HandleMetaMessage(&proto.Registered{Run: testRun, Current: testRun, Generation: 1})
-	driver.node.HandleMetaMessage(&proto.Assignment{Run: testRun, Renewal: 1, Records: []*proto.Record{newPrimaryRecord()}})
+	driver.node.HandleMetaMessage(&proto.Assignment{
+		Run: testRun, Renewal: 1, Lease: time.Second, IsolationTimeout: time.Minute, Records: []*proto.Record{newPrimaryRecord()},
+	})
 	driver.runUntilIdle()
 	require.True(t, driver.node.HasLease())
 	require.Equal(t, proto.RolePrimary, driver.node.GetReplica(0).GetRole())

@@ -18,9 +18,9 @@ type leaseState struct {
 	// sequence is the last renewal requested. sentAt holds the send times of the newest ones, by sequence.
 	sequence uint64
 	sentAt   [64]time.Duration
-	// renewed is the newest renewed heartbeat, or 0, and renewedAt is its send time.
-	renewed   uint64
-	renewedAt time.Duration
+	// renewed is the newest renewed heartbeat, or 0. The periods that it granted end at expiresAt and isolatedAt.
+	renewed               uint64
+	expiresAt, isolatedAt time.Duration
 
 	nextHeartbeatAt, nextProgressAt time.Duration
 	// reportDue is set when the leader awaits a heartbeat.
@@ -34,12 +34,12 @@ type leaseState struct {
 
 // HasLease reports whether the node may serve reads without asking its backups.
 func (n *Node) HasLease() bool {
-	return n.lease.renewed != 0 && n.driver.Now()-n.lease.renewedAt < n.options.Settings.Lease
+	return n.lease.renewed != 0 && n.driver.Now() < n.lease.expiresAt
 }
 
 // IsIsolated reports whether the node refuses all client requests for lack of a renewal.
 func (n *Node) IsIsolated() bool {
-	return n.lease.renewed == 0 || n.driver.Now()-n.lease.renewedAt >= n.options.Settings.IsolationTimeout
+	return n.lease.renewed == 0 || n.driver.Now() >= n.lease.isolatedAt
 }
 
 // HandleMetaConnected reports a new connection to a metadata member.
@@ -87,6 +87,10 @@ func (n *Node) handleAssignment(assignment *proto.Assignment) {
 		return
 	}
 	if !lease.applied.IsAfter(assignment.Revision) {
+		if n.adoptDefinition(assignment.Definition) {
+			lease.nextHeartbeatAt, lease.nextProgressAt = 0, 0 // Their intervals may have changed.
+			n.writeIdentity(func() {})
+		}
 		for _, address := range assignment.Nodes {
 			n.driver.SetPeer(address)
 		}
@@ -97,7 +101,8 @@ func (n *Node) handleAssignment(assignment *proto.Assignment) {
 	}
 	// The run has applied the renewal's revision, so the renewal counts, from the heartbeat's send time.
 	if sequence := assignment.Renewal; sequence > lease.renewed && lease.sequence-sequence < uint64(len(lease.sentAt)) {
-		lease.renewed, lease.renewedAt = sequence, lease.sentAt[sequence%uint64(len(lease.sentAt))]
+		sentAt := lease.sentAt[sequence%uint64(len(lease.sentAt))]
+		lease.renewed, lease.expiresAt, lease.isolatedAt = sequence, sentAt+assignment.Lease, sentAt+assignment.IsolationTimeout
 	}
 }
 
@@ -138,9 +143,9 @@ func (n *Node) handleFence(fence *proto.Fence) {
 		}
 		n.driver.SendMeta(reply)
 	}
-	// A log without any space cannot store the promise. It then holds for this run, and a later run has no role
+	// A log that is stalled or has no space cannot store the promise. It then holds for this run, and a later run has no role
 	// until a new epoch grants one, which voids this evidence.
-	if fence.Survey != 0 || n.log.isOutOfSpace {
+	if fence.Survey != 0 || n.log.isOutOfSpace || n.isDiskStalled() {
 		sendEvidence()
 	} else {
 		n.runWhenDurable(sendEvidence)
@@ -175,7 +180,7 @@ func (n *Node) sendHeartbeat(now time.Duration) {
 
 func (n *Node) newHeartbeat(replicas []*replica.Replica) *proto.Heartbeat {
 	heartbeat := &proto.Heartbeat{
-		Node: n.env.Node, Run: n.identity.current.Run, Renewed: n.lease.renewed,
+		Run: n.identity.current.Run, Renewed: n.lease.renewed,
 		Applied: n.lease.applied, Resume: n.lease.resume, Stats: n.getStats(),
 	}
 	for _, r := range replicas {

@@ -52,7 +52,8 @@ type Driver interface {
 
 // Options configures one run of a node.
 type Options struct {
-	ClusterID      string
+	ClusterID string
+	// PartitionCount must be the cluster's. Settings and Address.Node apply only until the node has a definition.
 	PartitionCount int
 	Settings       config.Settings
 	Address        proto.NodeAddress
@@ -65,6 +66,8 @@ type Options struct {
 	// TableBlockSize is 0 for the default.
 	TableBlockSize int
 	Logger         *slog.Logger
+	// OnDefinition, if not nil, receives the definition at the registration and after each change.
+	OnDefinition func(*proto.Definition)
 }
 
 // Node is one run of a storage node.
@@ -88,6 +91,7 @@ type Node struct {
 	quarantine quarantineState
 	tasks      taskState
 	budget     budgetState
+	files      fileState
 
 	// entryBytesCopied counts the entries received for assembly and catch-up.
 	entryBytesCopied int64
@@ -108,6 +112,11 @@ const (
 // Start replays the node's log and begins its registration. It blocks until the log has been read.
 func Start(driver Driver, options Options) (*Node, error) {
 	started := driver.GetWallTime()
+	if stored, err := readIdentity(options.FS, slog.New(slog.DiscardHandler)); err == nil && stored.ClusterID == options.ClusterID {
+		if err := options.applyDefinition(stored.Definition); err != nil {
+			return nil, err
+		}
+	}
 	n, err := loadNode(driver, options, func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error) {
 		return wal.Open(options.FS, wal.Options{MaxSize: int64(options.Settings.LogSize)}, visit)
 	})

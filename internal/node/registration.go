@@ -74,19 +74,36 @@ func (n *Node) storeRegistration() {
 	})
 }
 
-// sendRegistration sends the registration that the run awaits an answer to, if any.
-func (n *Node) sendRegistration() {
-	identity := &n.identity.current
-	switch n.identity.phase {
-	case phaseCompleting:
-		identity = &n.identity.stored
-	case phaseRegistering:
-	default:
+// getRequestedIdentity returns the identity whose run the node is registering, or has registered.
+func (n *Node) getRequestedIdentity() *proto.Identity {
+	if n.identity.phase == phaseCompleting {
+		return &n.identity.stored
+	}
+	return &n.identity.current
+}
+
+// handleRefusal ends the run. If the run that this disk continues is alive, the disk is a copy that lacks that run's
+// later writes, so it first gives up its continuity.
+func (n *Node) handleRefusal(reply *proto.Registered) {
+	exit := func() { n.exitRun(fmt.Errorf("the metadata service refused this run: %s", reply.Refusal)) }
+	if reply.Current == 0 || reply.Current != n.getRequestedIdentity().LastRun {
+		exit()
 		return
 	}
+	n.identity.phase, n.identity.current.LastRun, n.identity.current.Run = phaseStoring, 0, 0
+	n.writeIdentity(exit)
+}
+
+// sendRegistration sends the registration that the run awaits an answer to, if any.
+func (n *Node) sendRegistration() {
+	if n.identity.phase != phaseCompleting && n.identity.phase != phaseRegistering {
+		return
+	}
+	identity := n.getRequestedIdentity()
 	request := &proto.Register{
 		Address: n.options.Address, LastRun: identity.LastRun, Replaces: n.identity.replaces,
 		Stored: n.identity.phase == phaseCompleting, Newest: n.identity.newest, Startup: n.identity.startup,
+		Software: proto.GetSoftware(), PartitionCount: n.options.PartitionCount,
 	}
 	request.Address.Run = identity.Run
 	n.driver.SendMeta(request)
@@ -95,16 +112,18 @@ func (n *Node) sendRegistration() {
 func (n *Node) handleRegistered(reply *proto.Registered) {
 	state := &n.identity
 	switch {
-	case state.phase == phaseCompleting && reply.Run == state.stored.Run:
-		n.storeRegistration()
-	case reply.Run != state.current.Run:
+	case reply.Run != n.getRequestedIdentity().Run || state.phase == phaseStoring:
 	case reply.Refusal != "":
-		n.exitRun(fmt.Errorf("the metadata service refused this run: %s", reply.Refusal))
+		n.handleRefusal(reply)
+	case state.phase == phaseCompleting:
+		n.storeRegistration()
 	case state.phase == phaseRegistering && reply.Current != reply.Run:
 		state.replaces = reply.Current
 		n.sendRegistration()
 	case state.phase == phaseRegistering:
 		state.phase, state.current.Generation, state.current.Registered = phaseRegistered, reply.Generation, true
+		n.adoptDefinition(reply.Definition)
+		n.logRun()
 		n.options.Logger.Info("registered", "generation", reply.Generation, "replicas", len(n.replicas),
 			"tail_verified", state.current.TailEpoch == state.stored.TailEpoch)
 		if state.unidentifiedLoss {
@@ -113,6 +132,5 @@ func (n *Node) handleRegistered(reply *proto.Registered) {
 			}
 		}
 		n.sendHeartbeat(n.driver.Now())
-		n.writeIdentity(func() {})
 	}
 }

@@ -199,8 +199,8 @@ func (z *Ack) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint64(o, z.After)
 	// array header, size 3
@@ -234,6 +234,17 @@ func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Budget")
 		return
+	}
+	o = msgp.AppendDuration(o, z.Lease)
+	o = msgp.AppendDuration(o, z.IsolationTimeout)
+	if z.Definition == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Definition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Definition")
+			return
+		}
 	}
 	return
 }
@@ -386,6 +397,41 @@ func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lease, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lease")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsolationTimeout, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsolationTimeout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Definition = nil
+		} else {
+			if z.Definition == nil {
+				z.Definition = new(Definition)
+			}
+			bts, err = z.Definition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Definition")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -412,7 +458,12 @@ func (z *Assignment) Msgsize() (s int) {
 			s += z.Records[za0002].Msgsize()
 		}
 	}
-	s += z.Budget.Msgsize()
+	s += z.Budget.Msgsize() + msgp.DurationSize + msgp.DurationSize
+	if z.Definition == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Definition.Msgsize()
+	}
 	return
 }
 
@@ -1193,8 +1244,8 @@ func (z Decree) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Revision.Term)
@@ -1212,6 +1263,8 @@ func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.NodeNames {
 		o = msgp.AppendString(o, z.NodeNames[za0001])
 	}
+	o = msgp.AppendDuration(o, z.FormerLease)
+	o = msgp.AppendDuration(o, z.FormerIsolationTimeout)
 	return
 }
 
@@ -1323,6 +1376,22 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FormerLease, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerLease")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FormerIsolationTimeout, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerIsolationTimeout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -1341,6 +1410,7 @@ func (z *Definition) Msgsize() (s int) {
 	for za0001 := range z.NodeNames {
 		s += msgp.StringPrefixSize + len(z.NodeNames[za0001])
 	}
+	s += msgp.DurationSize + msgp.DurationSize
 	return
 }
 
@@ -2708,9 +2778,8 @@ func (z Generation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
-	o = msgp.AppendUint32(o, uint32(z.Node))
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint64(o, z.Renewed)
@@ -2764,25 +2833,13 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	for zb0001 > 0 {
 		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Node")
-				return
-			}
-			z.Node = NodeID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Run")
 				return
 			}
-			z.Run = RunID(zb0003)
+			z.Run = RunID(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2803,19 +2860,19 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Applied")
 			return
 		}
-		for zb0004 > 0 {
+		for zb0003 > 0 {
 			z.Applied.Term, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Applied", "Term")
 				return
 			}
-			if zb0004--; zb0004 == 0 {
+			if zb0003--; zb0003 == 0 {
 				break
 			}
 			z.Applied.Index, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2823,7 +2880,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Applied", "Index")
 				return
 			}
-			if zb0004--; zb0004 == 0 {
+			if zb0003--; zb0003 == 0 {
 				break
 			}
 			z.Applied.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2831,10 +2888,10 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Applied", "Stamp")
 				return
 			}
-			if zb0004--; zb0004 == 0 {
+			if zb0003--; zb0003 == 0 {
 				break
 			}
-			for ; zb0004 > 0; zb0004-- {
+			for ; zb0003 > 0; zb0003-- {
 				bts, err = SkipZeroField(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -2861,16 +2918,16 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Changes")
 			return
 		}
-		if cap(z.Changes) >= int(zb0005) {
-			z.Changes = (z.Changes)[:zb0005]
+		if cap(z.Changes) >= int(zb0004) {
+			z.Changes = (z.Changes)[:zb0004]
 		} else {
-			z.Changes = make([]ChangeRequest, zb0005)
+			z.Changes = make([]ChangeRequest, zb0004)
 		}
 		for za0001 := range z.Changes {
 			bts, err = z.Changes[za0001].UnmarshalMsg(bts)
@@ -2882,16 +2939,16 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Progress")
 			return
 		}
-		if cap(z.Progress) >= int(zb0006) {
-			z.Progress = (z.Progress)[:zb0006]
+		if cap(z.Progress) >= int(zb0005) {
+			z.Progress = (z.Progress)[:zb0005]
 		} else {
-			z.Progress = make([]Progress, zb0006)
+			z.Progress = make([]Progress, zb0005)
 		}
 		for za0002 := range z.Progress {
 			bts, err = z.Progress[za0002].UnmarshalMsg(bts)
@@ -2944,7 +3001,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Changes {
 		s += z.Changes[za0001].Msgsize()
 	}
@@ -6138,8 +6195,8 @@ func (z Redirect) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -6157,6 +6214,12 @@ func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.Startup.Started)
 	o = msgp.AppendInt64(o, z.Startup.Replayed)
+	o, err = z.Software.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Software")
+		return
+	}
+	o = msgp.AppendInt(o, z.PartitionCount)
 	return
 }
 
@@ -6285,6 +6348,22 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Software.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Software")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PartitionCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PartitionCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -6299,19 +6378,28 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Register) Msgsize() (s int) {
-	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Int64Size + msgp.Int64Size + z.Software.Msgsize() + msgp.IntSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Registered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendUint64(o, uint64(z.Current))
 	o = msgp.AppendString(o, z.Refusal)
+	if z.Definition == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Definition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Definition")
+			return
+		}
+	}
 	return
 }
 
@@ -6368,6 +6456,25 @@ func (z *Registered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Definition = nil
+		} else {
+			if z.Definition == nil {
+				z.Definition = new(Definition)
+			}
+			bts, err = z.Definition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Definition")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -6383,6 +6490,11 @@ func (z *Registered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Registered) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Refusal)
+	if z.Definition == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Definition.Msgsize()
+	}
 	return
 }
 

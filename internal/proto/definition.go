@@ -27,6 +27,8 @@ type Definition struct {
 	Settings   Settings
 	// NodeNames is indexed by NodeID. It is append-only. An unused ID has the empty name.
 	NodeNames []string
+	// FormerLease and FormerIsolationTimeout are longer periods of earlier Settings that a renewal may still grant, or 0.
+	FormerLease, FormerIsolationTimeout time.Duration
 }
 
 // FindNode returns the ID of the storage node with the given name. The receiver may be nil.

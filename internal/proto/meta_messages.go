@@ -1,5 +1,7 @@
 package proto
 
+import "time"
+
 //msgp:vartuple Progress Heartbeat Assignment
 //msgp:vartuple FenceItem Fence FenceReply
 
@@ -12,8 +14,7 @@ type Progress struct {
 
 // Heartbeat is a node's report to the metadata leader.
 type Heartbeat struct {
-	Node NodeID
-	Run  RunID
+	Run RunID
 	// Sequence identifies the lease renewal that the node asks for. Zero asks for none.
 	Sequence uint64
 	// Renewed is the Sequence of the newest renewal that the node has received.
@@ -43,6 +44,10 @@ type Assignment struct {
 	Nodes   []NodeAddress
 	Records []*Record
 	Budget  Budget
+	// Lease and IsolationTimeout are the periods that Renewal grants.
+	Lease, IsolationTimeout time.Duration
+	// Definition is nil unless it changed after After.
+	Definition *Definition
 }
 
 // FenceItem fences one partition at Ballot. Ballot 0 only asks for evidence.

@@ -10,7 +10,7 @@ type Startup struct {
 
 // Register is a node's idempotent compare-and-swap of its run (I5).
 type Register struct {
-	// Address has the new run.
+	// Address has the new run. The metadata leader sets its Node from its Name.
 	Address NodeAddress
 	LastRun RunID
 	// Replaces is the registered run that a disk without continuity ends. It is learned from Registered, so
@@ -20,8 +20,11 @@ type Register struct {
 	// generation.
 	Stored bool
 	// Newest is the newest revision on the node's disk.
-	Newest  Revision
-	Startup Startup
+	Newest   Revision
+	Startup  Startup
+	Software Software
+	// PartitionCount is that of the node's cluster file.
+	PartitionCount int
 }
 
 // Registered answers Register, and a Heartbeat of a run that is not the registered one.
@@ -32,6 +35,8 @@ type Registered struct {
 	Current RunID
 	// Refusal, when not empty, tells why the run must end.
 	Refusal string
+	// Definition accompanies the answer that makes Run the registered one.
+	Definition *Definition
 }
 
 // Redirect tells who leads the metadata service. A member sends it to each node when that connects, and

@@ -139,21 +139,23 @@ func TestNodeCannotClaimAnotherIdentity(t *testing.T) {
 		claim    proto.Message
 		expected string
 	}{
-		{&proto.Register{Address: proto.NodeAddress{Node: 0, Name: "n0", Run: 1}}, "the connection belongs to n1, not n0"},
-		{&proto.Register{Address: proto.NodeAddress{Node: 0, Name: "n1", Run: 1}}, "node 0 of the cluster is n0, not n1"},
-		{&proto.Register{Address: proto.NodeAddress{Node: 7, Name: "n1", Run: 1}}, "n1 is node 1 of the cluster, not 7"},
-		{&proto.Heartbeat{Node: 0, Run: 1, Leaving: true}, "node 0 of the cluster is n0, not n1"},
+		{&proto.Register{Address: proto.NodeAddress{Name: "n0", Run: 1}}, "the connection belongs to n1, not n0"},
+		{&proto.Heartbeat{Run: 1, Leaving: true}, "another run of the node has registered since"},
 	} {
 		socket, err := endpoint.Dial(t.Context(), "m0", c.Metas[0].Address, transport.ChannelMeta)
 		require.NoError(t, err)
 		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 		conn := transport.NewConn(socket)
 		conn.Send(test.claim)
-		var last proto.Message
-		for message, err := conn.Receive(); err == nil; message, err = conn.Receive() {
-			last = message
+		for _, expected := range []proto.Message{&proto.Redirect{}, &proto.Registered{}} {
+			message, err := conn.Receive()
+			require.NoError(t, err)
+			require.IsType(t, expected, message)
+			if _, isAnswer := expected.(*proto.Registered); isAnswer {
+				require.Equal(t, &proto.Registered{Run: 1, Refusal: test.expected}, message)
+			}
 		}
-		require.Equal(t, &proto.Registered{Run: 1, Refusal: test.expected}, last)
+		conn.Close()
 	}
 	c.waitUntilHealthy()
 }

@@ -19,7 +19,10 @@ const maxAdminRequestSize = 1 << 20
 var errMalformed = errors.New("the request lacks a required parameter")
 
 // auditedPaths lists the commands that the leader logs when they succeed.
-var auditedPaths = []string{admin.PathApprove, admin.PathDecommission, admin.PathSetRebuild, admin.PathRebuildMeta}
+var auditedPaths = []string{
+	admin.PathApprove, admin.PathDecommission, admin.PathRecommission, admin.PathSetRebuild, admin.PathRebuildMeta,
+	admin.PathSetSettings, admin.PathFinalizeUpgrade,
+}
 
 // adminOperation starts an operation on the event loop, and calls done once, at once or later.
 type adminOperation[Result any] func(leader *meta.Leader, request *admin.Request, done func(Result, error))
@@ -83,6 +86,27 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	handleAdmin(mux, s, admin.PathDecommission, func(leader *meta.Leader, request *admin.Request, done func(struct{}, error)) {
 		leader.Decommission(request.Nodes, func(err error) { done(struct{}{}, err) })
 	})
+	handleAdmin(mux, s, admin.PathRecommission, func(leader *meta.Leader, request *admin.Request, done func(struct{}, error)) {
+		leader.Recommission(request.Nodes, func(err error) { done(struct{}{}, err) })
+	})
+	handleAdmin(mux, s, admin.PathBootstrap, func(leader *meta.Leader, request *admin.Request, done func(admin.Bootstrap, error)) {
+		if request.Cluster == nil {
+			done(admin.Bootstrap{}, errMalformed)
+		} else if err := request.Cluster.Validate(); err != nil {
+			done(admin.Bootstrap{}, err)
+		} else {
+			leader.Bootstrap(request.Cluster, done)
+		}
+	})
+	handleAdmin(mux, s, admin.PathSettings, func(leader *meta.Leader, _ *admin.Request, done func(admin.Settings, error)) {
+		done(leader.GetSettings(), nil)
+	})
+	handleAdmin(mux, s, admin.PathSetSettings, func(leader *meta.Leader, request *admin.Request, done func(admin.Settings, error)) {
+		leader.SetSettings(request.Assignments, done)
+	})
+	handleAdmin(mux, s, admin.PathFinalizeUpgrade, func(leader *meta.Leader, _ *admin.Request, done func(admin.Upgrade, error)) {
+		leader.FinalizeUpgrade(done)
+	})
 	handleAdmin(mux, s, admin.PathSetRebuild, func(leader *meta.Leader, request *admin.Request, done func(admin.RebuildStatus, error)) {
 		leader.SetRebuild(request.Rebuild, done)
 	})
@@ -98,12 +122,18 @@ func (s *metaServer) newAdminHandler() http.Handler {
 }
 
 // checkLeader returns why leader, which is nil on a follower, cannot serve path now.
-func checkLeader(leader *meta.Leader, path string, partition *proto.PartitionID) error {
+func checkLeader(leader *meta.Leader, path string, request *admin.Request) error {
 	isReport := path == admin.PathStatus || path == admin.PathPartitions || path == admin.PathDiagnose
 	if leader == nil || isReport && !leader.IsViewCurrent() {
 		return meta.ErrNotLeader
 	}
-	err := leader.CheckReady(partition)
+	if path == admin.PathBootstrap {
+		return nil
+	}
+	err := leader.CheckReady(request.Partition)
+	if err == nil && request.PartitionCount != 0 {
+		return leader.CheckPartitionCount(request.PartitionCount)
+	}
 	worksAfterRollback := path == admin.PathStatus || path == admin.PathRebuildMeta
 	if worksAfterRollback && errors.Is(err, meta.ErrRolledBack) {
 		return nil
@@ -122,7 +152,7 @@ func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, ope
 		finished := make(chan error, 1)
 		s.loop.run(func() {
 			leader := s.service.GetLeader()
-			if err := checkLeader(leader, path, request.Partition); err != nil {
+			if err := checkLeader(leader, path, &request); err != nil {
 				finished <- err
 				return
 			}

@@ -63,7 +63,9 @@ func (c *testCluster) startProcess(name string, wrapFS func(vfs.FS) vfs.FS) {
 	if c.Credentials != "" {
 		process.Credential = credentialstest.Load(c.t, c.Cluster, name)
 	}
-	sharedMemoryDirectory := c.t.TempDir()
+	sharedMemoryDirectory, err := os.MkdirTemp("/dev/shm", "salvor-test-")
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = os.RemoveAll(sharedMemoryDirectory) })
 	var running sync.WaitGroup
 	c.t.Cleanup(running.Wait)
 	running.Go(func() {
@@ -92,6 +94,8 @@ func startTestCluster(t *testing.T, usesTLS bool) *testCluster {
 func (c *testCluster) waitUntilHealthy() {
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	defer cancel()
+	_, err := c.openAdminClient("operator").Bootstrap(ctx)
+	require.NoError(c.t, err)
 	require.NoError(c.t, c.openAdminClient("operator").WaitUntilHealthy(ctx))
 }
 

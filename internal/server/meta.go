@@ -34,7 +34,7 @@ type MetaOptions struct {
 
 // metaServer implements meta.Driver and consensus.StateMachine. Its loop guards every field after it.
 type metaServer struct {
-	systemClock
+	processClock
 	exitSignal
 	cluster *config.Cluster
 	name    string
@@ -45,9 +45,9 @@ type metaServer struct {
 	service *meta.Service
 	// term is nonzero while this member leads.
 	term uint64
-	// nodeConns holds every node's connection, and nodes those that have identified their node.
-	nodeConns map[*transport.Conn]struct{}
-	nodes     map[proto.NodeID]*transport.Conn
+	// nodeConns is indexed by meta.Connection.ID.
+	nodeConns      map[uint64]*transport.Conn
+	lastConnection uint64
 	// subscribers maps each routing connection to its RoutingRequest.LeaderOnly.
 	subscribers map[*transport.Conn]bool
 }
@@ -57,11 +57,15 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	cluster, endpoint := options.Cluster, options.newEndpoint()
 	debug.SetGCPercent(metaGCPercent)
 	s := &metaServer{
-		systemClock: systemClock{time.Now()}, cluster: cluster, name: options.Name, logger: options.Logger, exitSignal: make(exitSignal, 1),
-		nodeConns: make(map[*transport.Conn]struct{}), nodes: make(map[proto.NodeID]*transport.Conn),
+		processClock: newProcessClock(), cluster: cluster, name: options.Name, logger: options.Logger, exitSignal: make(exitSignal, 1),
+		nodeConns:   make(map[uint64]*transport.Conn),
 		subscribers: make(map[*transport.Conn]bool),
 	}
 	s.service = meta.NewService(s, cluster, options.Logger)
+	s.service.SetMemberSoftware(options.Name, proto.GetSoftware())
+	endpoint.OnDial = func(name string, software proto.Software) {
+		go s.loop.run(func() { s.service.SetMemberSoftware(name, software) })
+	}
 	s.loop.flush = s.service.Flush
 	monitor := options.startMonitor(s, &s.loop, s.exitOnError)
 	defer monitor.stop()
@@ -89,7 +93,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	defer stopRunning()
 	go s.loop.runTicks(running, meta.TickInterval, s.service.Tick)
 	go s.loop.runTicks(running, routingKeepaliveInterval, func() {
-		s.PublishRoutes(&proto.RoutingReply{PartitionCount: cluster.Partitions})
+		s.PublishRoutes(&proto.RoutingReply{PartitionCount: len(s.service.GetState().Partitions)})
 	})
 	stopAdmin := options.serveHTTP(options.AdminListener, s.newAdminHandler(), s.exitOnError)
 	go func() {
@@ -165,7 +169,7 @@ func (s *metaServer) BecomeFollower() {
 
 func (s *metaServer) announceTerm(term uint64) {
 	s.term = term
-	for conn := range s.nodeConns {
+	for _, conn := range s.nodeConns {
 		conn.Send(&proto.Redirect{Term: term})
 	}
 }
@@ -187,8 +191,8 @@ func (s *metaServer) ConfirmLeadership(term uint64, done func(bool)) {
 	}()
 }
 
-func (s *metaServer) SendNode(node proto.NodeID, message proto.Message) {
-	if conn := s.nodes[node]; conn != nil {
+func (s *metaServer) SendNode(connection uint64, message proto.Message) {
+	if conn := s.nodeConns[connection]; conn != nil {
 		conn.SendImmutable(message)
 	}
 }
@@ -200,43 +204,21 @@ func (s *metaServer) PublishRoutes(reply *proto.RoutingReply) {
 }
 
 func (s *metaServer) serveNode(conn *transport.Conn, peerName string) {
+	connection := meta.Connection{Name: peerName}
 	s.loop.run(func() {
-		s.nodeConns[conn] = struct{}{}
+		s.lastConnection++
+		connection.ID, s.nodeConns[s.lastConnection] = s.lastConnection, conn
 		conn.Send(&proto.Redirect{Term: s.term})
 	})
-	var node proto.NodeID
-	var identified bool
 	receiveMessages(conn.Receive, &s.loop, func(message proto.Message) {
-		if refusal := s.checkNodeClaim(peerName, message); refusal != nil {
-			conn.Send(refusal)
-			conn.CloseAfterFlush(closeTimeout)
-			return
-		}
-		if !identified {
-			switch first := message.(type) {
-			case *proto.Register:
-				node, identified = first.Address.Node, true
-			case *proto.Heartbeat:
-				node, identified = first.Node, true
-			default:
-				return
-			}
-			if replaced := s.nodes[node]; replaced != nil {
-				replaced.Close()
-			}
-			s.nodes[node] = conn
-		}
-		if leader := s.service.GetLeader(); leader != nil && s.nodes[node] == conn {
-			leader.HandleNodeMessage(node, message)
+		if leader := s.service.GetLeader(); leader != nil {
+			leader.HandleNodeMessage(connection, message)
 		}
 	})
 	s.loop.run(func() {
-		delete(s.nodeConns, conn)
-		if identified && s.nodes[node] == conn {
-			delete(s.nodes, node)
-			if leader := s.service.GetLeader(); leader != nil {
-				leader.HandleDisconnect(node)
-			}
+		delete(s.nodeConns, connection.ID)
+		if leader := s.service.GetLeader(); leader != nil {
+			leader.HandleDisconnect(connection)
 		}
 	})
 }

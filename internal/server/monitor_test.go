@@ -54,6 +54,7 @@ func TestEndpointsTellReplayingFromWaitingFromReady(t *testing.T) {
 	for _, name := range []string{"m0", "n1", "n2"} {
 		c.startProcess(name, nil)
 	}
+	c.waitUntilHealthy()
 	c.waitForState(address, metrics.StateReady)
 	c.waitForState(c.Metas[0].Address, metrics.StateReady)
 }

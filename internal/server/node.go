@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/node"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/resp"
@@ -46,7 +47,7 @@ type peer struct {
 
 // nodeServer implements node.Driver. Its loop guards node, peers and clients.
 type nodeServer struct {
-	systemClock
+	processClock
 	exitSignal
 	loop     eventLoop
 	node     *node.Node
@@ -54,10 +55,11 @@ type nodeServer struct {
 	metas    *metaLinks
 	counters nodeCounters
 
-	peers       map[proto.NodeID]*peer
-	peersByName map[string]proto.NodeID
-	clients     map[uint64]*transport.Conn
-	lastClient  uint64
+	peers map[proto.NodeID]*peer
+	// definition is nil until the run is registered.
+	definition *proto.Definition
+	clients    map[uint64]*transport.Conn
+	lastClient uint64
 
 	syncRequests chan struct{}
 	work         sync.WaitGroup
@@ -75,17 +77,13 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	if err != nil {
 		return fmt.Errorf("open the shared memory mark: %w", err)
 	}
+	defer mark.Close()
 	go reserveDescriptors()
-	// Collections are rare while memory is plentiful, and keep the heap near what the settings allow.
 	debug.SetGCPercent(nodeGCPercent)
-	debug.SetMemoryLimit(int64(4*cluster.Settings.MemoryTableSize+cluster.Settings.CacheSize) + baseMemorySize)
 	s := &nodeServer{
-		systemClock: systemClock{time.Now()}, endpoint: options.newEndpoint(),
-		peers: make(map[proto.NodeID]*peer), peersByName: make(map[string]proto.NodeID), clients: make(map[uint64]*transport.Conn),
+		processClock: newProcessClock(), endpoint: options.newEndpoint(),
+		peers: make(map[proto.NodeID]*peer), clients: make(map[uint64]*transport.Conn),
 		syncRequests: make(chan struct{}, 1), exitSignal: make(exitSignal, 1),
-	}
-	for index, other := range cluster.Nodes {
-		s.peersByName[other.Name] = proto.NodeID(index)
 	}
 	running, stopRunning := context.WithCancel(context.Background())
 	defer stopRunning()
@@ -96,11 +94,23 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	// The connections to the metadata service open while the log is replayed. Their events wait for the loop.
 	s.loop.mutex.Lock()
 	s.metas.start(running)
-	self := cluster.Nodes[id]
+	syncLimiter := rate.NewLimiter(rate.Limit(cluster.Settings.SyncRate), syncBurst)
+	logDifferences := sync.OnceFunc(func() {
+		for _, difference := range cluster.DescribeDifferences(config.ListSettings(s.definition.Recovery, s.definition.Settings)) {
+			options.Logger.Warn("the stored setting applies", "difference", difference)
+		}
+	})
 	s.node, err = node.Start(s, node.Options{
 		ClusterID: cluster.ID, PartitionCount: cluster.Partitions, Settings: cluster.Settings, FS: options.FS, Mark: mark,
-		Address: proto.NodeAddress{Node: id, Name: self.Name, Rack: self.Rack, Address: self.Address, ClientAddress: self.ClientAddress},
-		NewRun:  proto.RunID(newRandomID()), TrustFsync: options.TrustFsync, Logger: options.Logger,
+		Address: cluster.Nodes[id].GetAddress(id), NewRun: proto.RunID(newRandomID()), TrustFsync: options.TrustFsync, Logger: options.Logger,
+		OnDefinition: func(definition *proto.Definition) {
+			settings := &definition.Settings
+			s.definition = definition
+			logDifferences()
+			syncLimiter.SetLimit(rate.Limit(settings.SyncRate))
+			// Collections are rare while memory is plentiful, and keep the heap near what the settings allow.
+			debug.SetMemoryLimit(int64(4*settings.MemoryTableSize+settings.CacheSize) + baseMemorySize)
+		},
 	})
 	s.loop.flush, s.loop.stopped = s.node.Flush, err != nil
 	s.loop.mutex.Unlock()
@@ -110,7 +120,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 
 	monitor.replayed.Store(true)
 	respServer := resp.NewServer(cluster, s.endpoint, options.Name)
-	s.work.Go(func() { s.runSyncs(running, rate.NewLimiter(rate.Limit(cluster.Settings.SyncRate), syncBurst)) })
+	s.work.Go(func() { s.runSyncs(running, syncLimiter) })
 	go s.loop.runTicks(running, node.TickInterval, func() {
 		s.metas.tick()
 		s.node.Tick()
@@ -214,7 +224,7 @@ func (s *nodeServer) SetPeer(address proto.NodeAddress) {
 		}
 		known.close()
 	}
-	s.peers[address.Node], s.peersByName[address.Name] = &peer{address: address}, address.Node
+	s.peers[address.Node] = &peer{address: address}
 }
 
 func (s *nodeServer) SendLive(to proto.NodeID, message proto.Message) {
@@ -268,14 +278,18 @@ func (s *nodeServer) serveConn(raw net.Conn, peerName string, channel transport.
 	case transport.ChannelLive, transport.ChannelBulk:
 		var from proto.NodeID
 		var known bool
-		s.loop.run(func() { from, known = s.peersByName[peerName] })
 		receive := conn.Receive
 		if channel == transport.ChannelBulk {
 			receive = conn.ReceiveBulk
 		}
-		if known {
-			receiveMessages(receive, &s.loop, func(message proto.Message) { s.node.HandlePeerMessage(from, message) })
-		}
+		receiveMessages(receive, &s.loop, func(message proto.Message) {
+			if !known { // The definition that names the peer may arrive after its connection.
+				from, known = s.definition.FindNode(peerName)
+			}
+			if known {
+				s.node.HandlePeerMessage(from, message)
+			}
+		})
 	}
 }
 

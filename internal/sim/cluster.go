@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/fault"
 	"github.com/pinecrest-freight/salvor/internal/proto"
@@ -79,6 +80,9 @@ func NewCluster(options Options) *Cluster {
 	}
 	c.meta.archive = c.newArchive()
 	c.ElectLeader()
+	c.meta.leader.handle(func() { c.GetLeader().Bootstrap(c.Config, func(admin.Bootstrap, error) {}) })
+	c.meta.leader.flush()
+	c.commitProposals(c.CountProposals())
 	for _, node := range c.Nodes {
 		node.Start()
 	}

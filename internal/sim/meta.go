@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/meta"
@@ -37,7 +38,8 @@ type metaLeader struct {
 	proposals [][]byte
 	// appliedCount is the number of log entries that service has applied.
 	appliedCount int
-	conns        map[proto.NodeID]*nodeRun
+	// conns lists the runs that have connected, in the order of their connection IDs.
+	conns []*nodeRun
 }
 
 // followerDriver is the meta.Driver of a follower, which only publishes routes.
@@ -101,7 +103,7 @@ func (c *Cluster) ElectLeader() {
 	c.DeposeLeader(0)
 	c.meta.term++
 	leader := &metaLeader{
-		process: c.newProcess(Meta), term: c.meta.term, appliedCount: len(c.meta.log), conns: make(map[proto.NodeID]*nodeRun),
+		process: c.newProcess(Meta), term: c.meta.term, appliedCount: len(c.meta.log),
 	}
 	c.tracef("elect the leader of term %d", leader.term)
 	leader.service = meta.NewService(leader, c.Config, c.logger)
@@ -181,14 +183,20 @@ func (l *metaLeader) ConfirmLeadership(_ uint64, done func(bool)) {
 	}
 }
 
-func (l *metaLeader) SendNode(node proto.NodeID, message proto.Message) {
-	if run := l.conns[node]; run != nil {
-		l.cluster.send(l.getLink(run.process, false, func() { run.runAfter(0, run.reconnect) }), message, func(received proto.Message) {
-			if run.leader == l {
-				run.node.HandleMetaMessage(received)
-			}
-		})
+func (l *metaLeader) SendNode(connection uint64, message proto.Message) {
+	if connection == 0 {
+		return
 	}
+	run := l.conns[connection-1]
+	if c := l.cluster; run.ended && run.machine.run != nil && !c.isBlocked(Meta, run.address) && !c.isBlocked(run.address, Meta) {
+		l.runAfter(c.drawLatency(2*networkLatency), func() { l.handleDisconnect(run) }) // The machine resets the connection.
+		return
+	}
+	l.cluster.send(l.getLink(run.process, false, func() { run.runAfter(0, run.reconnect) }), message, func(received proto.Message) {
+		if run.leader == l {
+			run.node.HandleMetaMessage(received)
+		}
+	})
 }
 
 func (l *metaLeader) PublishRoutes(reply *proto.RoutingReply) {
@@ -199,16 +207,17 @@ func (l *metaLeader) PublishRoutes(reply *proto.RoutingReply) {
 	}
 }
 
-func (l *metaLeader) handleNodeMessage(run *nodeRun, message proto.Message) {
-	// A run's messages may arrive after those of its successor, whose connection then stays the current one.
-	if current := l.conns[run.machine.ID]; current == nil || current.startedAt <= run.startedAt {
-		l.conns[run.machine.ID] = run
-		l.service.GetLeader().HandleNodeMessage(run.machine.ID, message)
+func (l *metaLeader) getConnection(run *nodeRun) meta.Connection {
+	if !slices.Contains(l.conns, run) {
+		l.conns = append(l.conns, run)
 	}
+	return meta.Connection{ID: uint64(slices.Index(l.conns, run) + 1), Name: l.cluster.Config.Nodes[run.machine.ID].Name}
+}
+
+func (l *metaLeader) handleNodeMessage(run *nodeRun, message proto.Message) {
+	l.service.GetLeader().HandleNodeMessage(l.getConnection(run), message)
 }
 
 func (l *metaLeader) handleDisconnect(run *nodeRun) {
-	if l.conns[run.machine.ID] == run {
-		l.service.GetLeader().HandleDisconnect(run.machine.ID)
-	}
+	l.service.GetLeader().HandleDisconnect(l.getConnection(run))
 }

@@ -68,6 +68,12 @@ func (c *Cluster) SetRebuild(change admin.RebuildChange) (admin.RebuildStatus, e
 	return RunCommand(c, func(leader *meta.Leader, done func(admin.RebuildStatus, error)) { leader.SetRebuild(change, done) })
 }
 
+// SetSettings is `salvor settings set`.
+func (c *Cluster) SetSettings(assignments ...string) error {
+	_, err := RunCommand(c, func(leader *meta.Leader, done func(admin.Settings, error)) { leader.SetSettings(assignments, done) })
+	return err
+}
+
 // RebuildMeta is `salvor meta rebuild`.
 func (c *Cluster) RebuildMeta(goneNodes ...string) (admin.MetaRebuild, error) {
 	c.meta.rebuilding = true

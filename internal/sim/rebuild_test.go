@@ -15,7 +15,7 @@ func TestRebuildKeepsEveryAcknowledgedWrite(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		s := newSchedule(seed, getTrace())
 		s.faults = []func(*schedule, *Node){(*schedule).killNode, (*schedule).cutPower, (*schedule).isolateNode, (*schedule).stopNode}
-		s.Config.Recovery = "auto"
+		require.NoError(t, s.SetSettings("recovery=auto"))
 		require.True(t, s.RunUntil(time.Minute, s.IsHealthy))
 		length := s.GetLogLength() * int(seed%2)
 		s.Nodes[0].Kill()

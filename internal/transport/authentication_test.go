@@ -104,7 +104,8 @@ func TestPeersWithoutTheClustersCredentialAreRefused(t *testing.T) {
 		conn, err := net.Dial("tcp", address)
 		require.NoError(t, err)
 		defer conn.Close()
-		require.NoError(t, startHandshake(conn, greeting))
+		_, err = exchangeHellos(conn, greeting)
+		require.NoError(t, err)
 		_, err = readHello(tls.Client(conn, &tls.Config{InsecureSkipVerify: true, Certificates: certificates}))
 		require.ErrorContains(t, err, "remote error")
 	}

@@ -9,6 +9,14 @@
 //	| 4      | 1       | 1       | 1 each    |            |        |          | 4        |
 //	+--------+---------+---------+-----------+------------+--------+----------+----------+
 //
+// version is the lowest cluster version that the sender supports. From version 2 on, a second part follows. The two
+// sides' ranges must overlap.
+//
+//	+-----------------+--------+-------+----------+
+//	| highest version | length | build | checksum |
+//	| 1               | 1      |       | 4        |
+//	+-----------------+--------+-------+----------+
+//
 // The high bit of channel announces TLS. The sides then run a mutual TLS 1.3 handshake, and check each other's
 // certificate against the names and the channel. The listener accepts by repeating the dialer's hello inside
 // TLS, which authenticates it. Everything after that is inside TLS too.

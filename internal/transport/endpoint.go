@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pinecrest-freight/salvor/internal/credentials"
+	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
 const (
@@ -34,6 +35,8 @@ type Endpoint struct {
 	// WrapConn, if not nil, puts the fault layer under a connection. The result may stall writes, and its
 	// Close must end a stalled write. peer is empty for an external client.
 	WrapConn func(conn net.Conn, peer string) net.Conn
+	// OnDial, if not nil, receives the program of each peer that Dial has connected to.
+	OnDial func(peer string, software proto.Software)
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -49,7 +52,8 @@ func (e *Endpoint) Dial(ctx context.Context, peerName, address string, channel C
 	}
 	plain, local := e.wrapConn(conn, peerName), e.newHello(peerName, channel)
 	stop := context.AfterFunc(ctx, func() { _ = plain.Close() })
-	conn, err = plain, startHandshake(plain, local)
+	conn = plain
+	remote, err := exchangeHellos(plain, local)
 	if err == nil && local.usesTLS {
 		conn, err = e.authenticateListener(plain, local)
 	}
@@ -63,18 +67,20 @@ func (e *Endpoint) Dial(ctx context.Context, peerName, address string, channel C
 		}
 		return nil, fmt.Errorf("handshake with %s at %s: %w", peerName, address, err)
 	}
+	if e.OnDial != nil {
+		e.OnDial(peerName, remote.software)
+	}
 	return conn, nil
 }
 
-func startHandshake(conn net.Conn, local hello) error {
-	if err := writeHello(conn, local); err != nil {
-		return err
+func exchangeHellos(conn net.Conn, local hello) (remote hello, err error) {
+	if err = writeHello(conn, local); err == nil {
+		remote, err = readHello(conn)
 	}
-	remote, err := readHello(conn)
 	if err != nil {
-		return err
+		return remote, err
 	}
-	return compareHellos(local, remote)
+	return remote, compareHellos(local, remote)
 }
 
 // Serve calls handle, in a goroutine of its own, for each connection that completes the handshake. handle
@@ -138,7 +144,7 @@ func (e *Endpoint) answerHandshake(accepted net.Conn) (net.Conn, hello, error) {
 
 func (e *Endpoint) newHello(peerName string, channel Channel) hello {
 	return hello{
-		version: protocolVersion, channel: channel, clusterID: e.ClusterID,
+		software: proto.GetSoftware(), channel: channel, clusterID: e.ClusterID,
 		sender: e.Name, receiver: peerName, usesTLS: e.Credential != nil,
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 )
@@ -90,14 +91,14 @@ func TestBothSidesReportMismatch(t *testing.T) {
 	warningLimiter.SetLimit(rate.Inf)
 	server := startServer(t, "127.0.0.1:0")
 	for expected, greeting := range map[string]hello{
-		"protocol version 9": {9, ChannelLive, "cluster", "n0", "n1", false},
-		"cluster ID":         {protocolVersion, ChannelLive, "other", "n0", "n1", false},
-		"dialer expects":     {protocolVersion, ChannelLive, "cluster", "n0", "n2", false},
-		"unknown channel 99": {protocolVersion, 99, "cluster", "n0", "n1", false},
+		"protocol versions 9 to 10": {proto.Software{Min: 9, Max: 10}, ChannelLive, "cluster", "n0", "n1", false},
+		"cluster ID":                {proto.GetSoftware(), ChannelLive, "other", "n0", "n1", false},
+		"dialer expects":            {proto.GetSoftware(), ChannelLive, "cluster", "n0", "n2", false},
+		"unknown channel 99":        {proto.GetSoftware(), 99, "cluster", "n0", "n1", false},
 	} {
 		conn, err := net.Dial("tcp", server.address)
 		require.NoError(t, err)
-		err = startHandshake(conn, greeting)
+		_, err = exchangeHellos(conn, greeting)
 		require.ErrorIs(t, err, ErrMismatch)
 		require.ErrorContains(t, err, expected)
 		require.Contains(t, receiveElement(t, server.logs), expected)

@@ -68,7 +68,7 @@ func TestFramesSurviveAnySegmentation(t *testing.T) {
 func TestEveryFlippedBitIsDetected(t *testing.T) {
 	frame := encodeFrame(t, newMessage(1, 20))
 	var greeting bytes.Buffer
-	require.NoError(t, writeHello(&greeting, hello{protocolVersion, ChannelLive, "cluster", "n0", "n1", true}))
+	require.NoError(t, writeHello(&greeting, hello{proto.GetSoftware(), ChannelLive, "cluster", "n0", "n1", true}))
 	flipBit := func(data []byte, bit int) io.Reader {
 		data = bytes.Clone(data)
 		data[bit/8] ^= 1 << (bit % 8)
@@ -112,7 +112,7 @@ func FuzzReadFrame(f *testing.F) {
 
 func FuzzReadHello(f *testing.F) {
 	var seed bytes.Buffer
-	require.NoError(f, writeHello(&seed, hello{protocolVersion, ChannelLive, "cluster", "n0", "n1", true}))
+	require.NoError(f, writeHello(&seed, hello{proto.GetSoftware(), ChannelLive, "cluster", "n0", "n1", true}))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		reader := bytes.NewReader(stream)

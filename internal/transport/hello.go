@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
 // Channel is the purpose of a connection.
@@ -37,14 +39,15 @@ const FirstByte = 'S'
 const (
 	helloMagic      = string(FirstByte) + "LVR"
 	helloHeaderSize = 9
-	protocolVersion = 1
+	// firstRangeVersion is the lowest version whose hello has a second part.
+	firstRangeVersion = 2
 	// tlsFlag is the high bit of the channel byte.
 	tlsFlag = 0x80
 )
 
-// hello is the handshake message of both sides. Its layout is the same in every protocol version.
+// hello is the handshake message of both sides. Its layout is the same in every version.
 type hello struct {
-	version   uint8
+	software  proto.Software
 	channel   Channel
 	clusterID string
 	sender    string
@@ -53,7 +56,7 @@ type hello struct {
 }
 
 func writeHello(writer io.Writer, message hello) error {
-	data := append([]byte(helloMagic), message.version, byte(message.channel))
+	data := append([]byte(helloMagic), byte(message.software.Min), byte(message.channel))
 	if message.usesTLS {
 		data[len(data)-1] |= tlsFlag
 	}
@@ -64,8 +67,46 @@ func writeHello(writer io.Writer, message hello) error {
 		data = append(data, byte(len(field)))
 	}
 	data = append(data, message.clusterID+message.sender+message.receiver...)
-	_, err := writer.Write(binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli)))
+	data = appendChecksum(data)
+	if software := message.software; software.Min >= firstRangeVersion {
+		build := software.Build[:min(len(software.Build), math.MaxUint8)]
+		data = append(data, appendChecksum(append([]byte{byte(software.Max), byte(len(build))}, build...))...)
+	}
+	_, err := writer.Write(data)
 	return err
+}
+
+func appendChecksum(data []byte) []byte {
+	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
+}
+
+// readPart returns header and the length bytes that follow it, if the checksum after those matches.
+func readPart(reader io.Reader, header []byte, length int) ([]byte, error) {
+	data := append(header, make([]byte, length+crc32.Size)...)
+	if _, err := io.ReadFull(reader, data[len(header):]); err != nil {
+		return nil, err
+	}
+	content := data[:len(header)+length]
+	if binary.LittleEndian.Uint32(data[len(content):]) != crc32.Checksum(content, castagnoli) {
+		return nil, errors.New("hello has an invalid checksum")
+	}
+	return content, nil
+}
+
+// readSoftware reads the second part of a hello whose lowest version is minVersion, if it has one.
+func readSoftware(reader io.Reader, minVersion proto.ClusterVersion) (proto.Software, error) {
+	if minVersion < firstRangeVersion {
+		return proto.Software{Min: minVersion, Max: minVersion}, nil
+	}
+	header := make([]byte, 2)
+	if _, err := io.ReadFull(reader, header); err != nil {
+		return proto.Software{}, err
+	}
+	data, err := readPart(reader, header, int(header[1]))
+	if err != nil {
+		return proto.Software{}, err
+	}
+	return proto.Software{Build: string(data[len(header):]), Min: minVersion, Max: proto.ClusterVersion(header[0])}, nil
 }
 
 // readHello consumes no byte beyond the hello.
@@ -79,30 +120,27 @@ func readHello(reader io.Reader) (hello, error) {
 	}
 	senderOffset := helloHeaderSize + int(data[6])
 	receiverOffset := senderOffset + int(data[7])
-	checksumOffset := receiverOffset + int(data[8])
-	data = append(data, make([]byte, checksumOffset+crc32.Size-helloHeaderSize)...)
-	if _, err := io.ReadFull(reader, data[helloHeaderSize:]); err != nil {
+	data, err := readPart(reader, data, receiverOffset+int(data[8])-helloHeaderSize)
+	if err != nil {
 		return hello{}, err
 	}
-	if binary.LittleEndian.Uint32(data[checksumOffset:]) != crc32.Checksum(data[:checksumOffset], castagnoli) {
-		return hello{}, errors.New("hello has an invalid checksum")
-	}
+	software, err := readSoftware(reader, proto.ClusterVersion(data[4]))
 	return hello{
-		version:   data[4],
+		software:  software,
 		channel:   Channel(data[5] &^ tlsFlag),
 		usesTLS:   data[5]&tlsFlag != 0,
 		clusterID: string(data[helloHeaderSize:senderOffset]),
 		sender:    string(data[senderOffset:receiverOffset]),
-		receiver:  string(data[receiverOffset:checksumOffset]),
-	}, nil
+		receiver:  string(data[receiverOffset:]),
+	}, err
 }
 
 // compareHellos returns the same verdict on both sides of a connection.
 func compareHellos(dialer, listener hello) error {
 	switch {
-	case dialer.version != listener.version:
-		return fmt.Errorf("%w: dialer has protocol version %d, listener has %d",
-			ErrMismatch, dialer.version, listener.version)
+	case dialer.software.Min > listener.software.Max || listener.software.Min > dialer.software.Max:
+		return fmt.Errorf("%w: dialer supports protocol versions %d to %d, listener supports %d to %d",
+			ErrMismatch, dialer.software.Min, dialer.software.Max, listener.software.Min, listener.software.Max)
 	case dialer.clusterID != listener.clusterID:
 		return fmt.Errorf("%w: dialer has cluster ID %q, listener has %q",
 			ErrMismatch, dialer.clusterID, listener.clusterID)

@@ -25,5 +25,5 @@ func Run(ctx context.Context, client *admin.Client, cluster *config.Cluster) (*R
 	if err != nil {
 		return nil, err
 	}
-	return &Result{status, diagnosis, Summarize(diagnosis, status.Nodes, cluster.Recovery == config.RecoveryManual)}, nil
+	return &Result{status, diagnosis, Summarize(diagnosis, status.Nodes, status.Recovery == config.RecoveryManual)}, nil
 }

@@ -21,7 +21,7 @@ const (
 
 // layers lists the packages from the bottom up. A package imports only from earlier layers. Test files are exempt.
 var layers = [][]string{
-	{"proto", "vfs", "sleep", "bufferpool"},
+	{"proto", "vfs", "sleep", "bufferpool", "clock"},
 	{"config", "recovery", "placement", "wal", "table", "quarantine", "consensus"},
 	{"transfer", "credentials", "rebuild"},
 	{"replica", "transport", "admin"},
@@ -39,7 +39,7 @@ var layers = [][]string{
 // protocolPackages run under the simulator, so they open no socket and no file of the operating system.
 var protocolPackages = []string{"proto", "recovery", "placement", "rebuild", "replica", "node", "meta"}
 
-var ioPackages = []string{"net", "net/http", "os", "transport", "consensus", "router", "sleep"}
+var ioPackages = []string{"net", "net/http", "os", "transport", "consensus", "router", "sleep", "clock"}
 
 func findLayer(name string) int {
 	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, name) })

@@ -1,0 +1,60 @@
+package meta
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// SetMemberSoftware records the program that the named metadata member was last seen to run.
+func (s *Service) SetMemberSoftware(name string, software proto.Software) {
+	s.memberSoftware[name] = software
+}
+
+func (s *Service) listMembers() []admin.MetaStatus {
+	members := make([]admin.MetaStatus, len(s.file.Metas))
+	for index, member := range s.file.Metas {
+		members[index] = admin.MetaStatus{Name: member.Name, Software: admin.Software(s.memberSoftware[member.Name])}
+	}
+	return members
+}
+
+// getCommonMemberVersion returns the highest version that every member with a known program supports.
+func (s *Service) getCommonMemberVersion() proto.ClusterVersion {
+	version := proto.MaxClusterVersion
+	for _, software := range s.memberSoftware {
+		version = min(version, software.Max)
+	}
+	return version
+}
+
+// FinalizeUpgrade raises the cluster version to the highest that any process supports. It refuses unless every member,
+// and every node that is not decommissioned, last ran a program that supports that version.
+func (l *Leader) FinalizeUpgrade(done func(admin.Upgrade, error)) {
+	processes := l.listMembers()
+	for node, name := range l.cluster.NodeNames {
+		if stored := l.state.GetNode(proto.NodeID(node)); stored.Address.Run != 0 && !stored.Decommissioned {
+			processes = append(processes, admin.MetaStatus{Name: name, Software: admin.Software(stored.Software)})
+		}
+	}
+	next := *l.definition.newest
+	result := admin.Upgrade{PreviousVersion: l.cluster.Version}
+	for _, process := range processes {
+		next.Version = max(next.Version, process.Max)
+	}
+	var outdated []string
+	for _, process := range processes {
+		if process.Max < next.Version && next.Version > result.PreviousVersion {
+			outdated = append(outdated, process.Name)
+		}
+	}
+	if len(outdated) > 0 {
+		done(result, fmt.Errorf("the cluster stays at version %d: start a program that supports version %d on %s",
+			result.PreviousVersion, next.Version, strings.Join(outdated, ", ")))
+		return
+	}
+	result.ClusterVersion = next.Version
+	l.waitUntilStored(l.proposeDefinition(&next), func(err error) { done(result, err) })
+}
