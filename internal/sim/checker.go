@@ -104,8 +104,11 @@ func (c *Cluster) checkRecords() {
 		if !record.Sealed && len(record.WriteSet) < 2 {
 			c.failf("I1: partition %d is open with the write set %v", index, record.WriteSet)
 		}
-		if count := len(partition.History); count > 0 && partition.History[count-1].Epoch == record.Epoch {
-			c.checkEvent(record, &partition.History[count-1])
+		if events := partition.GetEvents(); len(events) > 0 && events[len(events)-1].Epoch == record.Epoch {
+			c.checkEvent(record, &events[len(events)-1])
+		}
+		if slices.ContainsFunc(record.Seals, func(seal proto.Seal) bool { return seal.Pruned != proto.PrunedNone }) {
+			c.Coverage["record with pruned seals"]++
 		}
 	}
 }
