@@ -164,7 +164,7 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 				verified = append(verified, name)
 			}
 		case slices.Contains(record.WriteSet, survivor.Member):
-			others = append(others, name+" has lost log records that it cannot identify")
+			others = append(others, name+" has lost log records, so it is no witness")
 		case slices.Contains(members, name):
 			others = append(others, name+" came back with a wiped or restored disk")
 		default:
@@ -203,7 +203,7 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 	case decision.Rule == recovery.RuleAllCopies:
 		return fmt.Sprintf("the record was rebuilt from the replicas, every copy has answered, and the longest ends at decree %d", point)
 	case decision.Rule == recovery.RuleVerifiedTail:
-		return fmt.Sprintf("a witness with a verified tail (%s) holds every committed write, through decree %d", join(verified), point)
+		return fmt.Sprintf("a witness with a verified tail (%s) shows that no committed write is beyond decree %d", join(verified), point)
 	default:
 		return fmt.Sprintf("at most one of the witnesses %s can have lost writes, and their longest history ends at decree %d",
 			join(witnesses), point)

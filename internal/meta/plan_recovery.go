@@ -11,6 +11,9 @@ import (
 const (
 	// evidenceTimeout is how long a recovery waits for a live node whose evidence it could do without.
 	evidenceTimeout = 500 * time.Millisecond
+	// absentWitnessDelay is how long after its start a lone witness with a verified tail waits for the others, which
+	// have often been started with it.
+	absentWitnessDelay = 2 * time.Second
 	// fenceRetryInterval is the period at which an unanswered fence is repeated.
 	fenceRetryInterval = time.Second
 )
@@ -132,14 +135,36 @@ func (l *Leader) planRecovery(record *proto.Record, reason string) {
 		state.advancing = incomplete
 		return
 	}
-	// A further witness may have a longer history, and a live primary knows which writes it never committed.
-	primary := record.FindServer()
-	needsMore := decision.Rule != recovery.RuleVerifiedTail || l.holdsRole(primary) && !state.round.hasAnswered(primary.Run)
 	state.advancing = true
-	if !waiting || !needsMore {
+	if !l.awaitsWitness(record, &decision, waiting) {
 		event := &Event{Kind: EventSeal, Reason: state.round.reason + "; rule " + string(decision.Rule)}
 		l.proposeSeal(record, &decision, state.round.ballot, event)
 	}
+}
+
+// awaitsWitness reports whether a proven decision must wait for a member of the write set that has not answered.
+// waiting is as collectEvidence returned it.
+func (l *Leader) awaitsWitness(record *proto.Record, decision *recovery.Decision, waiting bool) bool {
+	if decision.Rule != recovery.RuleVerifiedTail {
+		return waiting // A further witness may have a longer history.
+	}
+	witnesses := slices.DeleteFunc(slices.Clone(decision.Survivors), func(survivor recovery.Survivor) bool { return !survivor.Witness })
+	startedAt := max(l.startedAt, l.getSession(witnesses[0].Member.Node).registeredAt)
+	return slices.ContainsFunc(record.WriteSet, func(member proto.Member) bool {
+		grant, isLive := record.FindCopy(member.Node), l.getSession(member.Node).live
+		switch {
+		case l.partitions[record.Partition].round.hasAnswered(l.getRun(member.Node)):
+			return false
+		case !decision.IsFromDisks:
+			// A live primary knows which writes it never committed, and a restarted member may contradict an image.
+			return waiting && isLive && (grant.Role == proto.RolePrimary || !l.holdsRole(grant))
+		case isLive:
+			return true
+		default:
+			return len(witnesses) == 1 && !l.state.GetNode(member.Node).Decommissioned &&
+				!l.hasPassed(record.Partition, startedAt+absentWitnessDelay)
+		}
+	})
 }
 
 // proposeSeal stores decision, and has every live copy assemble it.

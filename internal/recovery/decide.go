@@ -62,6 +62,9 @@ type Decision struct {
 	Point proto.Position
 	// Source is a survivor that holds the entry at Point.
 	Source proto.NodeID
+	// IsFromDisks is set when no witness has run without interruption since it joined the write set. Each verified tail
+	// may then be that of an image which includes the shared memory.
+	IsFromDisks bool
 	// Floor is the highest decree that is known to be committed.
 	Floor proto.Decree
 	// Survivors is sorted by node.
@@ -99,6 +102,9 @@ func Decide(record *proto.Record, savedCommitted proto.Decree, evidence []proto.
 	decision := Decision{Floor: max(savedCommitted, record.LastSeal().Position.Decree)}
 	for _, item := range evidence {
 		if item.Epoch == record.Epoch && item.Partition == record.Partition {
+			if item.Tail == proto.TailUnbounded && isGrantedTo(record, item.Member.Node, item.RestoredRun) {
+				item.Tail = proto.TailUnverified
+			}
 			survivor := clipEvidence(record, item)
 			decision.Survivors = append(decision.Survivors, survivor)
 			decision.Floor = max(decision.Floor, survivor.Committed.Decree)
@@ -106,6 +112,7 @@ func Decide(record *proto.Record, savedCommitted proto.Decree, evidence []proto.
 	}
 	slices.SortFunc(decision.Survivors, func(a, b Survivor) int { return cmp.Compare(a.Member.Node, b.Member.Node) })
 
+	decision.IsFromDisks = !slices.ContainsFunc(decision.Survivors, func(s Survivor) bool { return isUninterrupted(record, &s) })
 	end, problem := findBound(record, decision.Survivors)
 	if problem == ProblemNone && end.required.Decree < decision.Floor {
 		// More disks lied than the rule assumes, so only the longest witness can still be complete.
@@ -135,39 +142,60 @@ func Decide(record *proto.Record, savedCommitted proto.Decree, evidence []proto.
 	return decision
 }
 
+// isGrantedTo reports whether record grants node's role to run.
+func isGrantedTo(record *proto.Record, node proto.NodeID, run proto.RunID) bool {
+	grant := record.FindCopy(node)
+	return run != 0 && grant != nil && grant.Run == run
+}
+
+// isUninterrupted reports whether survivor is a witness whose process has run since it joined the write set.
+func isUninterrupted(record *proto.Record, survivor *Survivor) bool {
+	return survivor.Witness && survivor.Tail == proto.TailVerified &&
+		(survivor.PrimaryBallot == record.Ballot || isGrantedTo(record, survivor.Member.Node, survivor.Run))
+}
+
 // findBound applies the decision table.
 func findBound(record *proto.Record, survivors []Survivor) (bound, Problem) {
 	if record.Sealed {
 		position := record.LastSeal().Position
 		return bound{RuleSeal, position, position}, ProblemNone
 	}
-	var prepared, verified []proto.Position
+	// ends has each witness's last entry that may be acknowledged. The other two lists are subsets of it.
+	var ends, verified, uninterrupted []proto.Position
 	for _, survivor := range survivors {
 		if !survivor.Witness {
 			continue
 		}
-		prepared = append(prepared, survivor.GetPrepared())
-		switch {
-		case survivor.PrimaryBallot == record.Ballot:
-			verified = append(verified, survivor.Committed)
-		case survivor.Tail == proto.TailVerified:
-			verified = append(verified, survivor.GetPrepared())
+		end := survivor.GetPrepared()
+		if survivor.PrimaryBallot == record.Ballot {
+			end = survivor.Committed
+		}
+		ends = append(ends, end)
+		if survivor.Tail == proto.TailVerified {
+			verified = append(verified, end)
+		}
+		if isUninterrupted(record, &survivor) {
+			uninterrupted = append(uninterrupted, end)
 		}
 	}
 	compareDecrees := func(a, b proto.Position) int { return cmp.Compare(a.Decree, b.Decree) }
 	switch {
-	case record.Rebuilt && (len(survivors) < len(record.Copies) || len(prepared) < 2):
+	case record.Rebuilt && (len(survivors) < len(record.Copies) || len(ends) < 2):
 		return bound{rule: RuleNone}, ProblemMissingCopy
 	case record.Rebuilt:
 		longest := slices.MaxFunc(survivors, func(a, b Survivor) int { return compareDecrees(a.GetPrepared(), b.GetPrepared()) })
 		return bound{RuleAllCopies, longest.GetPrepared(), longest.GetPrepared()}, ProblemNone
-	case len(verified) > 0:
-		lowest := slices.MinFunc(verified, compareDecrees)
+	case len(uninterrupted) >= 2:
+		// Each of them holds this point, so a failover copies nothing and survives one more failure.
+		lowest := slices.MinFunc(uninterrupted, compareDecrees)
 		return bound{RuleVerifiedTail, lowest, lowest}, ProblemNone
-	case len(prepared) >= 2:
-		slices.SortFunc(prepared, compareDecrees)
-		return bound{RuleTwoWitnesses, prepared[1], prepared[len(prepared)-1]}, ProblemNone
-	case len(prepared) == 1:
+	case len(verified) > 0:
+		// An image that includes memory has a verified tail too, so a longer history is kept.
+		return bound{RuleVerifiedTail, slices.MinFunc(verified, compareDecrees), slices.MaxFunc(ends, compareDecrees)}, ProblemNone
+	case len(ends) >= 2:
+		slices.SortFunc(ends, compareDecrees)
+		return bound{RuleTwoWitnesses, ends[1], ends[len(ends)-1]}, ProblemNone
+	case len(ends) == 1:
 		return bound{rule: RuleNone}, ProblemLoneWitness
 	default:
 		return bound{rule: RuleNone}, ProblemNoWitness

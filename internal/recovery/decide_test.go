@@ -59,15 +59,29 @@ func TestProvenDecisions(t *testing.T) {
 		},
 		"empty seal needs no copy": {newSealedRecord(0), 0, nil, expect(RuleSeal, 0)},
 		"one verified tail":        {newRecord(), 0, []testLog{newLog(1, 10).withTail(verified)}, expect(RuleVerifiedTail, 10)},
-		"lowest verified tail": {
-			newRecord(), 0, []testLog{newLog(1, 12).withTail(verified), newLog(2, 10).withTail(verified)}, expect(RuleVerifiedTail, 10),
+		"lowest of two running members": {
+			newRecord(), 0, []testLog{newLog(0, 14).withTail(verified), newLog(1, 12).withGrantedRun(), newLog(2, 10).withGrantedRun()},
+			expect(RuleVerifiedTail, 10),
 		},
-		"verified tail precedes witnesses": {
-			newRecord(), 0, []testLog{newLog(0, 14), newLog(1, 10).withTail(verified), newLog(2, 6)}, expect(RuleVerifiedTail, 10),
+		"longer of two marks": {
+			newRecord(), 0, []testLog{newLog(1, 12).withTail(verified), newLog(2, 10).withTail(verified)}, expect(RuleVerifiedTail, 12),
+		},
+		"longer history precedes a mark": {
+			newRecord(), 0, []testLog{newLog(0, 14), newLog(1, 10).withTail(verified), newLog(2, 6)}, expect(RuleVerifiedTail, 14),
+		},
+		"longer history precedes one running member": {
+			newRecord(), 0, []testLog{newLog(0, 10).withCommitted(9).withPrimaryRun(openBallot), newLog(1, 12)}, expect(RuleVerifiedTail, 12),
+		},
+		"damage beyond the lowest mark": {
+			newRecord(), 0, []testLog{newLog(0, 14).withDamage(12).withTail(verified), newLog(1, 10).withTail(verified)},
+			expect(RuleVerifiedTail, 11),
 		},
 		"running primary's committed point": {
-			newRecord(), 0, []testLog{newLog(0, 12).withCommitted(9).withPrimaryRun(openBallot), newLog(1, 12).withTail(verified)},
+			newRecord(), 0, []testLog{newLog(0, 12).withCommitted(9).withPrimaryRun(openBallot), newLog(1, 12).withGrantedRun()},
 			expect(RuleVerifiedTail, 9),
+		},
+		"restored log of the granted run": {
+			newRecord(), 0, []testLog{newLog(0, 10), newLog(1, 12).withRestoredRun(grantedRun)}, expect(RuleTwoWitnesses, 12),
 		},
 		"earlier primary's prepared point": {
 			newRecord(), 0, []testLog{newLog(1, 12).withCommitted(9).withPrimaryRun(openBallot - 2)}, expect(RuleVerifiedTail, 12),
@@ -132,6 +146,10 @@ func TestUnprovenDecisions(t *testing.T) {
 		},
 		"unbounded tail only donates": {
 			newRecord(), 0, []testLog{newLog(0, 10), newLog(1, 12).withTail(unbounded)}, expectLimit(RuleNone, ProblemLoneWitness, 12, 2),
+		},
+		"restored log of another run": {
+			newRecord(), 0, []testLog{newLog(0, 10), newLog(1, 12).withRestoredRun(grantedRun + 1)},
+			expectLimit(RuleNone, ProblemLoneWitness, 12, 2),
 		},
 		"lone witness with damage": {
 			newRecord(), 0, []testLog{newLog(0, 10).withDamage(6)}, expectLimit(RuleNone, ProblemLoneWitness, 5, 1, 2),

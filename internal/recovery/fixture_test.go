@@ -14,6 +14,8 @@ const (
 	openBallot  proto.Ballot = 11
 	decreeLimit proto.Decree = 1024
 	sealTime    int64        = 9_000_000
+	// grantedRun is the run of each member of newRecord.
+	grantedRun proto.RunID = 3
 )
 
 // getPosition returns a position whose digest is unique to ballot and decree.
@@ -38,7 +40,8 @@ func newRecord() *proto.Record {
 		DecreeLimit: decreeLimit, Seals: []proto.Seal{{Fence: openBallot - 1}},
 		WriteSet: []proto.Member{{Node: 0, Generation: 1}, {Node: 1, Generation: 1}, {Node: 2, Generation: 1}},
 		Copies: []proto.Copy{
-			{Node: 0, Role: proto.RolePrimary}, {Node: 1, Role: proto.RoleBackup}, {Node: 2, Role: proto.RoleBackup}, {Node: 3},
+			{Node: 0, Role: proto.RolePrimary, Run: grantedRun}, {Node: 1, Role: proto.RoleBackup, Run: grantedRun},
+			{Node: 2, Role: proto.RoleBackup, Run: grantedRun}, {Node: 3},
 		},
 	}
 }
@@ -77,6 +80,7 @@ type testLog struct {
 	tail                  proto.Tail
 	primaryBallot         proto.Ballot
 	lostBlocks            []proto.LostBlock
+	run, restoredRun      proto.RunID
 }
 
 // newLog returns node's copy of generation 1, with an unverified tail and entries of openBallot through prepared.
@@ -119,6 +123,18 @@ func (l testLog) withPrimaryRun(ballot proto.Ballot) testLog {
 	return l
 }
 
+// withGrantedRun marks a member that has never stopped.
+func (l testLog) withGrantedRun() testLog {
+	l.run, l.tail = grantedRun, proto.TailVerified
+	return l
+}
+
+// withRestoredRun marks a log that was found short, and that now ends with all records of run.
+func (l testLog) withRestoredRun(run proto.RunID) testLog {
+	l.restoredRun, l.tail = run, proto.TailUnbounded
+	return l
+}
+
 func (l testLog) withDamage(decrees ...proto.Decree) testLog {
 	l.damaged = make(map[proto.Decree]bool)
 	for _, decree := range decrees {
@@ -144,6 +160,7 @@ func (l testLog) getEvidence() proto.Evidence {
 		Partition: testPartition, Epoch: testEpoch, Member: l.member,
 		Checkpoint: l.getPosition(l.checkpoint), CheckpointTime: getEntryTime(l.checkpoint),
 		Committed: l.getPosition(l.committed), Tail: l.tail, PrimaryBallot: l.primaryBallot, LostBlocks: l.lostBlocks,
+		Run: l.run, RestoredRun: l.restoredRun,
 	}
 	for _, entry := range l.entries[l.checkpoint:] {
 		last, damaged := len(evidence.Spans)-1, l.damaged[entry.Decree]

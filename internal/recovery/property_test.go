@@ -75,7 +75,7 @@ func drawModel(t *rapid.T) *model {
 	m := &model{record: newRecord()}
 	m.record.Copies = nil
 	for node := range proto.NodeID(modelNodeCount) {
-		m.logs, m.record.Copies = append(m.logs, newLog(node, 0)), append(m.record.Copies, proto.Copy{Node: node})
+		m.logs, m.record.Copies = append(m.logs, newLog(node, 0)), append(m.record.Copies, proto.Copy{Node: node, Run: grantedRun})
 	}
 	earlierLogs := m.openWriteSet(t)
 	for range rapid.IntRange(0, 3).Draw(t, "failover count") {
@@ -107,7 +107,9 @@ func drawOutage(t *rapid.T, log, earlierLog testLog, mayLie bool) testLog {
 		log.primaryBallot = 0
 	}
 	switch fault {
-	case "none", "process crash":
+	case "none":
+		log = log.withGrantedRun()
+	case "process crash":
 		log.tail = verified
 	case "replaced disk":
 		log.tail = verified
