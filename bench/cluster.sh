@@ -21,7 +21,7 @@ restart_without_fault_layer() {
 			"$salvor" meta --cluster "$SALVOR_CLUSTER" --name "$name" --data-dir "$data" &>>"$directory/$name/log" &
 		else
 			GOMAXPROCS=$((thread_count > 2 ? thread_count : 2)) "$salvor" node --cluster "$SALVOR_CLUSTER" --name "$name" \
-				--data-dir "$data" --shared-memory-dir "$directory/$name/mark" &>>"$directory/$name/log" &
+				--data-dir "$data" &>>"$directory/$name/log" &
 		fi
 		direct_pids+=($!)
 	done

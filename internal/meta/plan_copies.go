@@ -28,22 +28,6 @@ func (l *Leader) isAvailable(node proto.NodeID) bool {
 	return l.canStoreEntries(node) && !l.state.GetNode(node).Decommissioned && !l.isDraining(node)
 }
 
-// removeCopies forgets the copies that are deleted, or without a role on a dead, decommissioned node. It reports whether
-// there was one.
-func (l *Leader) removeCopies(next *proto.Record) bool {
-	count := len(next.Copies)
-	next.Copies = slices.DeleteFunc(next.Copies, func(holder proto.Copy) bool {
-		session := l.getSession(holder.Node)
-		isGone := holder.Role == proto.RoleRetired && l.partitions[next.Partition].findRequest(proto.ChangeDeleted, &holder) != nil ||
-			holder.Role == proto.RoleNone && l.state.GetNode(holder.Node).Decommissioned && !session.mayBeAlive()
-		if index, found := slices.BinarySearch(session.partitions, next.Partition); isGone && found {
-			session.partitions = slices.Delete(session.partitions, index, index+1)
-		}
-		return isGone
-	})
-	return len(next.Copies) < count
-}
-
 // addReplacements adds nodes for the copies that are not expected back, and reports whether it did. A copy
 // is expected back for ReplaceAfter, or for ReplaceLoneAfter while the partition cannot be written without it.
 func (l *Leader) addReplacements(next *proto.Record) (added bool) {

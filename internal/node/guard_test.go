@@ -100,7 +100,7 @@ func TestOlderAssignmentIsIgnored(t *testing.T) {
 func TestLeaseCountsFromTheSendTime(t *testing.T) {
 	n, driver := startRegisteredNode(t)
 	driver.now += n.options.Settings.Lease - 1
-	n.HandleMetaMessage(&proto.Assignment{Run: steppedRun, Renewal: 1})
+	n.HandleMetaMessage(&proto.Assignment{Run: steppedRun, Renewal: 1, Lease: n.options.Settings.Lease})
 	require.True(t, n.HasLease())
 	driver.now++
 	require.False(t, n.HasLease())

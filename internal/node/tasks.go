@@ -123,7 +123,7 @@ func (n *Node) dumpRecords() *proto.RecordDump {
 	identity := &n.identity.current
 	dump := &proto.RecordDump{
 		Address: n.options.Address, Generation: identity.Generation, HighestTerm: max(n.identity.newest.Term, n.lease.applied.Term),
-		Definition: identity.Definition,
+		Definition: identity.Definition, Software: proto.GetSoftware(),
 	}
 	dump.Address.Run = identity.LastRun
 	if identity.Registered {

@@ -60,6 +60,7 @@ type RecordDump struct {
 	Records     []*Record
 	// Definition is the one in the node's identity, or nil.
 	Definition *Definition
+	Software   Software
 }
 
 // TaskReply is the state of a Task.

@@ -47,6 +47,9 @@ func OpenMark(directory string, readOnly bool) (*SharedMark, error) {
 	}
 	mark := &SharedMark{layout: &markLayout{}, boot: xxh3.Hash(bootID)}
 	path := filepath.Join(directory, markFile)
+	if err := checkSharedMemory(directory); err != nil {
+		return nil, err
+	}
 	if readOnly {
 		data, err := os.ReadFile(path)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -65,6 +68,25 @@ func OpenMark(directory string, readOnly bool) (*SharedMark, error) {
 		return nil, errors.Join(err, mark.Close())
 	}
 	return mark, nil
+}
+
+// checkSharedMemory refuses a directory, existing or to be created, that a reboot does not empty. A mark on a disk is
+// copied and restored with the log, and then confirms nothing.
+func checkSharedMemory(directory string) error {
+	var status unix.Statfs_t
+	err := unix.Statfs(directory, &status)
+	for path := filepath.Clean(directory); errors.Is(err, fs.ErrNotExist) && path != filepath.Dir(path); {
+		path = filepath.Dir(path)
+		err = unix.Statfs(path, &status)
+	}
+	if err != nil {
+		return &fs.PathError{Op: "statfs", Path: directory, Err: err}
+	}
+	if kind := uint32(status.Type); kind != unix.TMPFS_MAGIC && kind != unix.RAMFS_MAGIC {
+		return fmt.Errorf("--shared-memory-dir %s is not on tmpfs (file system type %#x): choose a directory under /dev/shm or /run",
+			directory, kind)
+	}
+	return nil
 }
 
 // Close lets another process open the mark.
