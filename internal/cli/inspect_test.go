@@ -95,9 +95,12 @@ func TestInspectDecidesAndChangesNothing(t *testing.T) {
 
 func TestInspectVerifiesATailByTheSharedMemoryMark(t *testing.T) {
 	cluster, directories := exportDisks(t)
-	marks := t.TempDir()
+	marks, err := os.MkdirTemp("/dev/shm", "salvor-test-")
+	require.NoError(t, err)
+	defer os.RemoveAll(marks)
 	mark, err := server.OpenMark(marks, false)
 	require.NoError(t, err)
+	defer mark.Close()
 	inspection, err := cluster.Nodes[1].Inspect()
 	require.NoError(t, err)
 	for lsn, expected := range map[wal.LSN]string{

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -47,16 +48,19 @@ func OpenMark(directory string, readOnly bool) (*SharedMark, error) {
 	}
 	mark := &SharedMark{layout: &markLayout{}, boot: xxh3.Hash(bootID)}
 	path := filepath.Join(directory, markFile)
-	if err := checkSharedMemory(directory); err != nil {
-		return nil, err
-	}
 	if readOnly {
 		data, err := os.ReadFile(path)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, fs.ErrNotExist) {
+			return mark, nil
+		}
+		if err := cmp.Or(err, checkSharedMemory(directory)); err != nil {
 			return nil, err
 		}
 		copy(unsafe.Slice((*byte)(unsafe.Pointer(mark.layout)), markSize), data)
 		return mark, nil
+	}
+	if err := checkSharedMemory(directory); err != nil {
+		return nil, err
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
