@@ -5988,8 +5988,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -6017,6 +6017,11 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Definition")
 			return
 		}
+	}
+	o, err = z.Software.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Software")
+		return
 	}
 	return
 }
@@ -6109,6 +6114,14 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Software.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Software")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -6136,6 +6149,7 @@ func (z *RecordDump) Msgsize() (s int) {
 	} else {
 		s += z.Definition.Msgsize()
 	}
+	s += z.Software.Msgsize()
 	return
 }
 
