@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"syscall"
 )
 
 // KernelFile is an open file as Linux presents it. The operating system implements it, and so does the
@@ -25,20 +24,17 @@ type KernelFile interface {
 }
 
 // NewFile returns a File on which one bad sector costs one sector.
-func NewFile(kernel KernelFile) File { return sectorFile{kernel} }
+func NewFile(kernel KernelFile) File { return SectorFile{kernel} }
 
-type sectorFile struct{ KernelFile }
-
-// IsBadSector reports whether the error of a read is the device's failure to supply the data. Any other
-// error is a fault of the process or its environment, and no evidence about the data.
-func IsBadSector(err error) bool { return errors.Is(err, syscall.EIO) }
+// SectorFile is the File that NewFile returns.
+type SectorFile struct{ KernelFile }
 
 // alignRange returns the smallest range of whole sectors that contains length bytes at offset.
 func alignRange(offset int64, length int) (start, end int64) {
 	return offset / SectorSize * SectorSize, (offset + int64(length) + SectorSize - 1) / SectorSize * SectorSize
 }
 
-func (f sectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
+func (f SectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := f.KernelFile.ReadAt(buffer, offset)
 	if IsBadSector(err) {
 		return f.ReadDeviceAt(buffer, offset)
@@ -46,7 +42,7 @@ func (f sectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return count, err
 }
 
-func (f sectorFile) ReadDeviceAt(buffer []byte, offset int64) (int, error) {
+func (f SectorFile) ReadDeviceAt(buffer []byte, offset int64) (int, error) {
 	start, end := alignRange(offset, len(buffer))
 	switch {
 	case offset < 0:
@@ -64,7 +60,7 @@ func (f sectorFile) ReadDeviceAt(buffer []byte, offset int64) (int, error) {
 	return count, err
 }
 
-func (f sectorFile) WriteAt(data []byte, offset int64) (int, error) {
+func (f SectorFile) WriteAt(data []byte, offset int64) (int, error) {
 	count, err := f.KernelFile.WriteAt(data, offset)
 	if !IsBadSector(err) {
 		return count, err
@@ -81,7 +77,7 @@ func (f sectorFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 // writeWholeSectors completes data to whole sectors, which the kernel can write without reading any.
-func (f sectorFile) writeWholeSectors(data []byte, offset int64) error {
+func (f SectorFile) writeWholeSectors(data []byte, offset int64) error {
 	size, err := f.Size()
 	if err != nil {
 		return err
@@ -101,7 +97,7 @@ func (f sectorFile) writeWholeSectors(data []byte, offset int64) error {
 	return nil
 }
 
-func (f sectorFile) SyncAndEvict() error {
+func (f SectorFile) SyncAndEvict() error {
 	// The first sync may report the failed writeback of an earlier run. Eviction discards those writes.
 	syncErr := f.Sync()
 	if err := f.Evict(); err != nil || syncErr == nil {

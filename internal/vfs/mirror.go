@@ -36,7 +36,7 @@ func WriteMirrored(fileSystem FS, name string, data []byte) error {
 	}
 	encoded := encodeMirrorCopy(name, mirrorCopy{sequence: previous.sequence + 1, data: data})
 	err = WriteAtomic(fileSystem, name, slices.Repeat(encoded, 2))
-	if errors.Is(err, syscall.ENOSPC) && previous.sequence != 0 && overwriteCopies(fileSystem, name, encoded) == nil {
+	if IsFull(err) && previous.sequence != 0 && overwriteCopies(fileSystem, name, encoded) == nil {
 		return nil
 	}
 	return err
@@ -71,8 +71,8 @@ func overwriteCopies(fileSystem FS, name string, encoded []byte) (err error) {
 	return fileSystem.SyncDirectory(path.Dir(name))
 }
 
-// ReadMirrored returns the value that WriteMirrored stored, and writes nothing. If degraded is set, only
-// one copy holds the value and the caller should write it again. The error matches fs.ErrNotExist if no
+// ReadMirrored returns the value that WriteMirrored stored, from the device, and writes nothing. If degraded is
+// set, only one copy holds the value and the caller should write it again. The error matches fs.ErrNotExist if no
 // value was stored, and ErrCorrupt if both copies are invalid or on bad sectors. Any other error, such as
 // EACCES or EMFILE, says nothing about the value.
 func ReadMirrored(fileSystem FS, name string) (data []byte, degraded bool, err error) {
@@ -118,7 +118,7 @@ func encodeMirrorCopy(name string, value mirrorCopy) []byte {
 }
 
 func readMirrorCopy(file File, name string, offset, length int64) (mirrorCopy, error) {
-	encoded, err := readRange(file, offset, length)
+	encoded, err := readRange(file.ReadDeviceAt, offset, length)
 	if err != nil {
 		return mirrorCopy{}, err
 	}

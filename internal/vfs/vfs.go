@@ -59,6 +59,7 @@ type File interface {
 	Evict() error
 	// SyncAndEvict makes every later read return durable content: it syncs the file, and removes it
 	// from the page cache. Call it before reading bytes that an earlier run may not have synced. Writes
-	// that an earlier sync lost are then absent, and are no error. On a read-only FS it only evicts.
+	// that an earlier sync lost are no error: their range holds its old content or zeros, and XFS may drop
+	// such zeros from the end of the file at the next mount. On a read-only FS it only evicts.
 	SyncAndEvict() error
 }

@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"errors"
-	"io"
 	"path"
 )
 
@@ -17,12 +16,12 @@ func ReadFile(fileSystem FS, name string) (data []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return readRange(file, 0, size)
+	return readRange(file.ReadAt, 0, size)
 }
 
-func readRange(file File, offset, length int64) ([]byte, error) {
+func readRange(read func([]byte, int64) (int, error), offset, length int64) ([]byte, error) {
 	data := make([]byte, length)
-	if _, err := io.ReadFull(io.NewSectionReader(file, offset, length), data); err != nil {
+	if count, err := read(data, offset); count < len(data) {
 		return nil, err
 	}
 	return data, nil
