@@ -67,12 +67,12 @@ func assignAbsentReads(reads []*Operation, initial *version, puts, deletes []*ve
 	}
 }
 
-// listEvents returns the sweep's events in order. Nothing can take effect while a put is exclusive, so a
-// deadline in that interval moves to its start.
-func listEvents(reads []*Operation, puts, deletes []*version) []event {
+// newDeadlineClipper returns a function that moves a deadline to the start of the exclusive put that contains it, since
+// nothing can take effect in that interval.
+func newDeadlineClipper(puts []*version) func(deadline int64) int64 {
 	exclusive := slices.DeleteFunc(slices.Clone(puts), func(put *version) bool { return !put.isExclusive() })
 	slices.SortFunc(exclusive, compareVersions)
-	clipDeadline := func(deadline int64) int64 {
+	return func(deadline int64) int64 {
 		index, _ := slices.BinarySearchFunc(exclusive, deadline, func(put *version, time int64) int {
 			return cmp.Compare(put.getLatestStart(), time)
 		})
@@ -81,6 +81,11 @@ func listEvents(reads []*Operation, puts, deletes []*version) []event {
 		}
 		return deadline
 	}
+}
+
+// listEvents returns the sweep's events in order.
+func listEvents(reads []*Operation, puts, deletes []*version) []event {
+	clipDeadline := newDeadlineClipper(puts)
 	events := make([]event, 0, len(reads)+len(puts)+2*len(deletes))
 	for _, read := range reads {
 		events = append(events, event{time: clipDeadline(read.Return), kind: readDue, read: read})

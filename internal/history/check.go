@@ -22,8 +22,8 @@ type Options struct {
 	Timeout time.Duration
 }
 
-// Check tests operations for lost acknowledged writes, values without an applied put, duplicate receipts
-// and per-key linearizability. It does not modify operations.
+// Check tests operations for lost acknowledged writes, values without an applied put, duplicate receipts,
+// per-key linearizability and the order of writes that ended UNKNOWN. It does not modify operations.
 func Check(operations []Operation, options Options) *Result {
 	deadline := time.Now().Add(options.Timeout)
 	result := &Result{OperationCount: len(operations), Violations: []Finding{}, Inconclusive: []Finding{}, Resend: []Resend{}}
@@ -39,7 +39,7 @@ func Check(operations []Operation, options Options) *Result {
 		}
 		if operation.isAcknowledgedWrite() {
 			result.AcknowledgedWriteCount++
-		} else if operation.Kind != Get && operation.Outcome == Unknown {
+		} else if operation.Kind != Get && operation.isUndetermined() {
 			result.UnknownWriteCount++
 		}
 	}

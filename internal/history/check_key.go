@@ -38,6 +38,8 @@ func (c *keyCheck) checkKey() keyResult {
 	}
 	if conflict := findNonLinearizable(operations); conflict != nil {
 		result.finding = newFinding(NotLinearizable, conflict...)
+	} else if conflict := findLateWrite(operations); conflict != nil {
+		result.finding = newFinding(LateWrite, conflict...)
 	}
 	return result
 }

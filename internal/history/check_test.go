@@ -71,9 +71,9 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		"stale absence":    {NotLinearizable, []Operation{newPut(1, 0, 1), newGet(0, 2, 3), newFinalGet(1, 6)}},
 		"read before put":  {NotLinearizable, []Operation{newGet(1, 0, 1), newPut(1, 2, 3)}},
 		"unknown put visible and then not": {NotLinearizable, []Operation{
-			newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), Unknown), newGet(2, 4, 5), newGet(1, 6, 7)}},
+			newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), NoReply), newGet(2, 4, 5), newGet(1, 6, 7)}},
 		"unknown delete applied twice": {NotLinearizable, []Operation{
-			setOutcome(newDelete(0, 1), Unknown), newPut(1, 2, 3), newGet(0, 4, 5), newPut(2, 6, 7), newGet(0, 8, 9)}},
+			setOutcome(newDelete(0, 1), NoReply), newPut(1, 2, 3), newGet(0, 4, 5), newPut(2, 6, 7), newGet(0, 8, 9)}},
 		"value never written":  {PhantomValue, []Operation{newPut(1, 0, 1), newGet(2, 2, 3)}},
 		"value of another key": {PhantomValue, []Operation{setKey(newPut(1, 0, 1), "other"), newGet(1, 2, 3)}},
 		"corrupt value":        {PhantomValue, []Operation{setValue(newGet(1, 2, 3), CorruptValue)}},
@@ -93,9 +93,9 @@ func TestCheckFindsEachViolation(t *testing.T) {
 
 func TestCheckAcceptsLegalHistories(t *testing.T) {
 	for name, operations := range map[string][]Operation{
-		"unknown put never applied": {newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), Unknown), newFinalGet(1, 4)},
-		"unknown put applied late":  {setOutcome(newPut(1, 0, 1), Unknown), newPut(2, 2, 3), newGet(2, 4, 5), newFinalGet(1, 6)},
-		"unknown delete applied":    {setOutcome(newDelete(0, 1), Unknown), newPut(1, 2, 3), newFinalGet(0, 4)},
+		"unknown put never applied": {newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), NoReply), newFinalGet(1, 4)},
+		"unknown put applied late":  {setOutcome(newPut(1, 0, 1), NoReply), newPut(2, 2, 3), newGet(2, 4, 5), newFinalGet(1, 6)},
+		"unknown delete applied":    {setOutcome(newDelete(0, 1), NoReply), newPut(1, 2, 3), newFinalGet(0, 4)},
 		"refused put":               {newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), Failed), newFinalGet(1, 4)},
 		"failed get":                {newPut(1, 0, 1), setOutcome(newGet(0, 2, 3), Failed), newFinalGet(1, 4)},
 	} {
@@ -148,7 +148,7 @@ func simulateRegister(random *rand.Rand, operationCount int, gap, maxLatency int
 			operation.Value = newValue(uint64(index + 1))
 		}
 		if operation.Kind != Get && random.IntN(8) == 0 {
-			operation.Outcome = Unknown
+			operation.Outcome = NoReply
 		}
 		if operation.Outcome == OK || random.IntN(2) == 0 {
 			state = operation.Value

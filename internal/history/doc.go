@@ -2,7 +2,7 @@
 //
 // A history file is JSON Lines, written by one process:
 //
-//	{"salvor_history":1,"writer":"9f3c07d2a1b84e65","cluster":"...","partitions":48,"clock":"...","wall_offset":17}
+//	{"salvor_history":2,"writer":"9f3c07d2a1b84e65","cluster":"...","partitions":48,"clock":"...","wall_offset":17}
 //	{"call":1,"op":"put","key":"parcel:7","time":5000}
 //	{"call":2,"op":"get","key":"parcel:7","time":5100,"final":true}
 //	{"crc32":1234567890}
@@ -11,7 +11,8 @@
 //	{"crc32":987654321}
 //
 // The first line holds the format version. A call record reaches the file before its request is sent, so
-// a killed writer leaves calls without returns, which have an unknown outcome, and no unrecorded write.
+// a killed writer leaves calls without returns, which count as without a reply, and no unrecorded write.
+// A write has the outcome "unknown" if the store replied UNKNOWN, and "no_reply" if it did not reply.
 // The value of a put is identified by the header's writer and the call number. A successful get without
 // a value found the key absent. Times are nanoseconds of the machine's monotonic clock. A crc32 record
 // holds the IEEE checksum of the call and return lines since the previous one, without line ends.

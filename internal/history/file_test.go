@@ -39,7 +39,7 @@ func TestFileRoundTripsBinaryKeysAndLineEnds(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		key := string(rapid.SliceOf(rapid.Byte()).Draw(t, "key"))
 		operations := []Operation{
-			setKey(setDecree(newPut(1, 0, 1), 5), key), setOutcome(newPut(2, 2, 3), Failed), setOutcome(newDelete(4, 5), Unknown),
+			setKey(setDecree(newPut(1, 0, 1), 5), key), setOutcome(newPut(2, 2, 3), Failed), setOutcome(newDelete(4, 5), NoReply),
 			newGet(0, 6, 7), newFinalGet(9, 8), setValue(newGet(1, 8, 9), CorruptValue),
 		}
 		text := encodeHistory(t, operations)
@@ -58,12 +58,19 @@ func TestTruncatedFileLeavesPendingWritesUnknown(t *testing.T) {
 	}
 }
 
+func TestUnknownOfVersion1IsReadAsNoReply(t *testing.T) {
+	text := encodeHistory(t, []Operation{setOutcome(newPut(1, 10, 11), Unknown)})
+	require.Equal(t, Unknown, decodeHistory(t, text).Operations[0].Outcome)
+	text = strings.Replace(text, `"salvor_history":2`, `"salvor_history":1`, 1)
+	require.Equal(t, NoReply, decodeHistory(t, text).Operations[0].Outcome)
+}
+
 func TestReadFileRefusesInvalidInput(t *testing.T) {
 	valid := encodeHistory(t, []Operation{newPut(1, 10, 11)})
 	for expectedError, text := range map[string]string{
 		"no header line":       "",
 		"not a history file":   "{}\n",
-		"version is 2":         strings.Replace(valid, `"salvor_history":1`, `"salvor_history":2`, 1),
+		"version is 3":         strings.Replace(valid, `"salvor_history":2`, `"salvor_history":3`, 1),
 		"the file is damaged":  strings.Replace(valid, testKey, "parcel:2", 1),
 		"line 6: invalid char": valid + "garbage\n",
 		"no pending call":      valid + `{"return":1,"outcome":"ok","time":12}`,

@@ -67,11 +67,9 @@ func compareVersions(a, b *version) int {
 // initialDelete stands for the absence of a key before its first write.
 var initialDelete = &Operation{Kind: Delete, Outcome: OK, Call: math.MinInt64, Return: math.MinInt64}
 
-// buildVersions groups one key's operations by the write that they depend on. The operations exclude
+// groupOperations adds each read of a value to its put. The operations are one key's, they exclude
 // failed writes and gets without a result, and each value read has a put.
-func buildVersions(operations []*Operation) []*version {
-	var puts, deletes []*version
-	var absentReads []*Operation
+func groupOperations(operations []*Operation) (puts, deletes []*version, absentReads []*Operation) {
 	putsByValue := map[ValueID]*version{}
 	for _, operation := range operations {
 		switch operation.Kind {
@@ -89,6 +87,12 @@ func buildVersions(operations []*Operation) []*version {
 			putsByValue[operation.Value].addRead(operation)
 		}
 	}
+	return puts, deletes, absentReads
+}
+
+// buildVersions groups one key's operations by the write that they depend on.
+func buildVersions(operations []*Operation) []*version {
+	puts, deletes, absentReads := groupOperations(operations)
 	initial := &version{write: initialDelete}
 	if len(absentReads) > 0 {
 		assignAbsentReads(absentReads, initial, puts, deletes)

@@ -34,7 +34,7 @@ func TestLossReportToleratesExactlyItsLosses(t *testing.T) {
 			decrees, []Operation{before, setDecree(newDelete(20, 21), 20), after, newGet(0, 42, 43)}, NotLinearizable, nil,
 		},
 		"observed unknown put": {
-			decrees, []Operation{before, setOutcome(newPut(2, 20, 21), Unknown), newGet(2, 22, 23), newFinalGet(1, 50)}, "", nil,
+			decrees, []Operation{before, setOutcome(newPut(2, 20, 21), NoReply), newGet(2, 22, 23), newFinalGet(1, 50)}, "", nil,
 		},
 		"no receipt, inside":      {decrees, []Operation{before, newDelete(20, 21), newFinalGet(1, 50)}, "", []string{"delete "}},
 		"no receipt, after":       {decrees, []Operation{before, after, newDelete(42, 43), newFinalGet(3, 50)}, LostWrite, nil},

@@ -29,15 +29,18 @@ type Outcome uint8
 
 // Outcomes.
 const (
-	// Unknown is a write that may be applied at any time after its call, or a get without a result.
-	Unknown Outcome = iota
+	// NoReply is an operation without a reply. Such a write may be applied at any time after its call.
+	NoReply Outcome = iota
 	// OK is an acknowledged write, or a get with a result.
 	OK
 	// Failed is a write that the store reported as not applied, or a get that returned an error.
 	Failed
+	// Unknown is a write with the reply UNKNOWN. It may be applied at any time after its call, but not after a write
+	// of its key that is called after its return.
+	Unknown
 )
 
-var outcomeNames = []string{"unknown", "ok", "failed"}
+var outcomeNames = []string{"no_reply", "ok", "failed", "unknown"}
 
 // String returns the outcome's name in a history file.
 func (o Outcome) String() string { return outcomeNames[o] }
@@ -91,7 +94,7 @@ type Operation struct {
 	Final bool
 	// Value is what a put wrote, which no other put of the key may write, or what a get returned.
 	Value ValueID
-	// Call and Return are nanoseconds on one clock. Return is ignored with the outcome Unknown.
+	// Call and Return are nanoseconds on one clock. Return is ignored with the outcome NoReply.
 	Call, Return int64
 	Receipt      Receipt
 }
@@ -103,7 +106,7 @@ func (o *Operation) String() string {
 		text += " " + o.Value.String()
 	}
 	text += fmt.Sprintf(" (%s, call %d", o.Outcome, o.Call)
-	if o.Outcome != Unknown {
+	if o.Outcome != NoReply {
 		text += fmt.Sprintf(", return %d", o.Return)
 	}
 	if o.hasReceipt() {
@@ -120,9 +123,19 @@ func (o *Operation) isAcknowledgedWrite() bool { return o.Kind != Get && o.Outco
 
 func (o *Operation) isAbsentRead() bool { return o.Kind == Get && o.Value == ValueID{} }
 
+func (o *Operation) isUndetermined() bool { return o.Outcome == NoReply || o.Outcome == Unknown }
+
+// getOrderBound returns the time after which every write that is called follows write o, if both are applied.
+func (o *Operation) getOrderBound() int64 {
+	if o.Outcome == NoReply {
+		return math.MaxInt64
+	}
+	return o.Return
+}
+
 // getDeadline returns the latest time at which the operation can take effect.
 func (o *Operation) getDeadline() int64 {
-	if o.Outcome == Unknown {
+	if o.isUndetermined() {
 		return math.MaxInt64
 	}
 	return o.Return

@@ -35,6 +35,7 @@ type File struct {
 	// Operations is in the order of the call records, with the times of the file's own clock.
 	Operations []Operation
 
+	version    int
 	writer     uint64
 	clock      string
 	wallOffset int64
@@ -124,8 +125,8 @@ func parseHeader(text []byte) (*File, error) {
 	if err := json.Unmarshal(text, &h); err != nil || h.Version == 0 {
 		return nil, errors.New(`not a history file: expected a JSON header with a "salvor_history" version`)
 	}
-	if h.Version != formatVersion {
-		return nil, fmt.Errorf("history format version is %d, expected %d", h.Version, formatVersion)
+	if h.Version < 1 || h.Version > formatVersion {
+		return nil, fmt.Errorf("history format version is %d, expected 1 to %d", h.Version, formatVersion)
 	}
 	writer, err := strconv.ParseUint(h.Writer, 16, 64)
 	if err != nil || writer == 0 {
@@ -134,7 +135,9 @@ func parseHeader(text []byte) (*File, error) {
 	if h.Partitions < 1 || h.Partitions > 1<<31-1 {
 		return nil, fmt.Errorf("header's partition count %d is out of range", h.Partitions)
 	}
-	return &File{Cluster: h.Cluster, PartitionCount: h.Partitions, writer: writer, clock: h.Clock, wallOffset: h.WallOffset}, nil
+	return &File{
+		Cluster: h.Cluster, PartitionCount: h.Partitions, version: h.Version, writer: writer, clock: h.Clock, wallOffset: h.WallOffset,
+	}, nil
 }
 
 // applyLines decodes lines in parallel, and applies them in order.
@@ -205,7 +208,10 @@ func (p *parser) applyReturn(r *record) error {
 	operation := &p.file.Operations[index]
 	outcome := slices.Index(outcomeNames, r.Outcome)
 	if outcome < 0 {
-		return fmt.Errorf("outcome is %q, expected ok, failed or unknown", r.Outcome)
+		return fmt.Errorf("outcome is %q, expected ok, failed, unknown or no_reply", r.Outcome)
+	}
+	if Outcome(outcome) == Unknown && p.file.version == 1 {
+		outcome = int(NoReply)
 	}
 	if *r.Time < operation.Call {
 		return fmt.Errorf("return %d has time %d, before its call at %d", r.Return, *r.Time, operation.Call)

@@ -25,6 +25,8 @@ const (
 	RefusedWriteApplied = "refused_write_applied"
 	// DuplicateReceipt is one decree of one partition in the receipts of two writes.
 	DuplicateReceipt = "duplicate_receipt"
+	// LateWrite is a write that ended UNKNOWN, and took effect over a write that was called after that reply.
+	LateWrite = "late_write"
 	// NotLinearizable is any other result that no order of the key's operations explains, such as a stale read.
 	NotLinearizable = "not_linearizable"
 )

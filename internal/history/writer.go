@@ -12,7 +12,8 @@ import (
 	"sync"
 )
 
-const formatVersion = 1
+// formatVersion 1 had the one name "unknown" for Unknown and NoReply.
+const formatVersion = 2
 
 // header is the first line of a history file.
 type header struct {

@@ -40,12 +40,11 @@ func TestIncident18FencedPrimaryIgnoresLateAcks(t *testing.T) {
 
 		acks.fate = sim.Deliver
 		s.Release()
-		s.requireNever(quietPeriod, "the fenced primary answered", func() bool { return pending.Answered })
+		s.requireNever(quietPeriod, "the fenced primary acknowledged the write", pending.IsOK)
+		require.Equal(s.t, proto.StatusUnknown, pending.Response.Status)
 		require.Equal(s.t, lastWrite.Response.Decree, s.a.GetReplica(0).GetCommitted().Decree)
 
 		s.restoreNetwork()
-		s.waitUntil("the write is answered", func() bool { return pending.Answered })
-		require.Equal(s.t, proto.StatusWrongNode, pending.Response.Status)
 		s.waitUntilHealthy()
 		s.requireSealAt(recovery.RuleVerifiedTail, lastWrite)
 		s.requireAbsent(pending)

@@ -24,6 +24,9 @@ const (
 // errWrongPassword is a RESP connection's refused handshake, which precedes its commands.
 var errWrongPassword = errors.New("the node refused the password")
 
+// errNoReply is a RESP command that the client gave up on, or whose connection broke.
+var errNoReply = errors.New("no valid reply")
+
 type errorClass struct {
 	err    error
 	prefix string
@@ -33,6 +36,7 @@ type errorClass struct {
 
 // errorClasses begins with the class of an error that matches no other.
 var errorClasses = []errorClass{
+	{errNoReply, "UNKNOWN", history.NoReply},
 	{client.ErrUnknown, "UNKNOWN", history.Unknown},
 	{client.ErrUnavailable, "UNAVAILABLE", history.Failed},
 	{client.ErrReadOnly, "READONLY", history.Failed},
@@ -53,10 +57,10 @@ func classifyError(err error) errorClass {
 
 // convertRESPError wraps the error of the class that a reply's prefix names.
 func convertRESPError(err error) error {
-	for _, class := range errorClasses {
+	for _, class := range errorClasses[1:] {
 		if errors.As(err, new(redis.Error)) && strings.HasPrefix(err.Error(), class.prefix+" ") {
 			return fmt.Errorf("%w: %w", class.err, err)
 		}
 	}
-	return fmt.Errorf("%w: %w", client.ErrUnknown, err)
+	return fmt.Errorf("%w: %w", errNoReply, err)
 }

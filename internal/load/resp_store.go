@@ -166,5 +166,5 @@ func convertReply(command *redis.Cmd) client.Result {
 			return client.Result{Receipt: client.Receipt{Partition: int(receipt[0]), Ballot: receipt[1], Decree: receipt[2]}}
 		}
 	}
-	return client.Result{Err: fmt.Errorf("%w: %s has a reply of unexpected type %T", client.ErrUnknown, command.Name(), command.Val())}
+	return client.Result{Err: fmt.Errorf("%w: %s has a reply of unexpected type %T", errNoReply, command.Name(), command.Val())}
 }

@@ -33,6 +33,9 @@ type clientState struct {
 
 // HandleRequests starts the requests of one client connection. Each gets exactly one response.
 func (n *Node) HandleRequests(connection uint64, batch *proto.RequestBatch) {
+	if len(batch.Requests) == 0 {
+		n.sendResponses(&responseBatch{connection: connection})
+	}
 	isolated := n.IsIsolated()
 	hasSample := false
 	for index := range batch.Requests {
@@ -43,25 +46,33 @@ func (n *Node) HandleRequests(connection uint64, batch *proto.RequestBatch) {
 		}
 		n.clients.pendingBytes += caller.Size
 		r := n.byPartition[request.Partition]
-		if refusal := n.admitRequest(r, request, isolated); refusal.Status == proto.StatusOK {
-			r.HandleRequest(caller, request)
-		} else {
+		if refusal := n.admitRequest(r, request, isolated); refusal.Status != proto.StatusOK {
 			replicaHost{n}.Respond(caller, refusal)
+		} else if refusal := n.checkCapacity(r, request.Operation.IsWrite()); refusal.Status != proto.StatusOK {
+			r.RefuseNewWork(caller, request, refusal)
+		} else {
+			r.HandleRequest(caller, request)
 		}
 	}
 }
 
-// admitRequest returns the refusal of request, or a response with StatusOK.
+// admitRequest returns the refusal of a request that must not reach its replica, or a response with StatusOK.
 func (n *Node) admitRequest(r *replica.Replica, request *proto.Request, isolated bool) proto.Response {
-	if err := validateRequest(request, n.options.PartitionCount); err != nil {
+	switch err := validateRequest(request, n.options.PartitionCount); {
+	case err != nil:
 		return proto.Response{Status: proto.StatusInvalid, Detail: err.Error()}
-	}
-	isWrite := request.Operation.IsWrite()
-	switch limit := n.clients.replicaSizeLimit; {
 	case r == nil || !n.isActive() || n.stopDeadline != 0:
 		return proto.Response{Status: proto.StatusWrongNode, Detail: "the node does not serve the partition"}
 	case isolated:
 		return proto.Response{Status: proto.StatusTryAgain, Detail: "the node is isolated from the metadata service"}
+	default:
+		return proto.Response{}
+	}
+}
+
+// checkCapacity returns the refusal of new work for r, or a response with StatusOK.
+func (n *Node) checkCapacity(r *replica.Replica, isWrite bool) proto.Response {
+	switch limit := n.clients.replicaSizeLimit; {
 	case n.clients.pendingBytes > maxPendingBytes:
 		return proto.Response{Status: proto.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: too many pending requests"}
 	case isWrite && limit != 0 && r.GetMemorySize() >= limit && r.HasUnflushedWrites(r.GetLastDecree()):
@@ -78,6 +89,10 @@ func validateRequest(request *proto.Request, partitionCount int) error {
 	switch {
 	case request.Operation < proto.OperationGet || request.Operation > proto.OperationScan:
 		return fmt.Errorf("operation %d is unknown", request.Operation)
+	case request.Operation.IsWrite() && (request.Write.Writer == 0 || request.Lag >= request.Write.Sequence):
+		return fmt.Errorf("write identifier %+v with lag %d is invalid", request.Write, request.Lag)
+	case !request.Operation.IsWrite() && request.Retry != nil:
+		return fmt.Errorf("operation %d is no write, and has earlier attempts", request.Operation)
 	case isScan && (request.Limit < 1 || request.Limit > proto.MaxScanLimit):
 		return fmt.Errorf("scan limit %d is outside 1 to %d", request.Limit, proto.MaxScanLimit)
 	case isScan:
@@ -124,6 +139,7 @@ func (h replicaHost) Respond(caller replica.Caller, response proto.Response) {
 }
 
 func (n *Node) sendResponses(batch *responseBatch) {
+	batch.message.Time = int64(n.driver.Now())
 	n.driver.SendClient(batch.connection, &batch.message)
 	batch.message.Responses, batch.size = resetSlice(batch.message.Responses), 0
 }

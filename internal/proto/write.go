@@ -53,7 +53,8 @@ const (
 	FindingUndecidable
 )
 
-// Receipt is the result of a write whose entry a checkpoint has replaced.
+// Receipt is the result of a write whose entry a checkpoint has replaced. With Decree 0, it stands for the receipts
+// that a full table omits: those of ID.Writer, up to ID.Sequence.
 type Receipt struct {
 	ID      WriteID
 	Ballot  Ballot
@@ -67,7 +68,7 @@ type Receipt struct {
 type ReceiptTable struct {
 	// Ballot is that of the primary which built the table.
 	Ballot Ballot
-	// Receipts is in decree order.
+	// Receipts lists the oldest first.
 	Receipts []Receipt
 	// Horizon bounds the deadlines of the attempts that may have got a decree and yet have no receipt here, although
 	// their writers may still retry them.

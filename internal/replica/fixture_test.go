@@ -28,6 +28,9 @@ type testHost struct {
 	responses  []proto.Response
 	alarms     []string
 	isIsolated bool
+	// elapsed advances the clock.
+	elapsed      time.Duration
+	lastSequence uint64
 }
 
 func (h *testHost) Append(*Replica, *proto.LogHeader, []byte) wal.LSN {
@@ -43,7 +46,7 @@ func (h *testHost) RaiseAlarm(text string)                          { h.alarms =
 func (h *testHost) IsIsolated() bool                                { return h.isIsolated }
 func (*testHost) HasLease() bool                                    { return false }
 func (*testHost) HasSpace() bool                                    { return true }
-func (*testHost) Now() time.Duration                                { return time.Second }
+func (h *testHost) Now() time.Duration                              { return time.Second + h.elapsed }
 func (*testHost) GetWallTime() int64                                { return 0 }
 func (*testHost) Quarantine(wal.LSN, *proto.Quarantined)            {}
 func (*testHost) RetainTables(proto.PartitionID, []*proto.Manifest) {}
@@ -78,10 +81,21 @@ func (r testReplica) syncLog() {
 	r.Flush()
 }
 
-func (r testReplica) startRequest(operation proto.Operation) {
-	r.HandleRequest(Caller{}, &proto.Request{Operation: operation, Key: []byte("key"), Value: []byte("value")})
+// newRequest returns the first attempt of a new request under the record's ballot, which expires in a second.
+func (r testReplica) newRequest(operation proto.Operation) *proto.Request {
+	r.host.lastSequence++
+	return &proto.Request{
+		Operation: operation, Key: []byte("key"), Value: []byte("value"), Write: proto.WriteID{Writer: 1, Sequence: r.host.lastSequence},
+		Deadline: proto.Deadline{Ballot: r.record.Ballot, Time: int64(r.host.Now() + time.Second)},
+	}
+}
+
+func (r testReplica) sendRequest(request *proto.Request) {
+	r.HandleRequest(Caller{ID: request.ID}, request)
 	r.Flush()
 }
+
+func (r testReplica) startRequest(operation proto.Operation) { r.sendRequest(r.newRequest(operation)) }
 
 // receiveAck delivers node's Ack of the entries through prepared, under the record's ballot and grant.
 func (r testReplica) receiveAck(node proto.NodeID, prepared proto.Decree) {

@@ -36,6 +36,8 @@ type entryLog struct {
 	consecutiveAfter proto.Decree
 	// damaged lists, in order, the decrees of the entries whose values are lost.
 	damaged []proto.Decree
+	// refused is the digest of the last entry that this version could not accept.
+	refused proto.Digest
 	// arena is the unused part of the chunk that holds the newest keys and values.
 	arena []byte
 }

@@ -222,7 +222,6 @@ func (r *Replica) maybeCommit() {
 		}
 	}
 	if decree > r.committed {
-		// Writes are answered first: a delete looks at the state before it, which an install could replace.
 		r.acknowledgeWrites(decree)
 		r.advanceCommitted(decree)
 		r.advanceCheckpoints()
@@ -274,7 +273,8 @@ func (r *Replica) tickPrimary(now time.Duration) {
 		}
 	}
 	primary.limit.sample(now, r.getNextDecree()-1, 2*r.env.IsolationTimeout)
-	r.expireRequests(now)
+	r.expireWrites(now)
+	r.expireReads(now)
 	if fetch := r.tables.installing; fetch != nil && (fetch.isSalvaging || r.env.Tables.HasSource(r.partition, fetch.manifest)) {
 		primary.suppliedAt = now
 	}

@@ -6,20 +6,14 @@ import (
 	"maps"
 	"slices"
 	"time"
-	"unsafe"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/table"
 	"github.com/pinecrest-freight/salvor/internal/transfer"
 )
 
-// memoryIndex is the memory table: it maps each key to its newest entry. It is extended only when a read
-// needs it, so backups and write-only partitions never pay for it.
-type memoryIndex struct {
-	// positions holds indexes into the log's entries, of which it covers the first count.
-	positions map[string]int
-	count     int
-}
+// readTimeout bounds how long a read waits for its check.
+const readTimeout = 3 * time.Second
 
 // unconfirmedRead is the answer to a read, held until every backup has echoed check.
 type unconfirmedRead struct {
@@ -55,20 +49,9 @@ func (q *readQueue) startCheck() {
 	}
 }
 
-// lookUpKey calls done, at once or later, with key's value as of the decree through. Successive calls must
-// not lower through.
-func (r *Replica) lookUpKey(key []byte, through proto.Decree, done func(value []byte, found bool, err error)) {
-	index := &r.index
-	if index.positions == nil {
-		index.positions = make(map[string]int)
-	}
-	for end := r.log.countThrough(through); index.count < end; index.count++ {
-		if entry := &r.log.entries[index.count]; entry.Kind != proto.EntryInstall {
-			index.positions[unsafe.String(unsafe.SliceData(entry.Key), len(entry.Key))] = index.count // Keys are immutable.
-		}
-	}
-	if position, found := index.positions[string(key)]; found {
-		entry := &r.log.entries[position]
+// lookUpKey calls done, at once or later, with key's committed value.
+func (r *Replica) lookUpKey(key []byte, done func(value []byte, found bool, err error)) {
+	if entry := r.findCommittedEntry(key); entry != nil {
 		done(entry.Value, entry.Kind == proto.EntrySet, nil)
 	} else if r.log.manifest.IsEmpty() {
 		done(nil, false, nil)
@@ -85,7 +68,7 @@ func (r *Replica) startRead(caller Caller, request *proto.Request) {
 		return
 	}
 	withValue := request.Operation == proto.OperationGet
-	r.lookUpKey(request.Key, r.committed, func(value []byte, found bool, err error) {
+	r.lookUpKey(request.Key, func(value []byte, found bool, err error) {
 		response := proto.Response{Found: found}
 		if withValue {
 			response.Value = value
@@ -99,14 +82,8 @@ func (r *Replica) finishRead(caller Caller, ballot proto.Ballot, response proto.
 	switch {
 	case !r.isServing() || r.grantBallot != ballot:
 		r.refuseRequest(caller, proto.StatusWrongNode, "the primary changed")
-	case errors.Is(err, transfer.ErrDamaged):
-		r.env.ScheduleChanges(r)
-		r.refuseRequest(caller, proto.StatusDamaged, err.Error())
 	case err != nil:
-		if !errors.Is(err, transfer.ErrOverloaded) {
-			r.env.ReportError(r.partition, err)
-		}
-		r.refuseRequest(caller, proto.StatusTryAgain, err.Error())
+		r.env.Respond(caller, r.handleReadError(err))
 	case r.env.HasLease():
 		r.env.Respond(caller, response)
 	case r.primary == nil:
@@ -118,6 +95,25 @@ func (r *Replica) finishRead(caller Caller, ballot proto.Ballot, response proto.
 		reads.valueSize += len(response.Value)
 		reads.unconfirmed = append(reads.unconfirmed, unconfirmedRead{caller, response, reads.check + 1, r.env.Now()})
 		r.env.ScheduleFlush(r)
+	}
+}
+
+// handleReadError reports a failed read of the tables, and returns the refusal of the request that needed it.
+func (r *Replica) handleReadError(err error) proto.Response {
+	if errors.Is(err, transfer.ErrDamaged) {
+		r.env.ScheduleChanges(r)
+		return proto.Response{Status: proto.StatusDamaged, Detail: err.Error()}
+	}
+	if !errors.Is(err, transfer.ErrOverloaded) {
+		r.env.ReportError(r.partition, err)
+	}
+	return proto.Response{Status: proto.StatusTryAgain, Detail: err.Error()}
+}
+
+// expireReads refuses the unconfirmed reads that have waited for readTimeout.
+func (r *Replica) expireReads(now time.Duration) {
+	for reads := &r.primary.reads; len(reads.unconfirmed) > 0 && now-reads.unconfirmed[0].since > readTimeout; {
+		r.refuseRequest(reads.takeFirst().caller, proto.StatusTryAgain, "the primary has no lease and cannot reach its backups")
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
@@ -69,6 +70,10 @@ func (r *Replica) acceptEntries(entries []proto.Entry) (result acceptResult) {
 			result.diverged = entry.Decree
 			break
 		}
+		if err := entry.Validate(); err != nil {
+			r.reportRefusedEntry(entry, err)
+			break
+		}
 		clone := r.log.cloneEntry(entry)
 		if isNew {
 			r.appendEntry(clone)
@@ -82,6 +87,14 @@ func (r *Replica) acceptEntries(entries []proto.Entry) (result acceptResult) {
 		r.log.recomputeSizes()
 	}
 	return result
+}
+
+// reportRefusedEntry raises one alarm for an entry, however often it arrives.
+func (r *Replica) reportRefusedEntry(entry *proto.Entry, cause error) {
+	if r.log.refused != entry.Digest {
+		r.log.refused = entry.Digest
+		r.env.RaiseAlarm(fmt.Sprintf("partition %d: this copy refuses an entry, and cannot advance: %v", r.partition, cause))
+	}
 }
 
 // AppendStateRecords appends the records, other than entries, that a side file must hold.

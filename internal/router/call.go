@@ -15,6 +15,8 @@ type Request struct {
 	Value     []byte
 	// Timeout bounds the request with its retries. Zero means Config.Timeout.
 	Timeout time.Duration
+	// Deadline, unless it is zero, replaces Timeout by a reading of clock.Now. A pause before Submit cannot extend it.
+	Deadline time.Duration
 
 	// scanPartition and scanLimit belong to proto.OperationScan.
 	scanPartition proto.PartitionID
@@ -43,12 +45,15 @@ type Callback func(response *proto.Response, err error)
 //	in flight  connection != nil               in connection.inFlight; the node may have received it
 type Call struct {
 	// request.ID is new in each attempt, so the response to an abandoned attempt matches no call.
+	// Reads have a request.Write.Sequence too, so that the oldest call of a route bounds the pending writes.
 	request  proto.Request
 	callback Callback
 
-	// Times are readings of Router.readClock. wakeTime is at most deadline.
+	// Times are readings of clock.Now. wakeTime is at most deadline.
 	deadline time.Duration
 	wakeTime time.Duration
+	// decreeDeadline is when a write's last attempt expires. It is at most the first deadline.
+	decreeDeadline time.Duration
 	// attemptsStart is the time of Submit or of the last route change. The back-off grows from it.
 	attemptsStart time.Duration
 	// heapIndex is the index in Router.timers, or -1 once the call has ended.
@@ -58,6 +63,10 @@ type Call struct {
 	connection *connection
 	// err is the error of the last attempt and, once the call has ended, its outcome.
 	err error
+
+	attempts Attempts
+	// stopCause is not nil once the call only waits for the outcome of its earlier attempts.
+	stopCause error
 
 	routeElement listElement
 	queueElement listElement

@@ -25,6 +25,8 @@ var (
 	errOverloaded    = errors.New("too many pending requests")
 	errNoRoutes      = errors.New("no metadata member has sent routes")
 	errReconfiguring = errors.New("partition is reconfiguring")
+	errNoReplica     = errors.New("partition has no proven replica")
+	errUndecidable   = errors.New("an approved loss may include the write, or its receipt is no longer stored")
 )
 
 // requestError formats its text on demand, because an outage fails many requests under the Router's mutex.
@@ -52,11 +54,9 @@ func (e *requestError) Is(target error) bool { return target == e.class }
 
 func (e *requestError) Unwrap() error { return e.cause }
 
-// classifyStatus returns the error class of a response whose status is not proto.StatusOK.
-func classifyStatus(status proto.Status, isWrite bool) error {
+// classifyStatus returns the error class of a refused request that has had no effect.
+func classifyStatus(status proto.Status) error {
 	switch status {
-	case proto.StatusWrongNode, proto.StatusTryAgain:
-		return ErrTryAgain
 	case proto.StatusUnavailable:
 		return ErrUnavailable
 	case proto.StatusReadOnly:
@@ -65,11 +65,9 @@ func classifyStatus(status proto.Status, isWrite bool) error {
 		return ErrDamaged
 	case proto.StatusInvalid:
 		return ErrInvalid
+	default:
+		return ErrTryAgain
 	}
-	if isWrite {
-		return ErrUnknown
-	}
-	return ErrTryAgain
 }
 
 // describeResponse returns the cause of a response whose status is not proto.StatusOK, or nil.

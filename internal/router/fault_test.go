@@ -18,7 +18,7 @@ func TestOutcomesMatchAppliedWritesUnderRandomFaults(t *testing.T) {
 	cluster, router := startRouter(t)
 	var mutex sync.Mutex
 	random := rand.New(rand.NewPCG(1, 2))
-	applyCounts, outcomes := map[string]int{}, map[string][]error{}
+	outcomes := map[string][]error{}
 	for _, node := range cluster.Nodes {
 		node.Intercept(func(request *proto.Request) *proto.Response {
 			mutex.Lock()
@@ -27,11 +27,11 @@ func TestOutcomesMatchAppliedWritesUnderRandomFaults(t *testing.T) {
 			if draw < 30 {
 				return &proto.Response{Status: proto.StatusTryAgain}
 			}
-			applyCounts[string(request.Key)]++
+			response := cluster.ApplyRequest(request)
 			if draw < 32 {
 				return nil
 			}
-			return &proto.Response{}
+			return response
 		})
 	}
 	faults := rand.New(rand.NewPCG(3, 4))
@@ -74,13 +74,13 @@ func TestOutcomesMatchAppliedWritesUnderRandomFaults(t *testing.T) {
 		switch err := errs[0]; {
 		case err == nil:
 			successCount++
-			require.Equal(t, 1, applyCounts[key])
+			require.Equal(t, 1, cluster.GetApplyCount([]byte(key)))
 		case errors.Is(err, ErrUnknown):
 			unknownCount++
-			require.LessOrEqual(t, applyCounts[key], 1)
+			require.LessOrEqual(t, cluster.GetApplyCount([]byte(key)), 1)
 		default:
 			refusedCount++
-			require.Zero(t, applyCounts[key], "%v", err)
+			require.Zero(t, cluster.GetApplyCount([]byte(key)), "%v", err)
 		}
 	}
 	require.Positive(t, min(successCount, unknownCount, refusedCount))

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/clock"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/transport"
 )
@@ -51,6 +52,9 @@ type nodeLink struct {
 type connection struct {
 	socket   net.Conn
 	inFlight map[uint64]*Call
+	clock    ClockBound
+	// awaitsReading is true from an empty batch until the next response. Writes wait meanwhile.
+	awaitsReading bool
 	// writing is true during a write, whose result tells whether its batch can have reached the node.
 	writing bool
 	// err is not nil once the receiving goroutine has ended.
@@ -92,7 +96,7 @@ func (l *nodeLink) getInFlightCount() int {
 
 // getSendableCount returns the most calls that the next batch may take from the queue.
 func (l *nodeLink) getSendableCount() int {
-	if l.queue.head == nil {
+	if l.queue.head == nil || l.connection != nil && l.connection.awaitsReading && l.queue.head.call.isWrite() {
 		return 0
 	}
 	return l.window.getRoom(l.getInFlightCount(), maxBatchRequests)
@@ -150,12 +154,22 @@ func (l *nodeLink) dialNode() {
 	}
 }
 
-// writeBatch sends one batch from the head of the queue. It releases the mutex during the write.
-func (l *nodeLink) writeBatch(connection *connection) {
+// fillBatch moves calls from the head of the queue to batch. It stops at a write that needs a reading of the node's clock.
+func (l *nodeLink) fillBatch(connection *connection, batch *proto.RequestBatch) {
 	router := l.router
-	batch := batchPool.Get().(*proto.RequestBatch)
+	now := clock.Now()
 	for size, count := 0, l.getSendableCount(); l.queue.head != nil && size < maxBatchBytes && len(batch.Requests) < count; {
 		call := l.queue.head.call
+		if call.deadline <= now { // The process was paused, and the timer has yet to run.
+			router.expireCall(call)
+			continue
+		}
+		if call.isWrite() {
+			if !connection.clock.IsFresh(now) {
+				return
+			}
+			router.startAttempt(call, &connection.clock, now)
+		}
 		l.queue.remove(&call.queueElement)
 		router.lastRequestID++
 		call.request.ID, call.connection = router.lastRequestID, connection
@@ -163,6 +177,26 @@ func (l *nodeLink) writeBatch(connection *connection) {
 		batch.Requests = append(batch.Requests, call.request)
 		size += call.getSize()
 	}
+}
+
+// startAttempt completes the request of a write that is about to be sent.
+func (r *Router) startAttempt(call *Call, nodeClock *ClockBound, now time.Duration) {
+	request := &call.request
+	route := &r.routes[request.Partition]
+	request.Write.Writer, request.Lag = r.writer, request.Write.Sequence-route.calls.head.call.request.Write.Sequence
+	if call.stopCause != nil || route.state != proto.RouteWritable {
+		call.attempts.StartQuery(request)
+	} else {
+		call.attempts.StartAttempt(request, route.ballot, nodeClock, now, call.decreeDeadline)
+	}
+}
+
+// writeBatch sends one batch. An empty one asks for the node's clock. It releases the mutex during the write.
+func (l *nodeLink) writeBatch(connection *connection) {
+	router := l.router
+	batch := batchPool.Get().(*proto.RequestBatch)
+	l.fillBatch(connection, batch)
+	connection.awaitsReading = connection.awaitsReading || len(batch.Requests) == 0
 	connection.writing = true
 	router.unlockAndNotify()
 	err := transport.WriteMessage(connection.socket, batch)
@@ -170,9 +204,10 @@ func (l *nodeLink) writeBatch(connection *connection) {
 	connection.writing = false
 	if err != nil {
 		// The frame is incomplete, so the node has decoded none of its requests.
-		now := router.readClock()
+		now := clock.Now()
 		for index := range batch.Requests {
 			if call := connection.inFlight[batch.Requests[index].ID]; call != nil {
+				call.attempts.withdrawAttempt()
 				router.scheduleRetry(call, err, now)
 			}
 		}
@@ -185,18 +220,14 @@ func (l *nodeLink) writeBatch(connection *connection) {
 	batchPool.Put(batch)
 }
 
-// settleConnection retries the reads and fails the writes of a connection whose I/O has all ended.
+// settleConnection retries the calls of a connection whose I/O has all ended.
 func (l *nodeLink) settleConnection(connection *connection) {
 	if connection.err == nil || connection.writing {
 		return
 	}
-	now, cause := l.router.readClock(), fmt.Errorf("connection lost: %w", connection.err)
+	now, cause := clock.Now(), fmt.Errorf("connection lost: %w", connection.err)
 	for _, call := range connection.inFlight {
-		if call.isWrite() {
-			l.router.abortCall(call, cause)
-		} else {
-			l.router.scheduleRetry(call, cause, now)
-		}
+		l.router.scheduleRetry(call, cause, now)
 	}
 }
 
@@ -208,7 +239,7 @@ func (l *nodeLink) receiveResponses(connection *connection) {
 		var message proto.Message
 		message, err = conn.Receive()
 		if batch, isBatch := message.(*proto.ResponseBatch); isBatch {
-			l.handleResponses(connection, batch.Responses)
+			l.handleResponses(connection, batch)
 		} else if err == nil {
 			err = fmt.Errorf("unexpected message %T", message)
 		}
@@ -224,18 +255,20 @@ func (l *nodeLink) receiveResponses(connection *connection) {
 	l.startFlush()
 }
 
-func (l *nodeLink) handleResponses(connection *connection, responses []proto.Response) {
+func (l *nodeLink) handleResponses(connection *connection, batch *proto.ResponseBatch) {
 	type success struct {
 		callback Callback
 		response *proto.Response
 	}
 	successes := make([]success, 0, 32)
 	router := l.router
-	now := router.readClock()
+	now := clock.Now()
 	router.mutex.Lock()
 	l.progressTime = now
-	for index := range responses {
-		response := &responses[index]
+	connection.clock.AddReading(time.Duration(batch.Time), now)
+	connection.awaitsReading = false
+	for index := range batch.Responses {
+		response := &batch.Responses[index]
 		switch call := connection.inFlight[response.ID]; {
 		case call == nil: // The call has ended, or has moved to another node.
 		case response.Status == proto.StatusOK:
@@ -243,19 +276,33 @@ func (l *nodeLink) handleResponses(connection *connection, responses []proto.Res
 			router.removeCall(call)
 			successes = append(successes, success{call.callback, response})
 		default:
-			if response.Overloaded {
+			if response.Overloaded || response.Expired {
 				l.window.noteOverload(response.ID, router.lastRequestID, len(connection.inFlight))
 			}
-			class, cause := classifyStatus(response.Status, call.isWrite()), describeResponse(response)
-			if errors.Is(class, ErrTryAgain) {
-				router.scheduleRetry(call, cause, now)
-			} else {
-				router.failCall(call, call.newError(class, cause))
-			}
+			router.handleRefusal(call, response, now)
 		}
 	}
+	l.startFlush()
 	router.unlockAndNotify()
 	for _, success := range successes {
 		success.callback(success.response, nil)
+	}
+}
+
+// handleRefusal retries or ends the call of a response whose status is not proto.StatusOK.
+func (r *Router) handleRefusal(call *Call, response *proto.Response, now time.Duration) {
+	call.attempts.HandleRefusal(response)
+	if route := &r.routes[call.request.Partition]; response.Status == proto.StatusWrongNode && route.link == call.link {
+		route.ballot = max(route.ballot, response.Ballot) // The route lags, or the metadata service is out of reach.
+	}
+	class, cause := classifyStatus(response.Status), describeResponse(response)
+	switch {
+	case !call.attempts.MayHaveEffect() && !errors.Is(class, ErrTryAgain):
+		r.failCall(call, call.newError(class, cause))
+	case response.Finding == proto.FindingUndecidable:
+		call.detach()
+		r.stopCall(call, errUndecidable, now)
+	default:
+		r.scheduleRetry(call, cause, now)
 	}
 }

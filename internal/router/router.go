@@ -1,6 +1,7 @@
 // Package router is the engine of the Go client and of the RESP server. It follows the routes that the
-// metadata service publishes, batches requests on one connection per node, and retries what is safe to
-// retry: reads, and writes that were certainly not applied.
+// metadata service publishes, batches requests on one connection per node, and retries them until their timeout.
+// Each write has an identifier, so its partition applies it once, and each attempt has a deadline on the primary's
+// clock, so a write that ends with ErrUnknown has its decree already or never gets one.
 //
 // One mutex guards all state, and is never held during I/O or a callback. Each pending call is in the list
 // of its partition and in one heap of wake-up times, so a route change or a timeout costs time only for
@@ -12,9 +13,13 @@ import (
 	"container/heap"
 	"context"
 	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/clock"
 	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/transport"
@@ -34,10 +39,11 @@ type Config struct {
 
 // Router sends requests to the nodes that serve their partitions. It is safe for concurrent use.
 type Router struct {
-	cluster   *config.Cluster
-	endpoint  *transport.Endpoint
-	config    Config
-	startTime time.Time
+	cluster  *config.Cluster
+	endpoint *transport.Endpoint
+	config   Config
+	// writer is the proto.WriteID.Writer of every write.
+	writer uint64
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -48,6 +54,8 @@ type Router struct {
 	// routes is indexed by partition, and is nil until the first use.
 	routes []route
 	links  map[proto.NodeID]*nodeLink
+	// noRoutesErr is errNoRoutes with the last failure to reach a member.
+	noRoutesErr error
 	// timers holds every pending call. timer fires at timerTime, which is no later than any wakeTime.
 	timers    callHeap
 	timer     *time.Timer
@@ -58,15 +66,19 @@ type Router struct {
 	lastRequestID  uint64
 	lastSubmitTime time.Duration
 	closed         bool
+	// drained tells Close that the last call has ended.
+	drained sync.Cond
 }
 
 // New returns a Router that has no routing table, goroutine or connection until its first use.
 func New(cluster *config.Cluster, endpoint *transport.Endpoint, limits Config) *Router {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Router{
-		cluster: cluster, endpoint: endpoint, config: limits, startTime: time.Now(),
-		ctx: ctx, cancel: cancel, routesReceived: make(chan struct{}), timerTime: timerDisarmed,
+	router := &Router{
+		cluster: cluster, endpoint: endpoint, config: limits, writer: 1 + rand.Uint64N(math.MaxUint64),
+		ctx: ctx, cancel: cancel, routesReceived: make(chan struct{}), timerTime: timerDisarmed, noRoutesErr: errNoRoutes,
 	}
+	router.drained.L = &router.mutex
+	return router
 }
 
 // ensureStarted allocates the routing table and subscribes to routes, once.
@@ -80,7 +92,7 @@ func (r *Router) ensureStarted() {
 	}
 	r.links = make(map[proto.NodeID]*nodeLink)
 	r.timer = time.AfterFunc(timerDisarmed, r.handleTimer)
-	r.lastSubmitTime = r.readClock()
+	r.lastSubmitTime = clock.Now()
 	startSubscription(r)
 }
 
@@ -95,13 +107,20 @@ func (r *Router) WaitForRoutes(ctx context.Context) error {
 	case <-r.routesReceived:
 		return nil
 	case <-ctx.Done():
-		return fmt.Errorf("%w: %w: %w", ErrTryAgain, errNoRoutes, ctx.Err())
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return fmt.Errorf("%w: %w: %w", ErrTryAgain, r.noRoutesErr, ctx.Err())
 	}
 }
 
 // Submit starts request, and never blocks. It either returns an error, or calls callback exactly once
 // from another goroutine. Pending requests have no order among them.
 func (r *Router) Submit(request Request, callback Callback) (*Call, error) {
+	return r.submitCall(request, timerDisarmed/2, callback)
+}
+
+// submitCall is Submit for a request that must get no decree once decreeTimeout has passed.
+func (r *Router) submitCall(request Request, decreeTimeout time.Duration, callback Callback) (*Call, error) {
 	partition := request.scanPartition
 	if request.Operation != proto.OperationScan { // A scan resumes at a key that may be one byte over the limit.
 		if err := CheckSizes(request.Key, request.Value); err != nil {
@@ -109,20 +128,24 @@ func (r *Router) Submit(request Request, callback Callback) (*Call, error) {
 		}
 		partition = proto.PartitionForKey(request.Key, r.cluster.Partitions)
 	}
-	now := r.readClock()
-	deadline := now + min(cmp.Or(request.Timeout, r.config.Timeout), timerDisarmed/2)
+	now := clock.Now()
+	deadline := cmp.Or(request.Deadline, now+min(cmp.Or(request.Timeout, r.config.Timeout), timerDisarmed/2))
 	call := &Call{
 		request: proto.Request{
 			Operation: request.Operation, Partition: partition,
 			Key: request.Key, Value: request.Value, Limit: request.scanLimit,
 		},
 		callback: callback, deadline: deadline, wakeTime: deadline, attemptsStart: now,
+		decreeDeadline: now + min(decreeTimeout, deadline-now),
 	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.closed {
 		return nil, call.newError(ErrTryAgain, ErrClosed)
+	}
+	if deadline <= now {
+		return nil, call.newError(ErrTryAgain, errNoResponse)
 	}
 	r.ensureStarted()
 	r.lastSubmitTime = now
@@ -134,6 +157,8 @@ func (r *Router) Submit(request Request, callback Callback) (*Call, error) {
 		return nil, call.newError(ErrTryAgain, errOverloaded)
 	}
 	r.pendingBytes += call.getSize()
+	route.lastSequence++
+	call.request.Write.Sequence = route.lastSequence
 	route.calls.pushBack(&call.routeElement, call)
 	heap.Push(&r.timers, call)
 	r.armTimer(now)
@@ -154,14 +179,19 @@ func (r *Router) hasCapacity(route *route, now time.Duration) bool {
 		r.pendingBytes*divisor < r.config.MaxPendingBytes
 }
 
-// Execute is Submit that waits for the outcome. The end of ctx ends the request as a timeout would.
+// Execute is Submit that waits for the outcome. The end of ctx stops the request, as stopCall describes. No attempt
+// outlasts the deadline of ctx, so only a cancellation makes a write wait beyond the end of ctx.
 func (r *Router) Execute(ctx context.Context, request Request) (*proto.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrTryAgain, err)
 	}
 	var result *proto.Response
 	done := make(chan error, 1)
-	call, err := r.Submit(request, func(response *proto.Response, err error) {
+	decreeTimeout := timerDisarmed
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		decreeTimeout = time.Until(deadline)
+	}
+	call, err := r.submitCall(request, decreeTimeout, func(response *proto.Response, err error) {
 		result = response
 		done <- err
 	})
@@ -173,7 +203,7 @@ func (r *Router) Execute(ctx context.Context, request Request) (*proto.Response,
 	case <-ctx.Done():
 		r.mutex.Lock()
 		if call.heapIndex >= 0 {
-			r.abortCall(call, ctx.Err())
+			r.stopCall(call, ctx.Err(), clock.Now())
 		}
 		r.unlockAndNotify()
 		err = <-done
@@ -181,18 +211,34 @@ func (r *Router) Execute(ctx context.Context, request Request) (*proto.Response,
 	return result, err
 }
 
-// Close ends every pending request, and refuses later ones.
+// Close refuses later requests, stops the pending ones as stopCall describes, and returns when they have ended.
 func (r *Router) Close() {
 	r.mutex.Lock()
 	defer r.unlockAndNotify()
 	r.closed = true
-	r.cancel()
-	for len(r.timers) > 0 {
-		r.abortCall(r.timers[len(r.timers)-1].call, ErrClosed)
+	now := clock.Now()
+	for _, element := range slices.Clone(r.timers) {
+		r.stopCall(element.call, ErrClosed, now)
 	}
+	for len(r.timers) > 0 {
+		r.drained.Wait()
+	}
+	r.cancel()
 	if r.timer != nil {
 		r.timer.Stop()
 	}
+}
+
+// stopCall ends call without another attempt. A write that may have an effect first waits for its outcome, until its
+// attempts have expired.
+func (r *Router) stopCall(call *Call, cause error, now time.Duration) {
+	call.stopCause = cmp.Or(call.stopCause, cause)
+	if !call.attempts.MayHaveEffect() || call.attempts.GetExpiry() <= now {
+		r.abortCall(call, call.stopCause)
+		return
+	}
+	call.deadline = min(call.deadline, call.attempts.GetExpiry())
+	r.setWakeTime(call, min(call.wakeTime, call.deadline), now)
 }
 
 // removeCall ends call. The caller runs its callback after it has released the mutex.
@@ -201,6 +247,9 @@ func (r *Router) removeCall(call *Call) {
 	r.routes[call.request.Partition].calls.remove(&call.routeElement)
 	heap.Remove(&r.timers, call.heapIndex)
 	r.pendingBytes -= call.getSize()
+	if r.closed && len(r.timers) == 0 {
+		r.drained.Broadcast()
+	}
 }
 
 func (r *Router) failCall(call *Call, err error) {
@@ -209,19 +258,22 @@ func (r *Router) failCall(call *Call, err error) {
 	r.failed = append(r.failed, call)
 }
 
-// abortCall ends a call that has no response.
+// abortCall ends a call that has no outcome. Any attempt of a write has expired.
 func (r *Router) abortCall(call *Call, cause error) {
 	class := ErrTryAgain
-	if call.isWrite() && call.connection != nil {
+	if call.attempts.MayHaveEffect() {
 		class = ErrUnknown
 	}
 	r.failCall(call, call.newError(class, cause))
 }
 
 // unlockAndNotify releases the mutex, and then runs the callbacks of the calls that failed under it.
+// Close runs the callbacks of a closed Router itself, so that they have ended when it returns.
 func (r *Router) unlockAndNotify() {
-	failed := r.failed
-	r.failed = nil
+	var failed []*Call
+	if !r.closed || r.ctx.Err() != nil {
+		failed, r.failed = r.failed, nil
+	}
 	r.mutex.Unlock()
 	for _, call := range failed {
 		call.callback(nil, call.err)

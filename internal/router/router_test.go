@@ -93,7 +93,7 @@ func TestFinalStatusIsNotRetried(t *testing.T) {
 	cluster, router := startRouter(t)
 	for status, expected := range map[proto.Status]error{
 		proto.StatusUnavailable: ErrUnavailable, proto.StatusReadOnly: ErrReadOnly, proto.StatusDamaged: ErrDamaged,
-		proto.StatusUnknown: ErrUnknown, proto.StatusInvalid: ErrInvalid, 200: ErrUnknown,
+		proto.StatusInvalid: ErrInvalid,
 	} {
 		cluster.Nodes[0].Intercept(func(*proto.Request) *proto.Response { return &proto.Response{Status: status, Detail: "detail"} })
 		err := executeRequest(t, router, newSet(cluster.FindKey(0)))
@@ -156,32 +156,34 @@ func TestUnsentWriteSurvivesDialFailures(t *testing.T) {
 	require.NoError(t, routertest.Receive(t, staying))
 }
 
-func TestLostConnectionFailsWritesAndRetriesReads(t *testing.T) {
+func TestLostConnectionRetriesWritesAndReads(t *testing.T) {
 	cluster, router := startRouter(t)
 	node, key := cluster.Nodes[0], cluster.FindKey(0)
-	node.IgnoreRequests()
+	loseResponses(cluster, node)
 	write, read := submitRequest(t, router, newSet(key)), submitRequest(t, router, newGet(key))
 	node.WaitForRequests(2)
 	node.Stop()
-	require.ErrorIs(t, routertest.Receive(t, write), ErrUnknown)
 	node.Intercept(cluster.ApplyRequest)
 	node.Start()
+	require.NoError(t, routertest.Receive(t, write))
 	require.NoError(t, routertest.Receive(t, read))
-	require.EqualValues(t, 3, node.RequestCount.Load())
+	require.EqualValues(t, 4, node.RequestCount.Load())
+	require.Equal(t, 1, cluster.GetApplyCount(key))
 	requireNoPendingCalls(t, router)
 }
 
-func TestFailoverFromFrozenNodeResendsOnlyReads(t *testing.T) {
+func TestFailoverFromFrozenNodeRetriesWritesAndReads(t *testing.T) {
 	cluster, router := startRouter(t)
 	key := cluster.FindKey(0)
-	cluster.Nodes[0].IgnoreRequests()
+	loseResponses(cluster, cluster.Nodes[0])
 	write, read := submitRequest(t, router, newSet(key)), submitRequest(t, router, newGet(key))
 	cluster.Nodes[0].WaitForRequests(2)
 	cluster.SetRoute(0, proto.RouteReconfiguring, 0)
 	cluster.SetRoute(0, proto.RouteWritable, 1)
 	require.NoError(t, routertest.Receive(t, read))
-	require.ErrorIs(t, routertest.Receive(t, write), ErrUnknown)
-	require.EqualValues(t, 1, cluster.Nodes[1].RequestCount.Load())
+	require.NoError(t, routertest.Receive(t, write))
+	require.EqualValues(t, 2, cluster.Nodes[1].RequestCount.Load())
+	require.Equal(t, 1, cluster.GetApplyCount(key))
 	requireNoPendingCalls(t, router)
 }
 
@@ -268,7 +270,7 @@ func TestWriteBehindStalledSocketMovesToNewPrimary(t *testing.T) {
 	second := submitRequest(t, router, newSet(cluster.FindKey(0)))
 	cluster.SetRoute(0, proto.RouteWritable, 1)
 	require.NoError(t, routertest.Receive(t, second))
-	require.ErrorIs(t, routertest.Receive(t, first), ErrUnknown)
+	require.NoError(t, routertest.Receive(t, first))
 }
 
 func TestWaitingCallsLeaveCapacityForHealthyPartitions(t *testing.T) {

@@ -4,24 +4,25 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/clock"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
-
-// formerPrimaryTimeout is how long a write in flight still waits for a node that has lost the partition.
-// A live node answers well within it, and a frozen one does not hold the caller until the deadline.
-const formerPrimaryTimeout = 250 * time.Millisecond
 
 // route is the cached route of one partition, with all its pending calls.
 type route struct {
 	state proto.RouteState
 	// link is nil unless a node serves the partition.
-	link  *nodeLink
-	calls callList
+	link   *nodeLink
+	ballot proto.Ballot
+	// calls is in the order of their sequences, of which lastSequence is the highest.
+	calls        callList
+	lastSequence uint64
 }
 
-// checkCall returns the error with which the route refuses call, or nil.
+// checkCall returns the error with which the route refuses call, or nil. A route proves nothing about earlier attempts.
 func (r *route) checkCall(call *Call) error {
 	switch {
+	case call.attempts.MayHaveEffect():
 	case r.state == proto.RouteUnavailable:
 		return call.newError(ErrUnavailable, nil)
 	case r.state == proto.RouteReadOnly && call.isWrite():
@@ -54,13 +55,13 @@ func (r *Router) checkReply(reply *proto.RoutingReply) error {
 
 // applyReply applies a reply that has passed checkReply. The caller holds the mutex.
 func (r *Router) applyReply(reply *proto.RoutingReply) {
-	now := r.readClock()
+	now := clock.Now()
 	for _, node := range reply.Nodes {
 		r.getLink(node.Node).setAddress(node.Name, node.Address)
 	}
 	for _, update := range reply.Routes {
 		route := &r.routes[update.Partition]
-		route.state, route.link = update.State, nil
+		route.state, route.link, route.ballot = update.State, nil, update.Ballot
 		if update.State == proto.RouteReadOnly || update.State == proto.RouteWritable {
 			route.link = r.getLink(update.Node)
 			route.link.interruptBackoff()
@@ -79,18 +80,14 @@ func (r *Router) applyReply(reply *proto.RoutingReply) {
 // rerouteCall adapts call to the new state of its route.
 func (r *Router) rerouteCall(call *Call, route *route, now time.Duration) {
 	call.attemptsStart = now
-	switch {
-	case call.connection != nil && (route.link == call.link || route.state == proto.RouteReconfiguring):
-		// No other node can answer, so the attempt in flight continues.
-	case call.connection != nil && call.isWrite():
-		call.deadline = min(call.deadline, now+formerPrimaryTimeout)
-		r.setWakeTime(call, call.deadline, now)
-	default:
+	// An attempt in flight continues while no other node can answer it.
+	mustWait := route.state == proto.RouteReconfiguring || route.link == nil && call.isWrite()
+	if call.connection == nil || route.link != call.link && !mustWait {
 		r.redispatchCall(call, now)
 	}
 }
 
-// redispatchCall starts a new attempt on the current route. call is not a write in flight.
+// redispatchCall starts a new attempt on the current route.
 func (r *Router) redispatchCall(call *Call, now time.Duration) {
 	call.detach()
 	route := &r.routes[call.request.Partition]
@@ -106,14 +103,10 @@ func (r *Router) redispatchCall(call *Call, now time.Duration) {
 	}
 }
 
-// getLink returns the link to node, whose address comes from the cluster file until a reply names one.
 func (r *Router) getLink(node proto.NodeID) *nodeLink {
 	link := r.links[node]
 	if link == nil {
 		link = &nodeLink{router: r, redial: make(chan struct{}, 1)}
-		if int64(node) < int64(len(r.cluster.Nodes)) {
-			link.setAddress(r.cluster.Nodes[node].Name, r.cluster.Nodes[node].Address)
-		}
 		r.links[node] = link
 	}
 	return link

@@ -3,9 +3,11 @@ package router
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/clock"
 	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/transport"
@@ -72,7 +74,7 @@ func (s *subscription) waitForLeaderLoss() {
 func (s *subscription) getProbeInterval() time.Duration {
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
-	if s.router.readClock()-s.router.lastSubmitTime > idleTimeout {
+	if clock.Now()-s.router.lastSubmitTime > idleTimeout {
 		return idleProbeInterval
 	}
 	return probeInterval
@@ -96,6 +98,9 @@ func (s *subscription) runStream(member config.Meta, leaderOnly bool) *proto.Red
 	defer watchdog.Stop()
 	socket, err := s.router.endpoint.Dial(stream.ctx, member.Name, member.Address, transport.ChannelRouting)
 	if err != nil {
+		s.router.mutex.Lock()
+		defer s.router.mutex.Unlock()
+		s.router.noRoutesErr = fmt.Errorf("%w: %s: %s", errNoRoutes, member.Name, err.Error())
 		return nil
 	}
 	conn := transport.NewConn(socket)

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"math"
 	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/clock"
+	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
 const (
@@ -53,9 +56,6 @@ func computeBackoff(elapsed time.Duration) time.Duration {
 	return min(max(elapsed/4, minBackoff), maxBackoff)
 }
 
-// readClock returns the monotonic time since New.
-func (r *Router) readClock() time.Duration { return time.Since(r.startTime) }
-
 func (r *Router) setWakeTime(call *Call, wakeTime, now time.Duration) {
 	call.wakeTime, r.timers[call.heapIndex].wakeTime = wakeTime, wakeTime
 	heap.Fix(&r.timers, call.heapIndex)
@@ -70,8 +70,12 @@ func (r *Router) armTimer(now time.Duration) {
 	}
 }
 
-// scheduleRetry handles an attempt that certainly had no effect.
+// scheduleRetry handles an attempt that was refused or lost.
 func (r *Router) scheduleRetry(call *Call, cause error, now time.Duration) {
+	if call.stopCause != nil && !call.attempts.MayHaveEffect() {
+		r.abortCall(call, call.stopCause)
+		return
+	}
 	call.err = call.newError(ErrTryAgain, cause)
 	call.detach()
 	// An attempt just before the deadline would turn a write that is certainly not applied into ErrUnknown.
@@ -83,7 +87,7 @@ func (r *Router) scheduleRetry(call *Call, cause error, now time.Duration) {
 func (r *Router) handleTimer() {
 	r.mutex.Lock()
 	defer r.unlockAndNotify()
-	now := r.readClock()
+	now := clock.Now()
 	for len(r.timers) > 0 && r.timers[0].wakeTime <= now {
 		if call := r.timers[0].call; call.deadline <= now {
 			r.expireCall(call)
@@ -97,14 +101,20 @@ func (r *Router) handleTimer() {
 
 func (r *Router) expireCall(call *Call) {
 	switch {
+	case call.stopCause != nil:
+		r.abortCall(call, call.stopCause)
+	case r.routes[call.request.Partition].state == proto.RouteUnavailable:
+		r.abortCall(call, errNoReplica)
 	case call.link != nil && call.connection == nil && call.link.dialErr != nil:
 		r.abortCall(call, call.link.dialErr)
 	case call.link != nil:
 		r.abortCall(call, errNoResponse)
+	case call.err != nil && call.attempts.MayHaveEffect():
+		r.abortCall(call, errors.Unwrap(call.err))
 	case call.err != nil:
 		r.failCall(call, call.err)
 	case !r.hasRoutes():
-		r.abortCall(call, errNoRoutes)
+		r.abortCall(call, r.noRoutesErr)
 	default:
 		r.abortCall(call, errReconfiguring)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/history"
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/router"
 )
 
 // clientTimeout is how long a synchronous client call waits.
@@ -25,6 +26,12 @@ type Call struct {
 
 	final              bool
 	sentAt, answeredAt time.Duration
+	request            proto.Request
+	attempts           router.Attempts
+	// inFlight is the attempt whose response the client awaits, or nil.
+	inFlight *attempt
+	// deadline is when a write of RouteWrite ends. It is 0 for a call with one attempt.
+	deadline time.Duration
 }
 
 // IsOK reports whether the request succeeded.
@@ -33,8 +40,13 @@ func (call *Call) IsOK() bool { return call.Answered && call.Response.Status == 
 type clientState struct {
 	// routes is the newest routing that the leader has published.
 	routes []proto.Route
-	// calls is indexed by request ID.
-	calls []*Call
+	calls  []*Call
+	// attempts is indexed by request ID.
+	attempts []*attempt
+	// pending lists the writes of RouteWrite, from the oldest that may be unanswered.
+	pending  map[writerKey][]*Call
+	observed map[observedEntry]*Call
+	filter   func(*Call, *proto.Request) ClientFate
 	// valueSize is the size of the next value, at least 8.
 	valueSize int
 }
@@ -50,22 +62,31 @@ func encodeValue(id uint64, size int) []byte {
 	return value
 }
 
-// Send sends a request to node, and does not wait for it.
-func (c *Cluster) Send(node proto.NodeID, operation proto.Operation, key string) *Call {
+func (c *Cluster) newCall(operation proto.Operation, key string) *Call {
 	call := &Call{Operation: operation, Key: key, Partition: proto.PartitionForKey([]byte(key), c.Config.Partitions), sentAt: c.now}
-	request := proto.Request{ID: uint64(len(c.clients.calls)), Operation: operation, Partition: call.Partition, Key: []byte(key)}
-	if operation == proto.OperationSet {
-		call.Value = request.ID + 1
-		request.Value = encodeValue(call.Value, c.clients.valueSize)
-	}
 	c.clients.calls = append(c.clients.calls, call)
-	if run := c.Nodes[node].run; run != nil {
-		run.runAfter(c.drawLatency(networkLatency), func() {
-			run.node.HandleRequests(0, &proto.RequestBatch{Requests: []proto.Request{request}})
-		})
-	} else {
-		c.handleResponse(proto.Response{ID: request.ID, Status: proto.StatusWrongNode, Detail: "connection refused"})
+	number := uint64(len(c.clients.calls))
+	call.request = proto.Request{Operation: operation, Partition: call.Partition, Key: []byte(key)}
+	if operation.IsWrite() {
+		call.request.Write = proto.WriteID{Writer: 1 + number%writerCount, Sequence: number}
 	}
+	if operation == proto.OperationSet {
+		call.Value, call.request.Value = number, encodeValue(number, c.clients.valueSize)
+	}
+	return call
+}
+
+// Send sends one attempt of a request to node, under the ballot of the node's role, and does not wait for it.
+func (c *Cluster) Send(node proto.NodeID, operation proto.Operation, key string) *Call {
+	call, run := c.newCall(operation, key), c.Nodes[node].run
+	if run == nil {
+		c.answerCall(call, proto.Response{Status: proto.StatusWrongNode, Detail: "connection refused"})
+		return call
+	}
+	if r := run.node.GetReplica(call.Partition); r != nil && operation.IsWrite() {
+		c.startAttempt(call, run, r.GetProgress().Ballot, c.now+clientTimeout)
+	}
+	c.sendAttempt(call, run)
 	return call
 }
 
@@ -76,11 +97,15 @@ func (c *Cluster) Request(node proto.NodeID, operation proto.Operation, key stri
 	return call
 }
 
-// RouteRequest is Request to the partition's server, repeated for up to clientTimeout while it is certainly
-// not applied and may succeed later.
+// RouteRequest is Request to the partition's server, repeated for up to clientTimeout while it may succeed later.
 func (c *Cluster) RouteRequest(operation proto.Operation, key string) *Call {
+	if operation.IsWrite() {
+		call := c.RouteWrite(operation, key, clientTimeout)
+		c.RunUntil(clientTimeout, func() bool { return call.Answered })
+		return call
+	}
 	partition := proto.PartitionForKey([]byte(key), c.Config.Partitions)
-	for deadline := c.now + clientTimeout; ; c.Run(20 * time.Millisecond) {
+	for deadline := c.now + clientTimeout; ; c.Run(retryInterval) {
 		call := c.Request(c.clients.routes[partition].Node, operation, key)
 		status := call.Response.Status
 		if status != proto.StatusWrongNode && status != proto.StatusTryAgain || c.now >= deadline || c.Err() != nil {
@@ -95,19 +120,15 @@ func (c *Cluster) Put(key string) *Call { return c.RouteRequest(proto.OperationS
 // Get reads key.
 func (c *Cluster) Get(key string) *Call { return c.RouteRequest(proto.OperationGet, key) }
 
-func (c *Cluster) handleResponse(response proto.Response) {
-	call := c.clients.calls[response.ID]
-	if call.Answered {
-		c.failf("request %d was answered twice", response.ID)
-	}
-	call.Answered, call.Response, call.answeredAt = true, response, c.now+1
+func (c *Cluster) answerCall(call *Call, response proto.Response) {
+	call.Answered, call.Response, call.answeredAt, call.inFlight = true, response, c.now+1, nil
 	if call.IsOK() && call.Operation == proto.OperationGet && response.Found {
 		call.Value = binary.LittleEndian.Uint64(response.Value)
 		if !bytes.Equal(response.Value, encodeValue(call.Value, len(response.Value))) {
 			c.failf("a read of %q returned a corrupt value", call.Key)
 		}
 	}
-	call.Response.Value = nil
+	call.Response.Value, call.request.Value = nil, nil
 	if c.options.Trace != nil && response.Status != proto.StatusWrongNode {
 		c.tracef("operation %d on %s (p%d) value %d: status %d at %d/%d %s",
 			call.Operation, call.Key, call.Partition, call.Value, response.Status, response.Ballot, response.Decree, response.Detail)
@@ -135,6 +156,8 @@ func (c *Cluster) listOperations() []history.Operation {
 			operation.Receipt = history.Receipt{Partition: call.Partition, Ballot: call.Response.Ballot, Decree: call.Response.Decree}
 		} else if call.Answered && call.Response.Status != proto.StatusUnknown {
 			operation.Outcome = history.Failed
+		} else if call.Answered {
+			operation.Outcome = history.Unknown
 		}
 		operations[index] = operation
 	}
@@ -155,6 +178,7 @@ func (c *Cluster) VerifyHistory() (*history.Result, error) {
 			}
 		}
 	}
+	c.checkExactlyOnce()
 	if c.Err() != nil {
 		return nil, c.Err()
 	}

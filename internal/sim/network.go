@@ -77,6 +77,7 @@ func copyMessage(message proto.Message) proto.Message {
 // send has the receiving process of l call receive with a copy of message.
 func (c *Cluster) send(l *link, message proto.Message, receive func(proto.Message)) {
 	message = copyMessage(message)
+	c.observeEntries(message)
 	fate := Deliver
 	if c.Filter != nil {
 		fate = c.Filter(l.from.address, l.to.address, message)

@@ -45,6 +45,7 @@ func RunSchedule(seed uint64, trace func(string)) (result ScheduleResult) {
 		}
 		result.Coverage, result.LossSamples, result.Fingerprint = s.Coverage, s.GetLossSamples(), s.lastSequence^s.random.Uint64()
 	}()
+	s.SetClientFilter(s.drawClientFate)
 	s.After(0, s.sendBurst)
 	s.After(s.drawDuration(0, 300*time.Millisecond), s.injectFault)
 	s.Run(s.faultsEnd)
@@ -98,13 +99,34 @@ func (s *schedule) sendRequests(count int) {
 		}[s.random.IntN(8)]
 		partition := proto.PartitionForKey([]byte(key), s.Config.Partitions)
 		s.SetValueSize(8 << s.random.IntN(11))
-		s.Send(s.clients.routes[partition].Node, operation, key)
+		if operation.IsWrite() {
+			s.RouteWrite(operation, key, [...]time.Duration{30 * time.Millisecond, time.Second, clientTimeout, clientTimeout}[s.random.IntN(4)])
+		} else {
+			s.Send(s.clients.routes[partition].Node, operation, key)
+		}
 		// A client with a stale route asks any node that believes that it serves the partition.
 		for _, node := range s.Nodes {
 			if r := node.GetReplica(partition); r != nil && node.ID != s.clients.routes[partition].Node && r.GetRole().IsServer() {
 				s.Send(node.ID, operation, key)
 			}
 		}
+	}
+}
+
+// drawClientFate loses responses, and delays requests until after their retries or their deadlines.
+func (s *schedule) drawClientFate(call *Call, _ *proto.Request) ClientFate {
+	if s.now >= s.faultsEnd || !call.Operation.IsWrite() {
+		return ClientFate{}
+	}
+	switch s.random.IntN(16) {
+	case 0:
+		return ClientFate{LosesResponse: true}
+	case 1:
+		return ClientFate{BreaksConnection: true, Delay: s.drawPause()}
+	case 2:
+		return ClientFate{Delay: s.drawPause()}
+	default:
+		return ClientFate{}
 	}
 }
 

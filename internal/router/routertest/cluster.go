@@ -28,18 +28,26 @@ type Cluster struct {
 
 	t testing.TB
 	// mutex guards the fields below, and those of Member.
-	mutex  sync.Mutex
-	leader string
-	routes []proto.Route
+	mutex     sync.Mutex
+	leader    string
+	routes    []proto.Route
+	addresses []proto.NodeAddress
 
 	storeMutex sync.Mutex
 	store      []map[string][]byte
-	lastDecree proto.Decree
+	receipts   map[receiptKey]proto.Response
+	// lastAttempts holds the highest request ID of each write.
+	lastAttempts map[receiptKey]uint64
+	applyCounts  map[string]int
+	lastDecree   proto.Decree
 }
 
 // Start starts a cluster that stops with the test.
 func Start(t testing.TB, partitionCount int) *Cluster {
-	c := &Cluster{t: t, Config: config.NewCluster(partitionCount), leader: "m0"}
+	c := &Cluster{
+		t: t, Config: config.NewCluster(partitionCount), leader: "m0",
+		receipts: map[receiptKey]proto.Response{}, lastAttempts: map[receiptKey]uint64{}, applyCounts: map[string]int{},
+	}
 	for partition := range proto.PartitionID(partitionCount) {
 		c.routes = append(c.routes, proto.Route{Partition: partition, State: proto.RouteWritable, Node: proto.NodeID(partition % 3)})
 		c.store = append(c.store, map[string][]byte{})
@@ -47,6 +55,7 @@ func Start(t testing.TB, partitionCount int) *Cluster {
 	for index := range 3 {
 		member, node := startMember(c, fmt.Sprint("m", index)), startNode(c, fmt.Sprint("n", index))
 		c.Members, c.Nodes = append(c.Members, member), append(c.Nodes, node)
+		c.addresses = append(c.addresses, proto.NodeAddress{Node: proto.NodeID(index), Name: node.name, Address: node.address})
 		// Nothing uses the admin and client addresses, which only have to be valid and distinct.
 		c.Config.Metas = append(c.Config.Metas, config.Meta{
 			Name: member.name, Address: member.address, AdminAddress: fmt.Sprint("127.0.0.1:", 1+index),

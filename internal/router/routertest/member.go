@@ -36,7 +36,7 @@ func (m *Member) serveSubscriber(conn *transport.Conn) {
 		m.sendMessage(conn, &proto.Redirect{Leader: cluster.leader})
 	} else {
 		m.subscribers[conn] = leaderOnly
-		m.sendMessage(conn, &proto.RoutingReply{PartitionCount: len(cluster.routes), Routes: cluster.routes})
+		m.sendMessage(conn, &proto.RoutingReply{PartitionCount: len(cluster.routes), Nodes: cluster.addresses, Routes: cluster.routes})
 	}
 	cluster.mutex.Unlock()
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/pinecrest-freight/salvor/internal/clock"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/transport"
 )
@@ -60,19 +61,51 @@ func (n *Node) serveClient(conn *transport.Conn) {
 				batch.Responses = append(batch.Responses, *response)
 			}
 		}
-		if len(batch.Responses) > 0 {
+		if len(batch.Responses) > 0 || len(requests) == 0 {
+			batch.Time = int64(clock.Now())
 			conn.Send(&batch)
 		}
 	}
 }
 
-// ApplyRequest runs request on the shared store.
+// ApplyRequest runs request on the shared store. It applies a write once, and only before its deadline.
 func (c *Cluster) ApplyRequest(request *proto.Request) *proto.Response {
 	if request.Operation != proto.OperationScan && request.Partition != proto.PartitionForKey(request.Key, len(c.store)) {
 		return &proto.Response{Status: proto.StatusInvalid, Detail: "key is not in the partition"}
 	}
 	c.storeMutex.Lock()
 	defer c.storeMutex.Unlock()
+	if !request.Operation.IsWrite() {
+		return c.runRequest(request)
+	}
+	key := receiptKey{request.Partition, request.Write}
+	c.lastAttempts[key] = max(c.lastAttempts[key], request.ID)
+	response, isApplied := c.receipts[key]
+	switch {
+	case isApplied:
+	case request.Deadline.Time <= int64(clock.Now()) || request.ID < c.lastAttempts[key]:
+		return &proto.Response{Status: proto.StatusTryAgain, Finding: proto.FindingAbsent}
+	default:
+		response = *c.runRequest(request)
+		c.receipts[key] = response
+		c.applyCounts[string(request.Key)]++
+	}
+	return &response
+}
+
+// GetApplyCount returns how many writes of key the store has applied.
+func (c *Cluster) GetApplyCount(key []byte) int {
+	c.storeMutex.Lock()
+	defer c.storeMutex.Unlock()
+	return c.applyCounts[string(key)]
+}
+
+type receiptKey struct {
+	partition proto.PartitionID
+	write     proto.WriteID
+}
+
+func (c *Cluster) runRequest(request *proto.Request) *proto.Response {
 	partition := c.store[request.Partition]
 	value, isFound := partition[string(request.Key)]
 	switch request.Operation {

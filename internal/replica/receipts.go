@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+const (
+	// receiptRetention is how long a primary carries a receipt from one checkpoint to the next, unless the writer's
+	// later entries show that it has its outcome.
+	receiptRetention = time.Minute
+	// maxReceiptCount bounds the receipts of one checkpoint, and maxOmissionCount the writers of which it omits
+	// some. Together they take at most 720 KiB.
+	maxReceiptCount  = 1 << 14
+	maxOmissionCount = 1 << 11
+)
+
+// receiptIndex finds the writes of the checkpoint's receipts and of the log's first count entries. It is built only
+// when a retry needs it.
+type receiptIndex struct {
+	receipts map[proto.WriteID]proto.Receipt
+	count    int
+	// omittedThrough maps writers to the highest sequences of their omitted receipts.
+	omittedThrough map[uint64]uint64
+	// horizon is as in proto.ReceiptTable.
+	horizon proto.Deadline
+}
+
+func newReceipt(entry *proto.Entry) proto.Receipt {
+	return proto.Receipt{ID: entry.Write, Ballot: entry.Ballot, Decree: entry.Decree, Existed: entry.Existed}
+}
+
+func raiseHorizon(horizon, other proto.Deadline) proto.Deadline {
+	if other.Compare(horizon) > 0 {
+		return other
+	}
+	return horizon
+}
+
+// coverApprovedLoss raises horizon above every earlier ballot if entry is the first after an approved loss.
+func coverApprovedLoss(horizon proto.Deadline, entry *proto.Entry) proto.Deadline {
+	if entry.Skipped == 0 {
+		return horizon
+	}
+	return raiseHorizon(horizon, proto.Deadline{Ballot: entry.Ballot})
+}
+
+// updateReceiptIndex returns the index of the whole log.
+func (r *Replica) updateReceiptIndex() *receiptIndex {
+	index := &r.index.writes
+	if index.receipts == nil {
+		index.receipts, index.omittedThrough = make(map[proto.WriteID]proto.Receipt), make(map[uint64]uint64)
+		if stored := r.log.manifest.Receipts; stored != nil {
+			index.horizon = stored.Horizon
+			for _, receipt := range stored.Receipts {
+				if receipt.Decree == 0 {
+					index.omittedThrough[receipt.ID.Writer] = receipt.ID.Sequence
+				} else {
+					index.receipts[receipt.ID] = receipt
+				}
+			}
+		}
+	}
+	for ; index.count < len(r.log.entries); index.count++ {
+		entry := &r.log.entries[index.count]
+		index.horizon = coverApprovedLoss(index.horizon, entry)
+		if entry.Write.Writer != 0 {
+			index.receipts[entry.Write] = newReceipt(entry)
+		}
+	}
+	return index
+}
+
+// receiptTableBuilder takes receipts newest first, and keeps the table within its bounds.
+type receiptTableBuilder struct {
+	proto.ReceiptTable
+	now int64
+	// omissions maps writers to the indexes of the elements that stand for their omitted receipts.
+	omissions map[uint64]int
+}
+
+func (b *receiptTableBuilder) addReceipt(receipt proto.Receipt) {
+	index, hasOmission := b.omissions[receipt.ID.Writer]
+	isRetained := b.now-receipt.StoredAt < int64(receiptRetention)
+	switch {
+	case isRetained && receipt.Decree != 0 && len(b.Receipts) < maxReceiptCount:
+		b.Receipts = append(b.Receipts, receipt)
+	case isRetained && hasOmission:
+		b.Receipts[index].ID.Sequence = max(b.Receipts[index].ID.Sequence, receipt.ID.Sequence)
+	case isRetained && len(b.omissions) < maxOmissionCount:
+		b.omissions[receipt.ID.Writer] = len(b.Receipts)
+		b.Receipts = append(b.Receipts, proto.Receipt{ID: receipt.ID, StoredAt: receipt.StoredAt})
+	default:
+		// The attempt had been sent when its receipt was first stored.
+		b.Horizon = raiseHorizon(b.Horizon, proto.Deadline{Ballot: b.Ballot, Time: receipt.StoredAt + int64(proto.MaxAttemptDuration)})
+	}
+}
+
+// buildReceiptTable returns the receipts of a checkpoint that replaces the log's first count entries.
+func (r *Replica) buildReceiptTable(count int) *proto.ReceiptTable {
+	stored := cmp.Or(r.log.manifest.Receipts, &proto.ReceiptTable{})
+	builder := receiptTableBuilder{
+		ReceiptTable: proto.ReceiptTable{Ballot: r.grantBallot, Horizon: stored.Horizon},
+		now:          int64(r.env.Now()), omissions: make(map[uint64]int),
+	}
+	// oldestPending maps each writer to the lowest sequence that it may still retry.
+	oldestPending := make(map[uint64]uint64)
+	for index := len(r.log.entries) - 1; index >= 0; index-- {
+		entry := &r.log.entries[index]
+		id, oldest := entry.Write, oldestPending[entry.Write.Writer]
+		if id.Sequence-entry.Lag > oldest {
+			oldestPending[id.Writer] = id.Sequence - entry.Lag
+		}
+		if index >= count {
+			continue
+		}
+		builder.Horizon = coverApprovedLoss(builder.Horizon, entry)
+		if id.Writer != 0 && id.Sequence >= oldest {
+			receipt := newReceipt(entry)
+			receipt.StoredAt = builder.now
+			builder.addReceipt(receipt)
+		}
+	}
+	for _, receipt := range slices.Backward(stored.Receipts) {
+		if stored.Ballot != r.grantBallot {
+			receipt.StoredAt = builder.now
+		}
+		if receipt.ID.Sequence >= oldestPending[receipt.ID.Writer] {
+			builder.addReceipt(receipt)
+		}
+	}
+	slices.Reverse(builder.Receipts)
+	return &builder.ReceiptTable
+}
