@@ -131,33 +131,68 @@ func TestRestartAroundAnApprovalQuarantinesNothing(t *testing.T) {
 	})
 }
 
-// missApproval leaves C alone. It can read an approved block, and has committed the install that removes the block
-// without having fetched its tables. It returns a write that the approval lost.
-func (s *scenario) missApproval() *sim.Call {
+// dropBlockReplies keeps node from fetching and from supplying any table.
+func (s *scenario) dropBlockReplies(node *sim.Node) {
+	interceptMessages[*proto.BlockReply](s, anyAddress, node.Address(), sim.Drop, nil)
+	interceptMessages[*proto.BlockReply](s, node.Address(), anyAddress, sim.Drop, nil)
+}
+
+// missApproval leaves C alone. It can read the keys of an approved block, from the same table if hasTable is set and
+// otherwise from its log, and has committed the approval without having fetched any table. It returns a write that the
+// approval lost, and one outside the block.
+func (s *scenario) missApproval(hasTable bool) (lost, kept *sim.Call) {
 	s.t.Helper()
-	writes := s.writeTable(60)
+	s.SetValueSize(tableValueSize)
+	writes := s.writeKeys(60)
+	s.waitForIdleDisks()
+	if hasTable {
+		s.writeTable(0)
+	}
 	s.dropReplica(s.c)
+	s.writeTable(0)
 	s.loseBlock(0)
-	s.approveLostBlocks()
+	s.dropBlockReplies(s.c)
+	s.startNodes(s.c)
+	s.waitForWriteSet(s.a, s.b, s.c)
+
+	lastDecree := s.c.GetReplica(0).GetLastDecree()
+	s.approveLoss(0, s.diagnosePartition(0).Loss)
+	s.waitUntil("c has the deletion", func() bool { return s.c.GetReplica(0).GetPrepared() > lastDecree })
+	s.dropReplica(s.c)
+	s.waitUntil("the tables lack the block", func() bool { return len(s.getManifest().AcceptedBlocks) > 0 })
 	s.waitForIdleDisks()
 	s.requireAbsent(writes[0])
 	s.writeKey() // C has something to flush.
 
-	interceptMessages(s, anyAddress, s.c.Address(), sim.Drop, func(*proto.BlockReply) bool { return true })
 	s.startNodes(s.c)
 	s.waitForWriteSet(s.a, s.b, s.c)
 	s.killNodes(s.a, s.b)
 	s.waitForReader(s.c)
-	return writes[0]
+	require.Empty(s.t, s.c.GetReplica(0).GetManifest().AcceptedBlocks)
+	return writes[0], writes[len(writes)-1]
 }
 
+// requireNoValue requires that write's key reads as absent if isKnownAbsent is set, and that C refuses it otherwise.
+func (s *scenario) requireNoValue(write *sim.Call, isKnownAbsent bool) {
+	s.t.Helper()
+	if isKnownAbsent {
+		s.requireAbsent(write)
+	} else {
+		require.Equal(s.t, proto.StatusTryAgain, s.Request(s.c.ID, proto.OperationGet, write.Key).Response.Status)
+		require.Equal(s.t, proto.StatusTryAgain, s.Request(s.c.ID, proto.OperationScan, write.Key).Response.Status)
+	}
+}
+
+var missedApprovalVariants = map[string]bool{"copy has the table": true, "copy has the entries": false}
+
 func TestPendingInstallDoesNotUndoAnApproval(t *testing.T) {
-	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
-		lost := s.missApproval()
-		s.requireRefusal(s.c, lost.Key)
+	runVariants(t, sim.Options{Configure: keepEntriesInLog}, missedApprovalVariants, func(s *scenario, hasTable bool) {
+		lost, kept := s.missApproval(hasTable)
+		s.requireNoValue(lost, hasTable)
+		s.requireValues(kept)
 		s.startNodes(s.b)
 		s.waitUntil("c is the primary", func() bool { return getRole(s.c) == proto.RolePrimary })
-		s.requireRefusal(s.c, lost.Key)
+		s.requireNoValue(lost, hasTable)
 		manifest := s.getManifest()
 		s.c.GetReplica(0).RequestCheckpoint()
 		s.Run(time.Second)
@@ -174,17 +209,66 @@ func TestPendingInstallDoesNotUndoAnApproval(t *testing.T) {
 	})
 }
 
-// The only copies that applied the approval are destroyed, so the partition goes on with what C has.
-func TestApprovalThatNoCopyCanSupplyDoesNotStopThePartition(t *testing.T) {
-	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
-		lost := s.missApproval()
+// The only copies that have the approval in their tables are destroyed, so the partition goes on with what C has.
+func TestApprovedKeyStaysAbsentWithoutTheApprovedTables(t *testing.T) {
+	runVariants(t, sim.Options{Configure: keepEntriesInLog}, missedApprovalVariants, func(s *scenario, hasTable bool) {
+		lost, kept := s.missApproval(hasTable)
 		s.a.Wipe()
 		s.b.Wipe()
 		s.restoreNetwork()
 		s.startNodes(s.a, s.b)
 		s.Run(s.Config.Settings.IsolationTimeout + 5*time.Second)
 		s.waitUntilHealthy()
-		s.requireValues(lost)
+		s.requireValues(kept)
+		require.Len(s.t, s.listQuarantine(), 1)
+		if !hasTable {
+			require.Equal(s.t, proto.StatusDamaged, s.Get(lost.Key).Response.Status)
+			s.approveLoss(0, s.diagnosePartition(0).Loss)
+			s.Run(time.Second)
+		}
+		s.requireAbsent(lost)
 		s.writeTable(1)
+		s.cutPower(s.a, s.b, s.c)
+		s.startNodes(s.a, s.b, s.c)
+		s.waitUntilHealthy()
+		s.requireAbsent(lost)
+		s.requireValues(kept)
+	})
+}
+
+// C misses the approval and no write. It still lacks a decree, so it cannot serve before it has the approved tables.
+func TestCopyThatMissedOnlyAnApprovalIsStale(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		writes := s.writeTable(60)
+		s.dropReplica(s.c)
+		s.loseBlock(0)
+		s.approveLostBlocks()
+		s.waitForIdleDisks()
+		s.requireAbsent(writes[0])
+		s.dropBlockReplies(s.c)
+		s.startNodes(s.c)
+		s.requireNever(5*time.Second, "c is a member", func() bool { return getRole(s.c).IsMember() })
+		s.killNodes(s.a, s.b)
+		s.requireStaysDead()
+		s.restoreNetwork()
+		s.startNodes(s.a, s.b)
+		s.waitUntilHealthy()
+		s.requireAbsent(writes[0])
+	})
+}
+
+// A holder returns between the approval and its deletion.
+func TestApprovedBlockIsRepairedBeforeItsDeletion(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		writes := s.writeTable(60)
+		s.dropBlockReplies(s.c)
+		for _, node := range []*sim.Node{s.a, s.b} {
+			s.damageSector(node, getFirstSector(s.getManifest().Files[0]), fault.ModeZero)
+		}
+		require.Positive(s.t, s.runTask(proto.TaskScrub).BlocksUnrepairable)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.restoreNetwork()
+		s.Run(5 * time.Second)
+		s.requireValues(writes...)
 	})
 }

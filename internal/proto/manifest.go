@@ -1,6 +1,7 @@
 package proto
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 )
@@ -58,6 +59,9 @@ type Manifest struct {
 	AcceptedBlocks []LostBlock
 	// Receipts answers the retries of writes up to Position. It is nil in a manifest of cluster version 1.
 	Receipts *ReceiptTable
+	// Deletions is set only in the entry that applies an approval. From that entry on, the keys that need these blocks
+	// of this manifest are absent.
+	Deletions []LostBlock
 }
 
 // IsEmpty reports whether every key reads as absent.
@@ -93,6 +97,11 @@ type Gap struct {
 type KeyRange struct {
 	Start []byte
 	End   []byte
+}
+
+// Contains reports whether key is in the range.
+func (r KeyRange) Contains(key []byte) bool {
+	return bytes.Compare(r.Start, key) <= 0 && (len(r.End) == 0 || bytes.Compare(key, r.End) <= 0)
 }
 
 // LostBlock is a table block that no reachable copy can supply.

@@ -43,6 +43,7 @@ type checkpointState struct {
 	installDecree proto.Decree
 	lastSequence  uint64
 	retryAt       time.Duration
+	approval      approvalState
 }
 
 func (s *checkpointState) listOffers() (offers []proto.Offer) {
@@ -90,15 +91,10 @@ func (r *Replica) HasUnflushedWrites(through proto.Decree) bool {
 	})
 }
 
-// hasAcceptedLoss reports whether the manifest still needs a block whose loss has been approved.
-func (r *Replica) hasAcceptedLoss() bool {
-	return len(r.record.AcceptedBlocks) > 0 && slices.ContainsFunc(r.getLostBlocks(), r.record.IsAccepted)
-}
-
 // advanceCheckpoints installs the output that every awaited follower holds, or else starts a job.
 func (r *Replica) advanceCheckpoints() {
 	state := &r.primary.checkpoints
-	if state.installDecree > r.committed || r.isBehindApproval() {
+	if state.installDecree > r.committed {
 		return
 	}
 	switch {
@@ -106,7 +102,7 @@ func (r *Replica) advanceCheckpoints() {
 		if r.installManifest(state.flush.offer.Manifest) {
 			state.flush = nil
 		}
-	case state.flush != nil:
+	case state.flush != nil || r.advanceApproval():
 	case r.isFetchedByAll(state.compaction):
 		manifest, applies := state.compaction.compaction.Apply(r.log.manifest)
 		if !applies || r.installManifest(manifest) {
@@ -114,11 +110,11 @@ func (r *Replica) advanceCheckpoints() {
 		}
 	case r.tables.isHoldingBack && r.env.Now() >= state.retryAt:
 		r.startFlush()
-	case (state.requested || state.mayNeedCompaction || len(r.record.AcceptedBlocks) > 0) && r.env.Now() >= state.retryAt:
+	case (state.requested || state.mayNeedCompaction) && r.env.Now() >= state.retryAt:
 		if state.mayNeedCompaction && state.compaction == nil && transfer.NeedsCompaction(r.log.manifest) {
 			r.startCompaction()
 		}
-		if state.requested && r.HasUnflushedWrites(r.committed) || r.hasAcceptedLoss() {
+		if state.requested && r.HasUnflushedWrites(r.committed) {
 			r.startFlush()
 		}
 		state.requested, state.mayNeedCompaction = false, false
@@ -171,12 +167,13 @@ func (r *Replica) startFlush() {
 	primary, count := r.primary, r.log.countThrough(r.committed)
 	job, fileID := r.newJob()
 	request := transfer.BuildRequest{
-		Base: r.log.manifest, Entries: r.log.entries[:count], ID: fileID, Accepted: r.record.AcceptedBlocks,
+		Base: r.log.manifest, Entries: r.log.entries[:count], ID: fileID,
 		Position: r.log.getPrefixPosition(count), Time: r.log.manifest.Time,
 	}
 	if count > 0 {
 		request.Time = r.log.entries[count-1].Time
 	}
+	r.applyDeletions(&request)
 	job.base, primary.checkpoints.flush = request.Base, job
 	r.env.Tables.Build(r.partition, request, func(manifest *proto.Manifest, err error) {
 		r.finishJob(primary, &primary.checkpoints.flush, manifest, err)

@@ -140,6 +140,10 @@ func (r *Replica) getRecordedGrant() proto.Copy {
 
 func (r *Replica) takeRole() {
 	r.grantBallot, r.promised = r.record.Ballot, r.record.Ballot
+	if !r.grant.Role.IsMember() {
+		// The tables that the copy fetched under an earlier role may have gone bad since.
+		r.env.Tables.MarkUnverified(r.partition, r.log.manifest)
+	}
 	switch r.grant.Role {
 	case proto.RolePrimary:
 		r.becomePrimary()
@@ -268,6 +272,7 @@ func (r *Replica) Tick(now time.Duration) {
 	r.maybeDeleteRetiredCopy()
 	switch {
 	case r.primary != nil:
+		r.tickApproval(now)
 		r.tickPrimary(now)
 	case r.assembly != nil:
 		r.tickAssembly(now)

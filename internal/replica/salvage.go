@@ -26,63 +26,88 @@ func (r *Replica) hasMissedApproval(manifest *proto.Manifest) bool {
 	return hasFurtherBlocks(r.log.manifest.ListMissedApprovals(manifest), r.getLostBlocks())
 }
 
-// isBehindApproval reports whether the replica must neither serve nor flush, because a committed install that it
-// has not applied has made some of its keys absent. If no copy supplies that install's tables for the isolation
-// timeout, a primary goes on, and those keys keep their last acknowledged values.
-func (r *Replica) isBehindApproval() bool {
-	installs := r.tables.installs
-	return len(installs) > 0 && installs[0].decree <= r.committed && r.hasMissedApproval(installs[0].manifest) &&
-		(r.primary == nil || r.env.Now() < r.primary.suppliedAt+r.env.IsolationTimeout)
-}
+func (r *Replica) isBehindApproval() bool { return len(r.listDeletions()) > 0 }
 
 // mustHoldBack reports whether the replica keeps its own checkpoint instead of the installed manifest. It does so
 // only if its own has no further lost block, so two replicas never take turns.
 func (r *Replica) mustHoldBack(manifest *proto.Manifest) bool {
-	if !r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest) {
+	if !r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest) || len(r.listDeletions()) > 0 {
 		return false
 	}
 	unapproved := slices.DeleteFunc(r.getLostBlocks(), r.record.IsAccepted)
 	return !hasFurtherBlocks(unapproved, r.env.Tables.GetLostBlocks(r.partition, manifest))
 }
 
+// replacesData reports whether a switch to manifest discards tables or writes.
+func (r *Replica) replacesData(manifest *proto.Manifest) bool {
+	return !r.log.manifest.IsEmpty() || r.HasUnflushedWrites(manifest.Position.Decree)
+}
+
 // needsSalvage reports whether a switch to manifest could discard the last copy of a key.
 func (r *Replica) needsSalvage(manifest *proto.Manifest) bool {
-	return (r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest)) &&
-		(!r.log.manifest.IsEmpty() || r.HasUnflushedWrites(manifest.Position.Decree))
+	return (r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest)) && r.replacesData(manifest)
 }
 
 // adoptManifest switches to the manifest of a finished fetch, unless the log's base is beyond maxBase by then. It
 // calls finished unless the fetch is cancelled.
 func (r *Replica) adoptManifest(fetch *tableFetch, maxBase proto.Decree, finished func(succeeded bool)) {
 	target, base := fetch.manifest, r.log.manifest
+	// resume continues after a step that has run in the background.
+	resume := func(step string, err error, next func()) {
+		if fetch.isAdopting && err != nil {
+			r.env.ReportError(r.partition, fmt.Errorf("%s the tables of decree %d: %w", step, target.Position.Decree, err))
+			finished(false)
+		} else if fetch.isAdopting {
+			next()
+		}
+	}
+	restart := func() { r.adoptManifest(fetch, maxBase, finished) }
+	replace := func(manifest *proto.Manifest) {
+		if r.needsSalvage(manifest) {
+			r.quarantineReplacedData(target.Position.Decree)
+		}
+		r.switchManifest(manifest)
+		finished(true)
+	}
+	fetch.isAdopting, fetch.cancel = true, func() { fetch.isAdopting = false }
 	switch {
 	case !fetch.done || base.Position.Decree > maxBase:
+		finished(fetch.done)
+	case !fetch.isVerified && r.replacesData(target):
+		fetch.isVerified = true
+		r.verifyNewTables(fetch, func(err error) { resume("verify", err, restart) })
 	case !r.needsSalvage(target):
-		r.switchManifest(target)
+		replace(target)
 	case r.tables.damage.isStale:
 		finished(false) // The replica does not know yet which blocks it has lost itself.
-		return
+	case len(r.listDeletions()) > 0:
+		replace(target) // A salvage would restore the deleted keys.
 	default:
-		fetch.isSalvaging, fetch.cancel = true, func() { fetch.isSalvaging = false }
 		r.env.Tables.Salvage(r.partition, r.newSalvageRequest(target), func(salvaged *proto.Manifest, err error) {
-			switch {
-			case !fetch.isSalvaging:
-			case err != nil:
-				r.env.ReportError(r.partition, fmt.Errorf("salvage the lost blocks of decree %d: %w", target.Position.Decree, err))
-				finished(false)
-			case r.log.manifest != base:
-				r.adoptManifest(fetch, maxBase, finished)
-			default:
-				if r.needsSalvage(salvaged) {
-					r.quarantineReplacedData(target.Position.Decree)
+			resume("salvage", err, func() {
+				if r.log.manifest != base {
+					restart()
+				} else {
+					replace(salvaged)
 				}
-				r.switchManifest(salvaged)
-				finished(true)
-			}
+			})
 		})
-		return
 	}
-	finished(fetch.done)
+}
+
+// verifyNewTables reads the fetched tables that are to replace the replica's data from the device, so that it knows
+// their lost blocks while it can still fill them.
+func (r *Replica) verifyNewTables(fetch *tableFetch, done func(error)) {
+	added := &proto.Manifest{Files: slices.DeleteFunc(slices.Clone(fetch.manifest.Files), func(file proto.TableFile) bool {
+		return slices.Contains(r.log.manifest.Files, file)
+	})}
+	var scrub *transfer.Scrub
+	scrub = r.env.Tables.Scrub(func(proto.PartitionID) *proto.Manifest {
+		if !fetch.isAdopting {
+			return nil
+		}
+		return added
+	}, []proto.PartitionID{r.partition}, false, func() { done(scrub.GetError()) })
 }
 
 func (r *Replica) newSalvageRequest(target *proto.Manifest) transfer.SalvageRequest {

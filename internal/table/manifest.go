@@ -57,31 +57,39 @@ func ContainsBlock(blocks []proto.LostBlock, lost proto.LostBlock) bool {
 	return slices.ContainsFunc(blocks, func(other proto.LostBlock) bool { return other.Compare(lost) == 0 })
 }
 
-// AcceptGaps returns a copy of manifest in which the gaps of the accepted blocks read as absent.
+// AcceptGaps returns a copy of manifest that lists the accepted blocks, and in which their gaps read as absent.
 func AcceptGaps(manifest *proto.Manifest, accepted []proto.LostBlock) *proto.Manifest {
 	result := *manifest
-	result.Gaps = slices.Clone(manifest.Gaps)
-	var changed []proto.Gap
+	result.Gaps, result.AcceptedBlocks = slices.Clone(manifest.Gaps), addBlocks(manifest.AcceptedBlocks, accepted)
 	for index := range result.Gaps {
-		if gap := &result.Gaps[index]; !gap.Accepted && ContainsBlock(accepted, gap.Lost) {
-			gap.Accepted = true
-			changed = append(changed, *gap)
-		}
+		gap := &result.Gaps[index]
+		gap.Accepted = gap.Accepted || ContainsBlock(accepted, gap.Lost)
 	}
-	addAcceptedBlocks(&result, changed)
 	return replaceLayers(&result, slices.Collect(iterateLayers(&result)))
 }
 
-// addAcceptedBlocks lists the blocks of those gaps that are accepted in manifest, which is not yet shared.
-func addAcceptedBlocks(manifest *proto.Manifest, gaps []proto.Gap) {
-	blocks := slices.Clone(manifest.AcceptedBlocks)
-	for _, gap := range gaps {
-		if gap.Accepted {
-			blocks = append(blocks, proto.LostBlock{File: gap.Lost.File, Block: gap.Lost.Block})
-		}
+// addBlocks returns the sorted union of listed and blocks, without their keys.
+func addBlocks(listed, blocks []proto.LostBlock) []proto.LostBlock {
+	listed = slices.Clone(listed)
+	for _, block := range blocks {
+		listed = append(listed, proto.LostBlock{File: block.File, Block: block.Block})
 	}
-	slices.SortFunc(blocks, proto.LostBlock.Compare)
-	manifest.AcceptedBlocks = blocks
+	slices.SortFunc(listed, proto.LostBlock.Compare)
+	return slices.CompactFunc(listed, func(a, b proto.LostBlock) bool { return a.Compare(b) == 0 })
+}
+
+// LoseRanges returns a copy of manifest that lists the accepted blocks, and in which the key range of each is a new lost
+// block of the file id, above every layer.
+func LoseRanges(manifest *proto.Manifest, accepted []proto.LostBlock, id proto.FileID) *proto.Manifest {
+	var layers []layer
+	for index, block := range accepted {
+		layers = append(layers, layer{gap: &proto.Gap{
+			Lost: proto.LostBlock{File: id, Block: int64(len(manifest.Gaps) + index), Keys: block.Keys},
+		}})
+	}
+	result := replaceLayers(manifest, slices.AppendSeq(layers, iterateLayers(manifest)))
+	result.AcceptedBlocks = addBlocks(manifest.AcceptedBlocks, accepted)
+	return result
 }
 
 // FillGap returns a copy of manifest in which files, which hold every live key of the gap of lost, replace that gap.
@@ -156,9 +164,7 @@ func (c Compaction) Apply(manifest *proto.Manifest) (*proto.Manifest, bool) {
 			replacement = append(replacement, input)
 		}
 	}
-	result := replaceLayers(manifest, slices.Replace(layers, start, end, replacement...))
-	addAcceptedBlocks(result, c.gaps)
-	return result, true
+	return replaceLayers(manifest, slices.Replace(layers, start, end, replacement...)), true
 }
 
 // insertGaps returns layers with each of the compaction's gaps directly above the file that lost it.

@@ -23,8 +23,14 @@ type BuildRequest struct {
 	Receipts *proto.ReceiptTable
 	// ID starts ReservedSequenceCount sequences that no other request uses.
 	ID proto.FileID
-	// Accepted lists the lost blocks whose loss is approved.
+	// Accepted lists the blocks of Base whose keys become absent, even if they can be read. A block of a file may
+	// lack its Keys.
 	Accepted []proto.LostBlock
+}
+
+// GetUnusedID returns a reserved identifier that the Build gives to no file.
+func (r *BuildRequest) GetUnusedID() proto.FileID {
+	return proto.FileID{Ballot: r.ID.Ballot, Sequence: r.ID.Sequence + ReservedSequenceCount - 1}
 }
 
 // build is one running Build or Salvage. It rewrites files that have lost blocks, and then flushes or fills the gaps.
@@ -76,16 +82,16 @@ func (m *Manager) newBuild(partition proto.PartitionID, request BuildRequest, do
 	return b
 }
 
-// rewriteFiles replaces the lost blocks of files by gaps, and then calls next.
+// rewriteFiles replaces the accepted and the lost blocks of files by gaps, and then calls next.
 func (b *build) rewriteFiles(files []proto.TableFile, next func()) {
 	if len(files) == 0 {
 		next()
 		return
 	}
 	m := b.manager
-	m.runMerge(&mergeJob{
+	job := &mergeJob{
 		merge: m.store.NewMerge(b.partition.id, b.manifest, files[:1], b.rewriteID),
-		pool:  &m.buildPool, accepted: b.request.Accepted, gapPolicy: allowAllGaps,
+		pool:  &m.buildPool, gapPolicy: allowAllGaps,
 		done: func(result table.Compaction, err error) {
 			if err != nil {
 				b.done(err)
@@ -95,6 +101,43 @@ func (b *build) rewriteFiles(files []proto.TableFile, next func()) {
 			b.rewriteID.Part += uint32(len(result.Output))
 			b.rewriteFiles(files[1:], next)
 		},
+	}
+	b.locateAcceptedBlocks(files[0], func(accepted []proto.LostBlock, err error) {
+		if err != nil {
+			b.done(err)
+			return
+		}
+		for _, block := range accepted {
+			job.merge.AddGap(block, true)
+		}
+		m.runMerge(job)
+	})
+}
+
+// locateAcceptedBlocks calls done with the accepted blocks of file, each with its keys. If the file's index is lost, it
+// omits those that lack their keys: the rewrite then makes the whole file a gap.
+func (b *build) locateAcceptedBlocks(file proto.TableFile, done func([]proto.LostBlock, error)) {
+	var located []proto.LostBlock
+	var unlocated []int64
+	for _, block := range b.request.Accepted {
+		if block.File == file.ID && len(block.Keys.End) > 0 {
+			located = append(located, block)
+		} else if block.File == file.ID {
+			unlocated = append(unlocated, block.Block)
+		}
+	}
+	if len(unlocated) == 0 {
+		done(located, nil)
+		return
+	}
+	b.manager.findKeyRanges(b.partition.id, file, unlocated, func(ranges []proto.KeyRange, err error) {
+		if errors.Is(err, ErrDamaged) {
+			ranges, err = nil, nil
+		}
+		for index, keys := range ranges {
+			located = append(located, proto.LostBlock{File: file.ID, Block: unlocated[index], Keys: keys})
+		}
+		done(located, err)
 	})
 }
 

@@ -99,11 +99,7 @@ func (m *Manager) recordMissingBlocks(
 		m.runLater(done)
 		return
 	}
-	var ranges []proto.KeyRange
-	m.runWithRepair(&m.urgentPool, func() (err error) {
-		ranges, err = m.store.FindKeyRanges(partition, &file, blocks)
-		return err
-	}, func(err error) {
+	m.findKeyRanges(partition, file, blocks, func(ranges []proto.KeyRange, err error) {
 		for index, entry := range located {
 			if err == nil {
 				record(entry, ranges[index])
@@ -113,6 +109,15 @@ func (m *Manager) recordMissingBlocks(
 		}
 		done()
 	})
+}
+
+// findKeyRanges finds, for each of blocks, the keys whose reads need it. The caller pins the file.
+func (m *Manager) findKeyRanges(partition proto.PartitionID, file proto.TableFile, blocks []int64, done func([]proto.KeyRange, error)) {
+	var ranges []proto.KeyRange
+	m.runWithRepair(&m.urgentPool, func() (err error) {
+		ranges, err = m.store.FindKeyRanges(partition, &file, blocks)
+		return err
+	}, func(err error) { done(ranges, err) })
 }
 
 func (m *Manager) getLostFile(partition proto.PartitionID, file proto.TableFile, layout table.Layout) *lostFile {
@@ -130,16 +135,37 @@ func (m *Manager) getLostFile(partition proto.PartitionID, file proto.TableFile,
 
 func (m *Manager) scheduleRetry(f *lostFile) {
 	m.runAfter(lostRetryInterval, func() {
-		if m.lostFiles[f.key] != f {
-			return
+		if m.lostFiles[f.key] == f {
+			m.retryLostFile(f, func() { m.scheduleRetry(f) })
 		}
-		unpin := m.pinFiles(f.key.Partition, f.file)
-		m.verifyAndRepair(&m.maintenancePool, f.key.Partition, f.file, groupBlocks(f.getBlocks()), func(_ verification, err error) {
-			logRepairFailure(f.key, err)
-			m.scheduleRetry(f)
-			unpin()
-		})
 	})
+}
+
+func (m *Manager) retryLostFile(f *lostFile, done func()) {
+	unpin := m.pinFiles(f.key.Partition, f.file)
+	m.verifyAndRepair(&m.maintenancePool, f.key.Partition, f.file, groupBlocks(f.getBlocks()), func(_ verification, err error) {
+		logRepairFailure(f.key, err)
+		done()
+		unpin()
+	})
+}
+
+// RetryLostBlocks tries once more to repair the lost blocks of manifest's files.
+func (m *Manager) RetryLostBlocks(partition proto.PartitionID, manifest *proto.Manifest, done func()) {
+	runningCount := 1
+	finish := func() {
+		runningCount--
+		if runningCount == 0 {
+			done()
+		}
+	}
+	for _, f := range m.getPartition(partition).lostFiles {
+		if slices.Contains(manifest.Files, f.file) {
+			runningCount++
+			m.retryLostFile(f, finish)
+		}
+	}
+	m.runLater(finish)
 }
 
 // clearLostBlocks forgets the lost blocks of a file that isReadable selects.

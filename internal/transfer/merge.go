@@ -56,13 +56,7 @@ func (m *Manager) runMerge(job *mergeJob) {
 func (m *Manager) skipLostBlocks(job *mergeJob, cause error) {
 	corruption := table.AsCorruption(cause)
 	key := table.GetKey(corruption.Partition, &corruption.File)
-	blocks := m.lostFiles[key].getBlocks()
-	for _, lost := range job.accepted {
-		if lost.File == key.ID {
-			blocks = append(blocks, lost.Block)
-		}
-	}
-	m.verifyAndRepair(job.pool, key.Partition, corruption.File, groupBlocks(blocks), func(_ verification, err error) {
+	m.verifyAndRepair(job.pool, key.Partition, corruption.File, groupBlocks(m.lostFiles[key].getBlocks()), func(_ verification, err error) {
 		lost := m.lostFiles[key]
 		if err == nil && job.gapPolicy == allowConfirmedGaps && lost.mayReturn(job.accepted) {
 			err = cause
@@ -72,7 +66,7 @@ func (m *Manager) skipLostBlocks(job *mergeJob, cause error) {
 			return
 		}
 		for _, block := range lost.getLostBlocks() {
-			added := job.merge.AddGap(block, table.ContainsBlock(job.accepted, block))
+			added := job.merge.AddGap(block, false)
 			if !added && block.Block == corruption.Block {
 				m.abortMerge(job, corruption)
 				return
