@@ -3818,8 +3818,8 @@ func (z *LostBlock) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Position")
@@ -3856,6 +3856,14 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Receipts.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Receipts")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Deletions)))
+	for za0004 := range z.Deletions {
+		o, err = z.Deletions[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Deletions", za0004)
 			return
 		}
 	}
@@ -3969,6 +3977,27 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deletions")
+			return
+		}
+		if cap(z.Deletions) >= int(zb0005) {
+			z.Deletions = (z.Deletions)[:zb0005]
+		} else {
+			z.Deletions = make([]LostBlock, zb0005)
+		}
+		for za0004 := range z.Deletions {
+			bts, err = z.Deletions[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deletions", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -3999,6 +4028,10 @@ func (z *Manifest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Receipts.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Deletions {
+		s += z.Deletions[za0004].Msgsize()
 	}
 	return
 }
