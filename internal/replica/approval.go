@@ -135,7 +135,7 @@ func (r *Replica) advanceApproval() bool {
 			state.approval.phase = approvalIdle
 		}
 		return false
-	case r.env.Now() < state.retryAt:
+	case r.env.Now() < state.retryAt || r.isSwitching():
 	case len(deletions) > 0 && !slices.ContainsFunc(deletions, func(pending deletion) bool { return !r.isApplicable(pending) }):
 		r.startFlush()
 	case len(deletions) > 0 || len(r.tables.installs) > 0:
@@ -158,6 +158,12 @@ func (r *Replica) advanceApproval() bool {
 	return true
 }
 
+// isSwitching reports whether the replica needs only its own disk to apply its pending install.
+func (r *Replica) isSwitching() bool {
+	fetch := r.tables.installing
+	return r.tables.damage.isStale || fetch != nil && r.env.Tables.IsFetched(r.partition, fetch.manifest)
+}
+
 // logDeletion appends the deletion of as many of blocks as one entry can hold.
 func (r *Replica) logDeletion(blocks []proto.LostBlock) {
 	manifest := *r.log.manifest
@@ -173,7 +179,7 @@ func (r *Replica) logDeletion(blocks []proto.LostBlock) {
 // tickApproval notes whether a primary's pending install has a source.
 func (r *Replica) tickApproval(now time.Duration) {
 	state, fetch := &r.primary.checkpoints.approval, r.tables.installing
-	isSupplied := fetch != nil && (fetch.isAdopting || r.env.Tables.HasSource(r.partition, fetch.manifest))
+	isSupplied := r.isSwitching() || fetch != nil && r.env.Tables.HasSource(r.partition, fetch.manifest)
 	if isSupplied || len(r.tables.installs) == 0 || state.suppliedAt == 0 {
 		state.suppliedAt = now
 	}
