@@ -102,7 +102,7 @@ func (l *Leader) mergeDumps(definition *proto.Definition, dumps []*proto.RecordD
 			continue
 		}
 		dump.Address.Node = proto.NodeID(node)
-		stored.Address, stored.Generation = dump.Address, dump.Generation
+		stored.Address, stored.Generation, stored.Software = dump.Address, dump.Generation, dump.Software
 		state.TermOffset = max(state.TermOffset, dump.HighestTerm)
 		dump.Records = slices.DeleteFunc(dump.Records, func(record *proto.Record) bool {
 			return record == nil || int(record.Partition) >= len(holders) || len(record.Seals) == 0

@@ -17,7 +17,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/table"
 	"github.com/pinecrest-freight/salvor/internal/transfer"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
-	"github.com/pinecrest-freight/salvor/internal/wal"
 )
 
 // TickInterval is the period at which a driver calls Tick.
@@ -63,6 +62,8 @@ type Options struct {
 	NewRun proto.RunID
 	// TrustFsync declares that the disk never loses a synced write.
 	TrustFsync bool
+	// TableFileCount bounds the descriptors of the tables. 0 selects the default.
+	TableFileCount int
 	// TableBlockSize is 0 for the default.
 	TableBlockSize int
 	Logger         *slog.Logger
@@ -108,25 +109,6 @@ const (
 	markAwaitsSync
 	markScrub
 )
-
-// Start replays the node's log and begins its registration. It blocks until the log has been read.
-func Start(driver Driver, options Options) (*Node, error) {
-	started := driver.GetWallTime()
-	if stored, err := readIdentity(options.FS, slog.New(slog.DiscardHandler)); err == nil && stored.ClusterID == options.ClusterID {
-		if err := options.applyDefinition(stored.Definition); err != nil {
-			return nil, err
-		}
-	}
-	n, err := loadNode(driver, options, func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error) {
-		return wal.Open(options.FS, wal.Options{MaxSize: int64(options.Settings.LogSize)}, visit)
-	})
-	if err != nil {
-		return nil, err
-	}
-	n.identity.startup = proto.Startup{Started: started, Replayed: driver.GetWallTime()}
-	n.beginRegistration()
-	return n, nil
-}
 
 // Close releases the node's files. The driver calls it after Exit, once no work is running.
 func (n *Node) Close() error {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -158,28 +157,4 @@ func TestNodeCannotClaimAnotherIdentity(t *testing.T) {
 		conn.Close()
 	}
 	c.waitUntilHealthy()
-}
-
-func TestListenerClosesConnectionsBeyondItsLimit(t *testing.T) {
-	inner, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer inner.Close()
-	listener, accepted := limitListener(inner, 1), make(chan net.Conn, 2)
-	go func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			accepted <- conn
-		}
-	}()
-	dial := func() net.Conn {
-		conn, err := net.Dial("tcp", inner.Addr().String())
-		require.NoError(t, errors.Join(err, conn.SetDeadline(time.Now().Add(testTimeout))))
-		t.Cleanup(func() { _ = conn.Close() })
-		return conn
-	}
-	dial()
-	first := <-accepted
-	_, err = dial().Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
-	require.NoError(t, first.Close())
-	require.Equal(t, dial().LocalAddr().String(), (<-accepted).RemoteAddr().String())
 }

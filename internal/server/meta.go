@@ -36,9 +36,10 @@ type MetaOptions struct {
 type metaServer struct {
 	processClock
 	exitSignal
-	cluster *config.Cluster
-	name    string
-	logger  *slog.Logger
+	cluster      *config.Cluster
+	name         string
+	logger       *slog.Logger
+	clientMemory *transport.MemoryPool
 
 	loop    eventLoop
 	member  *consensus.Member
@@ -59,7 +60,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	s := &metaServer{
 		processClock: newProcessClock(), cluster: cluster, name: options.Name, logger: options.Logger, exitSignal: make(exitSignal, 1),
 		nodeConns:   make(map[uint64]*transport.Conn),
-		subscribers: make(map[*transport.Conn]bool),
+		subscribers: make(map[*transport.Conn]bool), clientMemory: transport.NewMemoryPool(clientMemorySize),
 	}
 	s.service = meta.NewService(s, cluster, options.Logger)
 	s.service.SetMemberSoftware(options.Name, proto.GetSoftware())
@@ -224,6 +225,7 @@ func (s *metaServer) serveNode(conn *transport.Conn, peerName string) {
 }
 
 func (s *metaServer) serveSubscriber(conn *transport.Conn) {
+	s.clientMemory.AddConn(conn)
 	receiveMessages(conn.Receive, &s.loop, func(message proto.Message) {
 		request, isRequest := message.(*proto.RoutingRequest)
 		switch {

@@ -14,7 +14,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/node"
 	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/resp"
 	"github.com/pinecrest-freight/salvor/internal/transport"
 )
 
@@ -49,11 +48,12 @@ type peer struct {
 type nodeServer struct {
 	processClock
 	exitSignal
-	loop     eventLoop
-	node     *node.Node
-	endpoint *transport.Endpoint
-	metas    *metaLinks
-	counters nodeCounters
+	loop         eventLoop
+	node         *node.Node
+	endpoint     *transport.Endpoint
+	metas        *metaLinks
+	counters     nodeCounters
+	clientMemory *transport.MemoryPool
 
 	peers map[proto.NodeID]*peer
 	// definition is nil until the run is registered.
@@ -83,8 +83,10 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	s := &nodeServer{
 		processClock: newProcessClock(), endpoint: options.newEndpoint(),
 		peers: make(map[proto.NodeID]*peer), clients: make(map[uint64]*transport.Conn),
-		syncRequests: make(chan struct{}, 1), exitSignal: make(exitSignal, 1),
+		syncRequests: make(chan struct{}, 1), exitSignal: make(exitSignal, 1), clientMemory: transport.NewMemoryPool(clientMemorySize),
 	}
+	budget := options.getBudget()
+	s.endpoint.DialQuotas = budget.newDialQuotas()
 	running, stopRunning := context.WithCancel(context.Background())
 	defer stopRunning()
 	s.metas = newMetaLinks(s, cluster.Metas)
@@ -103,10 +105,15 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	s.node, err = node.Start(s, node.Options{
 		ClusterID: cluster.ID, PartitionCount: cluster.Partitions, Settings: cluster.Settings, FS: options.FS, Mark: mark,
 		Address: cluster.Nodes[id].GetAddress(id), NewRun: proto.RunID(newRandomID()), TrustFsync: options.TrustFsync, Logger: options.Logger,
+		TableFileCount: budget.TableFileCount,
 		OnDefinition: func(definition *proto.Definition) {
 			settings := &definition.Settings
 			s.definition = definition
 			logDifferences()
+			if nodeCount := len(definition.NodeNames); nodeCount > budget.NodeCount {
+				options.Logger.Error("the cluster has outgrown the file descriptor budget: update the cluster file, and restart",
+					"nodes", nodeCount, "budgeted_nodes", budget.NodeCount)
+			}
 			syncLimiter.SetLimit(rate.Limit(settings.SyncRate))
 			// Collections are rare while memory is plentiful, and keep the heap near what the settings allow.
 			debug.SetMemoryLimit(int64(4*settings.MemoryTableSize+settings.CacheSize) + baseMemorySize)
@@ -119,7 +126,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	}
 
 	monitor.replayed.Store(true)
-	respServer := resp.NewServer(cluster, s.endpoint, options.Name)
+	respServer := options.newRESPServer(s.endpoint)
 	s.work.Go(func() { s.runSyncs(running, syncLimiter) })
 	go s.loop.runTicks(running, node.TickInterval, func() {
 		s.metas.tick()
@@ -266,7 +273,7 @@ func (s *nodeServer) SendClient(connection uint64, message proto.Message) {
 
 func (s *nodeServer) IsCongested(connection uint64) bool {
 	conn := s.clients[connection]
-	return conn != nil && conn.QueuedBytes() > transport.MaxQueuedBytes/4
+	return conn != nil && conn.IsCongested()
 }
 
 func (s *nodeServer) serveConn(raw net.Conn, peerName string, channel transport.Channel) {
@@ -294,6 +301,7 @@ func (s *nodeServer) serveConn(raw net.Conn, peerName string, channel transport.
 }
 
 func (s *nodeServer) serveClient(conn *transport.Conn) {
+	s.clientMemory.AddConn(conn)
 	var id uint64
 	s.loop.run(func() {
 		s.lastClient++

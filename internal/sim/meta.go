@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
@@ -19,14 +21,16 @@ type logEntry struct {
 type metaGroup struct {
 	log  []logEntry
 	term uint64
+	// file, if not nil, is the cluster file of later leaders.
+	file *config.Cluster
 	// leader is the only leader that can commit, or nil.
 	leader *metaLeader
 	// archive is a follower that applies each entry as it commits.
 	archive *meta.Service
 	// commitsHeld stops proposals from committing.
 	commitsHeld bool
-	// rebuilding lets operator requests through to a service that was rolled back.
-	rebuilding bool
+	// ignoredErr is a result of CheckReady that does not stop operator requests, or nil.
+	ignoredErr error
 }
 
 // metaLeader implements meta.Driver for one leadership.
@@ -106,7 +110,7 @@ func (c *Cluster) ElectLeader() {
 		process: c.newProcess(Meta), term: c.meta.term, appliedCount: len(c.meta.log),
 	}
 	c.tracef("elect the leader of term %d", leader.term)
-	leader.service = meta.NewService(leader, c.Config, c.logger)
+	leader.service = meta.NewService(leader, cmp.Or(c.meta.file, c.Config), c.logger)
 	c.checkError(leader.service.Restore(c.meta.archive.Snapshot()()))
 	leader.service.BecomeLeader(leader.term, c.random.Uint64())
 	leader.flush, c.meta.leader = leader.service.Flush, leader
@@ -117,6 +121,9 @@ func (c *Cluster) ElectLeader() {
 		}
 	}
 }
+
+// SetMemberFile replaces the cluster file that later leaders start with.
+func (c *Cluster) SetMemberFile(file *config.Cluster) { c.meta.file = file }
 
 // PauseLeader freezes the leader for duration.
 func (c *Cluster) PauseLeader(duration time.Duration) {

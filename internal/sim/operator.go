@@ -21,7 +21,7 @@ func StartCommand[Result any](c *Cluster, start func(*meta.Leader, func(Result, 
 		return
 	}
 	leader.handle(func() {
-		if err := leader.service.GetLeader().CheckReady(nil); err != nil && (!c.meta.rebuilding || !errors.Is(err, meta.ErrRolledBack)) {
+		if err := leader.service.GetLeader().CheckReady(nil); err != nil && !errors.Is(err, c.meta.ignoredErr) {
 			done(zero, err)
 		} else {
 			start(leader.service.GetLeader(), done)
@@ -68,6 +68,13 @@ func (c *Cluster) SetRebuild(change admin.RebuildChange) (admin.RebuildStatus, e
 	return RunCommand(c, func(leader *meta.Leader, done func(admin.RebuildStatus, error)) { leader.SetRebuild(change, done) })
 }
 
+// Bootstrap is `salvor bootstrap`.
+func (c *Cluster) Bootstrap() (admin.Bootstrap, error) {
+	c.meta.ignoredErr = meta.ErrNotBootstrapped
+	defer func() { c.meta.ignoredErr = nil }()
+	return RunCommand(c, func(leader *meta.Leader, done func(admin.Bootstrap, error)) { leader.Bootstrap(c.Config, done) })
+}
+
 // SetSettings is `salvor settings set`.
 func (c *Cluster) SetSettings(assignments ...string) error {
 	_, err := RunCommand(c, func(leader *meta.Leader, done func(admin.Settings, error)) { leader.SetSettings(assignments, done) })
@@ -76,8 +83,8 @@ func (c *Cluster) SetSettings(assignments ...string) error {
 
 // RebuildMeta is `salvor meta rebuild`.
 func (c *Cluster) RebuildMeta(goneNodes ...string) (admin.MetaRebuild, error) {
-	c.meta.rebuilding = true
-	defer func() { c.meta.rebuilding = false }()
+	c.meta.ignoredErr = meta.ErrRolledBack
+	defer func() { c.meta.ignoredErr = nil }()
 	return RunCommand(c, func(leader *meta.Leader, done func(admin.MetaRebuild, error)) { leader.Rebuild(goneNodes, done) })
 }
 

@@ -21,6 +21,8 @@
 // certificate against the names and the channel. The listener accepts by repeating the dialer's hello inside
 // TLS, which authenticates it. Everything after that is inside TLS too.
 //
+// A listener that admits no further external client answers with "FULL", its limit in 4 bytes, and a zero.
+//
 // Frames follow, except on ChannelRaft, whose bytes belong to the Raft library. The checksum covers the
 // message, which is the output of proto.AppendMessage.
 //

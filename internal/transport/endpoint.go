@@ -35,6 +35,8 @@ type Endpoint struct {
 	// WrapConn, if not nil, puts the fault layer under a connection. The result may stall writes, and its
 	// Close must end a stalled write. peer is empty for an external client.
 	WrapConn func(conn net.Conn, peer string) net.Conn
+	// DialQuotas bounds the outbound connections of the channels that it lists.
+	DialQuotas map[Channel]*Quota
 	// OnDial, if not nil, receives the program of each peer that Dial has connected to.
 	OnDial func(peer string, software proto.Software)
 	// Logger defaults to slog.Default().
@@ -45,8 +47,7 @@ type Endpoint struct {
 func (e *Endpoint) Dial(ctx context.Context, peerName, address string, channel Channel) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error { return configureSocket(socket) }}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	conn, err := dialSocket(ctx, address, e.DialQuotas[channel])
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", peerName, err)
 	}

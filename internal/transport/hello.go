@@ -115,8 +115,8 @@ func readHello(reader io.Reader) (hello, error) {
 	if _, err := io.ReadFull(reader, data); err != nil {
 		return hello{}, err
 	}
-	if magic := data[:len(helloMagic)]; string(magic) != helloMagic {
-		return hello{}, fmt.Errorf("peer does not use the Salvor protocol: first bytes are %q", magic)
+	if err := checkMagic(data); err != nil {
+		return hello{}, err
 	}
 	senderOffset := helloHeaderSize + int(data[6])
 	receiverOffset := senderOffset + int(data[7])
