@@ -168,7 +168,7 @@ func (r *Replica) startFlush() {
 	job, fileID := r.newJob()
 	request := transfer.BuildRequest{
 		Base: r.log.manifest, Entries: r.log.entries[:count], ID: fileID,
-		Position: r.log.getPrefixPosition(count), Time: r.log.manifest.Time,
+		Position: r.log.getPrefixPosition(count), Time: r.log.manifest.Time, Receipts: r.buildReceiptTable(count),
 	}
 	if count > 0 {
 		request.Time = r.log.entries[count-1].Time

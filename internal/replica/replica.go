@@ -50,8 +50,6 @@ type Replica struct {
 	verification *Verification
 	// isDeleted is set once the replica has deleted its data under the retired role that it holds.
 	isDeleted bool
-	// orphans are writes that were pending when the replica lost the primary role.
-	orphans orphanedWrites
 }
 
 // New returns an empty replica.
@@ -113,7 +111,6 @@ func (r *Replica) ApplyRecord(record *proto.Record) {
 	if !sameGrant {
 		r.dropRole()
 	}
-	r.resolveOrphans()
 	r.clipLog()
 	r.grant = grant
 	if !sameGrant && grant.Role != proto.RoleNone {
@@ -158,7 +155,7 @@ func (r *Replica) takeRole() {
 
 func (r *Replica) dropRole() {
 	if r.primary != nil {
-		r.orphanWrites()
+		r.endRequests()
 	}
 	r.cancelFetches()
 	r.grant, r.grantBallot, r.isDeleted = proto.Copy{}, 0, false
@@ -267,7 +264,6 @@ func (r *Replica) Flush() {
 
 // Tick repeats unanswered messages and detects stalled followers.
 func (r *Replica) Tick(now time.Duration) {
-	r.expireOrphans(now)
 	r.tickDamage()
 	r.maybeDeleteRetiredCopy()
 	switch {
@@ -310,5 +306,4 @@ func (r *Replica) AppendChanges(changes []proto.ChangeRequest) []proto.ChangeReq
 func (r *Replica) Resign() {
 	r.saveDamagedFiles()
 	r.dropRole()
-	r.abandonOrphans()
 }
