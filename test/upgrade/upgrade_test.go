@@ -1,0 +1,137 @@
+package upgrade
+
+import (
+	"encoding/json"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// buildBinary builds the salvor command of the module in sourceDirectory.
+func buildBinary(t *testing.T, sourceDirectory string) string {
+	binary := filepath.Join(t.TempDir(), "salvor")
+	output, err := exec.Command("go", "build", "-C", sourceDirectory, "-o", binary, "./cmd/salvor").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return binary
+}
+
+func TestGoldenDirectoriesOpenWhole(t *testing.T) {
+	binary := buildBinary(t, "../..")
+	for _, golden := range goldenDirectories {
+		t.Run(golden.name, func(t *testing.T) {
+			t.Parallel()
+			archive, err := os.ReadFile(golden.getArchivePath())
+			require.NoError(t, err)
+			c, restartProcesses := startGoldenDirectory(t, binary, golden, archive)
+			if exitCode := c.newCommand("bootstrap", "--help").Run(); exitCode == nil {
+				c.waitForSuccess("bootstrap")
+				c.requireSuccess(nil, "bootstrap")
+			}
+			c.verifyGoldenDirectory(restartProcesses)
+		})
+	}
+}
+
+// startGoldenDirectory starts binary on a copy of archive. restartProcesses ends all processes as a power cut does.
+func startGoldenDirectory(t *testing.T, binary string, golden goldenDirectory, archive []byte) (c *cluster, restartProcesses func()) {
+	c = &cluster{t: t, binary: binary, directory: extractArchive(t, archive)}
+	c.assignFreePorts()
+	t.Cleanup(c.printLogsOnFailure)
+	if golden.isLocalCluster {
+		lockSharedMemory(t, golden)
+		t.Cleanup(func() { c.requireSuccess(nil, "local down") })
+		c.requireSuccess(nil, "local start all")
+		return c, func() {
+			c.requireSuccess(nil, "local power-cut --torn all")
+			c.requireSuccess(nil, "local start all")
+		}
+	}
+	sharedMemoryDirectory, err := os.MkdirTemp("/dev/shm", "salvor-upgrade-")
+	require.NoError(t, err)
+	stopProcesses := func() {
+		c.killProcesses()
+		require.NoError(t, os.RemoveAll(sharedMemoryDirectory))
+	}
+	t.Cleanup(stopProcesses)
+	c.startProcesses(sharedMemoryDirectory)
+	return c, func() {
+		stopProcesses()
+		c.startProcesses(sharedMemoryDirectory)
+	}
+}
+
+// lockSharedMemory excludes other runs of this test: all copies of a local cluster use the directory of its ID in /dev/shm.
+func lockSharedMemory(t *testing.T, golden goldenDirectory) {
+	file, err := os.OpenFile("/dev/shm/salvor-upgrade-"+golden.name+".lock", os.O_RDONLY|os.O_CREATE, 0o644)
+	require.NoError(t, err)
+	t.Cleanup(func() { file.Close() })
+	require.NoError(t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
+}
+
+// verifyGoldenDirectory requires the recorded state, also after a scrub, new tables and a restart. It then approves the
+// remaining losses, and requires a cluster without damage.
+func (c *cluster) verifyGoldenDirectory(restartProcesses func()) {
+	var expected expectation
+	content, err := os.ReadFile(filepath.Join(c.directory, expectationFile))
+	require.NoError(c.t, err)
+	require.NoError(c.t, json.Unmarshal(content, &expected))
+	requireExpectedState := func() {
+		c.requireReplies(expected.Replies)
+		c.waitForHealthyCount(partitionCount - expected.DeadCount)
+		c.requireOutputs(expected.Outputs)
+		c.requireOutputs(expected.OutputsBeforeApproval)
+	}
+	writeKeys := func(values replies) {
+		c.writeKeys(values)
+		maps.Copy(expected.Replies, values)
+	}
+	// Each round of writes gives one more table, so that a merge reads the released binary's tables.
+	writeTables := func(versions ...string) {
+		deadPartitions := map[int]bool{}
+		for key, reply := range expected.Replies {
+			deadPartitions[getPartition(key)] = deadPartitions[getPartition(key)] || reply == unavailableReply
+		}
+		for _, version := range versions {
+			writeKeys(generateValues("upgraded", 2*keyCount, 1, version).filter(func(key, _ string) bool {
+				return !deadPartitions[getPartition(key)]
+			}))
+			if expected.DeadCount == 0 {
+				c.waitForSuccess("checkpoint")
+			}
+		}
+	}
+
+	requireExpectedState()
+	c.runCommand(nil, "scrub")
+	writeTables("a", "b", "c", "d")
+	restartProcesses()
+	requireExpectedState()
+
+	c.waitUntil("no loss report remains", func() string {
+		diagnosed := c.getPartitions("diagnose")
+		for _, partition := range diagnosed {
+			require.NotEmpty(c.t, expected.RepliesAfterApproval, "partition %d has an unexpected diagnosis", partition.ID)
+			if partition.Loss != nil {
+				c.runCommand(nil, formatApproval(partition)) // A token that has changed is refused, and read again.
+			}
+		}
+		_, output := c.runCommand(nil, "diagnose")
+		return describeUnless(len(diagnosed) == 0, output)
+	})
+	maps.Copy(expected.Replies, expected.RepliesAfterApproval)
+	expected.DeadCount, expected.OutputsBeforeApproval = 0, nil
+	requireExpectedState()
+	writeKeys(generateValues(keyPrefix, keyCount, 7, "overwritten"))
+	writeKeys(generateValues(keyPrefix, keyCount, 11, "").replaceAll(absentReply))
+	writeTables("e")
+	restartProcesses()
+	requireExpectedState()
+	c.requireSuccess(nil, "scrub")
+	c.requireSuccess(nil, "diagnose")
+	c.requireScan(expected.Replies)
+}
