@@ -17,10 +17,11 @@ dirty pages become clean without reaching the device: reads return them until po
 	}
 	files := command.Flags().String("files", "all", "`FILES` whose fsync fails: all, log or table")
 	noSpace := command.Flags().Bool("no-space", false, "fail with ENOSPC, as thin provisioning does, instead of EIO")
+	unreadable := command.Flags().Bool("unreadable", false, "fail reads of the lost sectors that had grown the file, as ext4 does")
 	partial := command.Flags().Bool("partial", false, "let a random subset of the dirty pages reach the device")
 	getSeed := addSeedFlag(command)
 	command.RunE = func(command *cobra.Command, targets []string) error {
-		failure := fault.SyncFailure{Files: *files, NoSpace: *noSpace, Partial: *partial, Seed: getSeed()}
+		failure := fault.SyncFailure{Files: *files, NoSpace: *noSpace, Unreadable: *unreadable, Partial: *partial, Seed: getSeed()}
 		if err := failure.Validate(); err != nil {
 			return newUsageError("%w", err)
 		}

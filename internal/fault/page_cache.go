@@ -12,6 +12,9 @@ import (
 // folioSize is the unit in which a buffered read fails. Linux's readahead reaches it on ext4 and XFS.
 const folioSize = 512 << 10
 
+// untilPowerCut is the content of a member of pageCache.unreadable that has no damage on the device.
+const untilPowerCut = "until power cut"
+
 // pageCache models where Linux's page cache and the device disagree. The data files hold the device's
 // content plus the dirty pages, which the undo log can revert.
 type pageCache struct {
@@ -27,6 +30,14 @@ func newPageCache(d device) *pageCache {
 		unreadable: sectorSet{device: d, directory: unreadableDirectory, indexes: map[uint64][]int64{}},
 		stale:      sectorSet{device: d, directory: staleDirectory, indexes: map[uint64][]int64{}},
 	}
+}
+
+// clearPageCache removes what a kernel holds only in memory.
+func (d device) clearPageCache() error {
+	return errors.Join(d.clearState(staleDirectory), d.removeStateFiles(unreadableDirectory, func(name string) bool {
+		content, _ := vfs.ReadFile(d, d.getStatePath(unreadableDirectory, name)) // An error keeps the sector.
+		return string(content) == untilPowerCut
+	}))
 }
 
 func (c *pageCache) reload() error { return errors.Join(c.unreadable.reload(), c.stale.reload()) }

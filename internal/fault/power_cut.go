@@ -72,7 +72,7 @@ func (d device) cutPower(cut PowerCut, now time.Duration) error {
 	if err := d.restoreNames(durableInodes, paths); err != nil {
 		return err
 	}
-	return d.clearState(undoDirectory, parkedDirectory, staleDirectory)
+	return errors.Join(d.clearState(undoDirectory, parkedDirectory), d.clearPageCache())
 }
 
 // restoreNames makes each name in durableInodes refer to its inode, which it finds through paths.

@@ -19,6 +19,9 @@ type SyncFailure struct {
 	Files string
 	// NoSpace makes the error ENOSPC, as on thin provisioning, instead of EIO.
 	NoSpace bool
+	// Unreadable makes the lost sectors that had grown the file fail reads of the device, until they are
+	// written or the power is cut. ext4 does so, and XFS reads zeros.
+	Unreadable bool
 	// Partial lets a random subset of the dirty pages, which Seed selects, reach the device.
 	Partial bool
 	Seed    uint64
@@ -52,7 +55,7 @@ func (e writebackError) Unwrap() error {
 func (f *faultFile) loseDirtyPages(failure SyncFailure) error {
 	f.inode.mutex.Lock()
 	defer f.inode.mutex.Unlock()
-	durable, err := f.readDurableSectors()
+	durable, durableSize, err := f.readDurableSectors()
 	if err != nil {
 		return err
 	}
@@ -65,7 +68,11 @@ func (f *faultFile) loseDirtyPages(failure SyncFailure) error {
 		if err != nil {
 			return err
 		}
-		if slices.Equal(page, durable[index]) {
+		if failure.Unreadable && index*vfs.SectorSize >= durableSize {
+			if err := cache.unreadable.addSector(f.inode.number, index, []byte(untilPowerCut)); err != nil {
+				return err
+			}
+		} else if slices.Equal(page, durable[index]) {
 			continue
 		}
 		if err := cache.stale.addSector(f.inode.number, index, page); err != nil {
@@ -79,18 +86,18 @@ func (f *faultFile) loseDirtyPages(failure SyncFailure) error {
 }
 
 // readDurableSectors returns, by index, the device's content of each sector that has unsynced changes.
-// Bytes that were appended, or truncated and written again, lie in new blocks and read as zeros.
-func (f *faultFile) readDurableSectors() (map[int64][]byte, error) {
+// Bytes from minimumSize on were appended, or truncated and written again, so the device has zeros for them.
+func (f *faultFile) readDurableSectors() (sectors map[int64][]byte, minimumSize int64, err error) {
 	records, err := f.owner.log.listUnsyncedChanges(f.inode.number)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	minimumSize := f.inode.size
+	minimumSize = f.inode.size
 	for _, r := range records {
 		minimumSize = min(minimumSize, r.oldSize)
 	}
 	records = append(records, record{offset: minimumSize, length: f.inode.size - minimumSize})
-	sectors := map[int64][]byte{}
+	sectors = map[int64][]byte{}
 	for _, r := range records {
 		end := min(r.offset+r.length, f.inode.size)
 		for offset := r.offset; offset < end; offset = getSectorEnd(offset) {
@@ -98,7 +105,7 @@ func (f *faultFile) readDurableSectors() (map[int64][]byte, error) {
 			if sectors[index] == nil {
 				sectors[index] = make([]byte, min(vfs.SectorSize, f.inode.size-index*vfs.SectorSize))
 				if _, err := f.base.ReadAt(sectors[index], index*vfs.SectorSize); err != nil {
-					return nil, err
+					return nil, 0, err
 				}
 			}
 			part := sectors[index][offset%vfs.SectorSize:][:length]
@@ -107,5 +114,5 @@ func (f *faultFile) readDurableSectors() (map[int64][]byte, error) {
 			}
 		}
 	}
-	return sectors, nil
+	return sectors, minimumSize, nil
 }

@@ -36,10 +36,13 @@ func WriteMirrored(fileSystem FS, name string, data []byte) error {
 	}
 	encoded := encodeMirrorCopy(name, mirrorCopy{sequence: previous.sequence + 1, data: data})
 	err = WriteAtomic(fileSystem, name, slices.Repeat(encoded, 2))
-	if IsFull(err) && previous.sequence != 0 && overwriteCopies(fileSystem, name, encoded) == nil {
-		return nil
+	if !IsFull(err) || previous.sequence == 0 {
+		return err
 	}
-	return err
+	if overwriteErr := overwriteCopies(fileSystem, name, encoded); overwriteErr != nil {
+		return errors.Join(err, overwriteErr)
+	}
+	return nil
 }
 
 // overwriteCopies stores encoded in both halves of a file of that size, which needs no disk space. It starts

@@ -109,10 +109,7 @@ func (f osFile) useDirectDescriptor(operation string, accessMode int, action fun
 		if err != nil {
 			return err
 		}
-		// Direct I/O reports an earlier failed writeback of the file once, whatever the range. Sync reports it too.
-		if err = action(direct); IsBadSector(err) || IsFull(err) {
-			err = action(direct)
-		}
+		err = action(direct)
 		// Direct I/O reports the block layer's own status for a medium error or a failed integrity check.
 		if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.EILSEQ) {
 			err = fmt.Errorf("%w (%w)", unix.EIO, err)

@@ -59,7 +59,8 @@ type File interface {
 	Evict() error
 	// SyncAndEvict makes every later read return durable content: it syncs the file, and removes it
 	// from the page cache. Call it before reading bytes that an earlier run may not have synced. Writes
-	// that an earlier sync lost are no error: their range holds its old content or zeros, and XFS may drop
-	// such zeros from the end of the file at the next mount. On a read-only FS it only evicts.
+	// that an earlier sync lost are no error here. Their range then holds its old content. If they had
+	// grown the file, it holds zeros or bad sectors, and the file may be shorter after the next mount.
+	// On a read-only FS it only evicts.
 	SyncAndEvict() error
 }

@@ -58,13 +58,13 @@ func damageCachedSector(t *testing.T, fileSystem vfs.FS, offset int64) {
 	require.NoError(t, fault.DamageCachedSector(fileSystem, fault.Sector{File: fileName, Offset: offset}, fault.ModeEIO, 0))
 }
 
-func newDiskSubject(t *testing.T) subject {
+func newDiskSubject(t *testing.T, isUnreadable bool) subject {
 	disk := fault.NewDisk(func() time.Duration { return 0 })
 	return subject{
 		getFS:        disk.FS,
 		damageSector: func(offset int64) { damageCachedSector(t, disk.FS(), offset) },
 		syncWithFailure: func(file vfs.File, errno syscall.Errno) error {
-			disk.FailFileSync(1, fault.SyncFailure{NoSpace: errno == syscall.ENOSPC})
+			disk.FailFileSync(1, fault.SyncFailure{NoSpace: errno == syscall.ENOSPC, Unreadable: isUnreadable})
 			return file.Sync()
 		},
 		restartProcess: disk.Crash,
@@ -72,7 +72,7 @@ func newDiskSubject(t *testing.T) subject {
 	}
 }
 
-func newLayerSubject(t *testing.T) subject {
+func newLayerSubject(t *testing.T, isUnreadable bool) subject {
 	data, state := filepath.Join(t.TempDir(), "data"), t.TempDir()
 	layer, err := fault.Open(data, state)
 	require.NoError(t, err)
@@ -82,7 +82,7 @@ func newLayerSubject(t *testing.T) subject {
 		damageSector: func(offset int64) { damageCachedSector(t, layer.FS(), offset) },
 		syncWithFailure: func(file vfs.File, errno syscall.Errno) error {
 			require.NoError(t, fault.UpdateConditions(state, func(conditions *fault.Conditions) {
-				conditions.SyncFailure = &fault.SyncFailure{NoSpace: errno == syscall.ENOSPC}
+				conditions.SyncFailure = &fault.SyncFailure{NoSpace: errno == syscall.ENOSPC, Unreadable: isUnreadable}
 			}))
 			return file.Sync()
 		},
@@ -115,8 +115,10 @@ func runOnSubjects(t *testing.T, fileSize int, test func(*testing.T, *fixture)) 
 		require.NoError(t, vfs.WriteAtomic(s.getFS(), fileName, f.content))
 		test(t, f)
 	}
-	t.Run("disk", func(t *testing.T) { runTest(t, newDiskSubject(t)) })
-	t.Run("layer", func(t *testing.T) { runTest(t, newLayerSubject(t)) })
+	for name, isUnreadable := range map[string]bool{"zeros": false, "unreadable": true} {
+		t.Run("disk with "+name, func(t *testing.T) { runTest(t, newDiskSubject(t, isUnreadable)) })
+		t.Run("layer with "+name, func(t *testing.T) { runTest(t, newLayerSubject(t, isUnreadable)) })
+	}
 	runOnFileSystems(t, func(t *testing.T, fileSystemType string) { runTest(t, newKernelSubject(t, fileSystemType)) })
 }
 
@@ -250,26 +252,65 @@ func (f *fixture) loseWrites(errno syscall.Errno) (cached, durable []byte) {
 	return cached, durable
 }
 
+// allowLostGrowth reads the sectors that loseWrites appended as zeros if they fail, as they do on ext4.
+func (f *fixture) allowLostGrowth(read func([]byte, int64) (int, error)) func([]byte, int64) (int, error) {
+	return func(buffer []byte, offset int64) (int, error) {
+		count, badOffsets, err := vfs.ReadAroundBadSectors(read, buffer, offset)
+		require.Subset(f.t, []int64{int64(len(f.content)), int64(len(f.content) + sectorSize)}, badOffsets)
+		return count, err
+	}
+}
+
 func TestIncident38FailedSyncLeavesCleanPagesThatTheDeviceLacks(t *testing.T) {
-	for _, errno := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
-		t.Run(errno.Error(), func(t *testing.T) {
+	for name, errno := range map[string]syscall.Errno{"EIO": syscall.EIO, "ENOSPC": syscall.ENOSPC} {
+		t.Run(name, func(t *testing.T) {
 			runOnSubjects(t, 4*sectorSize, func(t *testing.T, f *fixture) {
 				cached, durable := f.loseWrites(errno)
 				f.useFile(func(file vfs.File, _ vfs.KernelFile) {
 					require.NoError(t, file.Sync())
 					f.requireContent(file.ReadAt, cached)
-					f.requireContent(file.ReadDeviceAt, durable)
+					f.requireContent(f.allowLostGrowth(file.ReadDeviceAt), durable)
 					f.requireContent(file.ReadAt, cached)
 					require.NoError(t, file.SyncAndEvict())
-					f.requireContent(file.ReadAt, durable)
+					f.requireContent(f.allowLostGrowth(file.ReadAt), durable)
 				})
 				f.dropCache()
 				f.useFile(func(file vfs.File, _ vfs.KernelFile) {
 					size, err := file.Size()
 					require.NoError(t, err)
-					require.Contains(t, []int{len(f.content), len(durable)}, int(size), "XFS forgets the growth, and ext4 keeps it")
-					f.requireContent(file.ReadAt, durable[:size])
+					require.Contains(t, []int{len(f.content), len(durable)}, int(size), "XFS forgets the growth")
+					f.requireContent(f.allowLostGrowth(file.ReadAt), durable[:size])
 				})
+			})
+		})
+	}
+}
+
+func TestIncident38LostWritesCanBeWrittenAgain(t *testing.T) {
+	const oldSize = 4 * sectorSize
+	for name, rewriteGrowth := range map[string]func(*testing.T, vfs.File, []byte){
+		"whole sectors": func(t *testing.T, file vfs.File, growth []byte) { writeAt(t, file, growth, oldSize) },
+		"parts of sectors": func(t *testing.T, file vfs.File, growth []byte) {
+			for offset := 0; offset < len(growth); offset += sectorSize / 2 {
+				writeAt(t, file, growth[offset:][:sectorSize/2], oldSize+offset)
+			}
+		},
+		"after a truncation": func(t *testing.T, file vfs.File, growth []byte) {
+			require.NoError(t, file.Truncate(oldSize))
+			writeAt(t, file, growth, oldSize)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnSubjects(t, oldSize, func(t *testing.T, f *fixture) {
+				cached, _ := f.loseWrites(syscall.EIO)
+				f.useFile(func(file vfs.File, _ vfs.KernelFile) {
+					require.NoError(t, file.SyncAndEvict())
+					writeAt(t, file, newContent, sectorSize)
+					rewriteGrowth(t, file, cached[oldSize:])
+					require.NoError(t, file.Sync())
+					f.requireContent(file.ReadDeviceAt, cached)
+				})
+				f.requireDurableContent(cached)
 			})
 		})
 	}
@@ -279,7 +320,7 @@ func TestIncident38WriteToAStalePageStoresAllOfIt(t *testing.T) {
 	runOnSubjects(t, 4*sectorSize, func(t *testing.T, f *fixture) {
 		cached, durable := f.loseWrites(syscall.EIO)
 		f.useFile(func(file vfs.File, _ vfs.KernelFile) {
-			for _, offset := range []int{sectorSize, 5 * sectorSize} {
+			for _, offset := range []int{sectorSize, 4 * sectorSize, 5 * sectorSize} {
 				writeAt(t, file, cached[offset+100:][:10], offset+100)
 				copy(durable[offset:], newContent)
 			}
