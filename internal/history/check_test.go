@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -70,10 +71,16 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		"stale read":       {NotLinearizable, []Operation{newPut(1, 0, 1), newPut(2, 2, 3), newGet(1, 4, 5), newFinalGet(2, 6)}},
 		"stale absence":    {NotLinearizable, []Operation{newPut(1, 0, 1), newGet(0, 2, 3), newFinalGet(1, 6)}},
 		"read before put":  {NotLinearizable, []Operation{newGet(1, 0, 1), newPut(1, 2, 3)}},
-		"unknown put visible and then not": {NotLinearizable, []Operation{
+		"unanswered put visible and then not": {NotLinearizable, []Operation{
 			newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), NoReply), newGet(2, 4, 5), newGet(1, 6, 7)}},
-		"unknown delete applied twice": {NotLinearizable, []Operation{
+		"unanswered delete applied twice": {NotLinearizable, []Operation{
 			setOutcome(newDelete(0, 1), NoReply), newPut(1, 2, 3), newGet(0, 4, 5), newPut(2, 6, 7), newGet(0, 8, 9)}},
+		"unknown put over a later put": {LateWrite, []Operation{
+			setOutcome(newPut(1, 0, 1), Unknown), newPut(2, 2, 3), newFinalGet(1, 6)}},
+		"unknown put over a later delete": {LateWrite, []Operation{setOutcome(newPut(1, 0, 1), Unknown), newDelete(2, 3), newGet(1, 6, 7)}},
+		"unknown put over a later put that was only read": {LateWrite, []Operation{
+			setOutcome(newPut(1, 0, 1), Unknown), setOutcome(newPut(2, 2, 3), NoReply), newGet(2, 4, 5), newGet(1, 6, 7)}},
+		"unknown delete over a later put": {LateWrite, []Operation{setOutcome(newDelete(0, 1), Unknown), newPut(1, 2, 3), newFinalGet(0, 4)}},
 		"value never written":  {PhantomValue, []Operation{newPut(1, 0, 1), newGet(2, 2, 3)}},
 		"value of another key": {PhantomValue, []Operation{setKey(newPut(1, 0, 1), "other"), newGet(1, 2, 3)}},
 		"corrupt value":        {PhantomValue, []Operation{setValue(newGet(1, 2, 3), CorruptValue)}},
@@ -93,9 +100,12 @@ func TestCheckFindsEachViolation(t *testing.T) {
 
 func TestCheckAcceptsLegalHistories(t *testing.T) {
 	for name, operations := range map[string][]Operation{
-		"unknown put never applied": {newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), NoReply), newFinalGet(1, 4)},
-		"unknown put applied late":  {setOutcome(newPut(1, 0, 1), NoReply), newPut(2, 2, 3), newGet(2, 4, 5), newFinalGet(1, 6)},
-		"unknown delete applied":    {setOutcome(newDelete(0, 1), NoReply), newPut(1, 2, 3), newFinalGet(0, 4)},
+		"unanswered put never applied": {newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), NoReply), newFinalGet(1, 4)},
+		"unanswered put applied late":  {setOutcome(newPut(1, 0, 1), NoReply), newPut(2, 2, 3), newGet(2, 4, 5), newFinalGet(1, 6)},
+		"unanswered delete applied":    {setOutcome(newDelete(0, 1), NoReply), newPut(1, 2, 3), newFinalGet(0, 4)},
+		"unknown put observed late": {newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), Unknown), newGet(1, 4, 5), newFinalGet(2, 6)},
+		"unknown put over a concurrent put": {setOutcome(newPut(1, 0, 3), Unknown), newPut(2, 2, 4), newGet(2, 5, 6), newFinalGet(1, 7)},
+		"unknown put read during a later put": {setOutcome(newPut(1, 0, 1), Unknown), newPut(2, 2, 6), newGet(1, 4, 5), newFinalGet(2, 7)},
 		"refused put":               {newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), Failed), newFinalGet(1, 4)},
 		"failed get":                {newPut(1, 0, 1), setOutcome(newGet(0, 2, 3), Failed), newFinalGet(1, 4)},
 	} {
@@ -189,6 +199,59 @@ func TestReducedCheckAgreesWithPlainPorcupine(t *testing.T) {
 	})
 	require.Greater(t, verdictCounts[true], 1000)
 	require.Greater(t, verdictCounts[false], 1000)
+}
+
+// checkOrderWithPorcupine decides by search. Its state holds the latest call of an applied write, and a write whose
+// order bound is before that has no effect.
+func checkOrderWithPorcupine(operations []Operation) bool {
+	type state struct {
+		value      ValueID
+		latestCall int64
+	}
+	var converted []porcupine.Operation
+	for _, operation := range operations {
+		converted = append(converted, porcupine.Operation{Input: operation, Call: operation.Call, Return: operation.getDeadline()})
+	}
+	return porcupine.CheckOperations(porcupine.Model{
+		Init: func() any { return state{latestCall: math.MinInt64} },
+		Step: func(before, input, _ any) (bool, any) {
+			current, operation := before.(state), input.(Operation)
+			if operation.Kind == Get || operation.getOrderBound() < current.latestCall {
+				return operation.Kind != Get || current.value == operation.Value, current
+			}
+			return true, state{operation.Value, max(current.latestCall, operation.Call)}
+		},
+	}, converted)
+}
+
+func TestIncident56CheckerFindsLateWritesAsASearchDoes(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	var foundCount, missedCount int
+	for range 40_000 {
+		operations := simulateRegister(random, 2+random.IntN(10), 1+random.Int64N(2), 1+random.Int64N(8))
+		for index := range operations {
+			if operation := &operations[index]; operation.Kind != Get && random.IntN(2) == 0 {
+				operation.Outcome = Unknown
+			}
+		}
+		if read, other := &operations[random.IntN(len(operations))], operations[random.IntN(len(operations))]; read.Kind == Get {
+			read.Value = other.Value
+		}
+		isValid, result := checkOrderWithPorcupine(operations), Check(operations, Options{})
+		switch {
+		case isValid:
+			require.NoError(t, result.GetError(), "%+v", operations)
+		case result.Verdict == VerdictPassed:
+			// An absent read does not name its delete, so the checker accepts any that could be its source.
+			require.True(t, slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Kind == Delete }), "%+v", operations)
+			missedCount++
+		case result.Violations[0].Kind == LateWrite:
+			foundCount++
+		}
+	}
+	t.Logf("%d late writes found, %d missed", foundCount, missedCount)
+	require.Greater(t, foundCount, 500)
+	require.Less(t, missedCount*20, foundCount)
 }
 
 func TestHotKeyWithHighConcurrencyIsDecided(t *testing.T) {

@@ -191,3 +191,6 @@ func (c *Cluster) VerifyHistory() (*history.Result, error) {
 	result := history.Check(c.listOperations(), options)
 	return result, result.GetError()
 }
+
+// GetRoute returns the route that the clients know.
+func (c *Cluster) GetRoute(partition proto.PartitionID) proto.Route { return c.clients.routes[partition] }
