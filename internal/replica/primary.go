@@ -51,14 +51,12 @@ type primaryState struct {
 	writes    writeQueue
 	reads     readQueue
 	limit     limitTracker
-	// suppliedAt is when the role began, or when a copy last could supply the tables of a pending install.
-	suppliedAt time.Duration
 
 	checkpoints checkpointState
 }
 
 func (r *Replica) becomePrimary() {
-	r.primary, r.primaryBallot = &primaryState{suppliedAt: r.env.Now()}, r.grantBallot
+	r.primary, r.primaryBallot = &primaryState{}, r.grantBallot
 	r.primary.limit.start(r.env.Now(), r.getNextDecree()-1)
 	r.applyInstalls()
 }
@@ -275,9 +273,6 @@ func (r *Replica) tickPrimary(now time.Duration) {
 	primary.limit.sample(now, r.getNextDecree()-1, 2*r.env.IsolationTimeout)
 	r.expireWrites(now)
 	r.expireReads(now)
-	if fetch := r.tables.installing; fetch != nil && (fetch.isSalvaging || r.env.Tables.HasSource(r.partition, fetch.manifest)) {
-		primary.suppliedAt = now
-	}
 	r.advanceCheckpoints()
 }
 

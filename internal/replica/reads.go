@@ -56,7 +56,7 @@ func (r *Replica) lookUpKey(key []byte, done func(value []byte, found bool, err 
 	} else if r.log.manifest.IsEmpty() {
 		done(nil, false, nil)
 	} else {
-		r.env.Tables.Get(r.partition, r.log.manifest, key, done)
+		r.env.Tables.Get(r.partition, r.getReadManifest(), key, done)
 	}
 }
 
@@ -138,7 +138,7 @@ func (r *Replica) releaseReads() {
 // scanKeys lists up to limit committed keys from start on.
 func (r *Replica) scanKeys(start []byte, limit int, done func(proto.Response, error)) {
 	entries := r.log.entries[:r.log.countThrough(r.committed)]
-	r.env.Tables.Scan(r.partition, r.log.manifest, start, limit, false, func(pairs []table.Pair, err error) {
+	r.env.Tables.Scan(r.partition, r.getReadManifest(), start, limit, false, func(pairs []table.Pair, err error) {
 		var response proto.Response
 		r.env.Go(func() { response = mergeKeys(pairs, entries, start, limit) }, func() { done(response, err) })
 	})

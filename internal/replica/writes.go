@@ -41,7 +41,7 @@ func (r *Replica) HandleRequest(caller Caller, request *proto.Request) {
 	switch {
 	case !r.isServing():
 		r.refuseRequest(caller, proto.StatusWrongNode, "the node does not serve the partition")
-	case r.isBehindApproval():
+	case r.needsDeletedRange(request):
 		r.RefuseNewWork(caller, request, proto.Response{
 			Status: proto.StatusTryAgain, Detail: "the replica is fetching the tables that apply an approved loss",
 		})
@@ -134,7 +134,7 @@ func (r *Replica) resolveExisted(write *waitingWrite) bool {
 
 func (r *Replica) readExisted(write waitingWrite) {
 	write.readManifest = r.log.manifest
-	r.env.Tables.Get(r.partition, write.readManifest, write.entry.Key, func(_ []byte, found bool, err error) {
+	r.env.Tables.Get(r.partition, r.getReadManifest(), write.entry.Key, func(_ []byte, found bool, err error) {
 		if err != nil {
 			r.refuseWrite(&write, r.handleReadError(err))
 			return
@@ -227,10 +227,3 @@ func (r *Replica) expireWrites(now time.Duration) {
 		return write.hasExpired(now)
 	})
 }
-
-type orphanedWrites struct{}
-
-func (r *Replica) orphanWrites()               { r.endRequests() }
-func (r *Replica) resolveOrphans()             {}
-func (r *Replica) expireOrphans(time.Duration) {}
-func (r *Replica) abandonOrphans()             {}

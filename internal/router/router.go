@@ -201,14 +201,19 @@ func (r *Router) Execute(ctx context.Context, request Request) (*proto.Response,
 	select {
 	case err = <-done:
 	case <-ctx.Done():
-		r.mutex.Lock()
-		if call.heapIndex >= 0 {
-			r.stopCall(call, ctx.Err(), clock.Now())
-		}
-		r.unlockAndNotify()
+		r.Stop(call, ctx.Err())
 		err = <-done
 	}
 	return result, err
+}
+
+// Stop is stopCall for a call that may have ended. The callback may run before Stop returns.
+func (r *Router) Stop(call *Call, cause error) {
+	r.mutex.Lock()
+	defer r.unlockAndNotify()
+	if call.heapIndex >= 0 {
+		r.stopCall(call, cause, clock.Now())
+	}
 }
 
 // Close refuses later requests, stops the pending ones as stopCall describes, and returns when they have ended.

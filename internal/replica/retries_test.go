@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
+
+// newRetry returns the next attempt of request, whose outcome is open.
+func (r testReplica) newRetry(request *proto.Request) *proto.Request {
+	retry := *request
+	retry.ID++
+	retry.Retry = &proto.Retry{First: request.Deadline, LastBallot: request.Deadline.Ballot}
+	retry.Deadline.Time = int64(r.host.Now() + time.Second)
+	return &retry
+}
+
+// askOutcome returns the response to a retry of request that the node has no capacity for.
+func (r testReplica) askOutcome(request *proto.Request) proto.Response {
+	r.host.responses = nil
+	r.RefuseNewWork(Caller{}, r.newRetry(request), proto.Response{Status: proto.StatusTryAgain})
+	return r.host.responses[0]
+}
+
+func (r testReplica) commitAll() {
+	r.syncLog()
+	r.receiveAck(1, r.GetLastDecree())
+}
+
+// replaceEntries commits the log, and replaces it by a checkpoint without tables.
+func (r testReplica) replaceEntries() *proto.ReceiptTable {
+	r.commitAll()
+	r.switchManifest(&proto.Manifest{Position: r.log.getLast(), Receipts: r.buildReceiptTable(len(r.log.entries))})
+	return r.log.manifest.Receipts
+}
+
+func newLimitedPrimary(t *testing.T, limit proto.Decree) testReplica {
+	r, record := newTestReplica(t), newOpenRecord(proto.RolePrimary, proto.RoleBackup)
+	record.DecreeLimit = limit
+	r.ApplyRecord(record)
+	return r
+}
+
+func TestIncident56NoDecreeAfterTheDeadline(t *testing.T) {
+	r := newLimitedPrimary(t, 0)
+	late := r.newRequest(proto.OperationSet)
+	r.startRequest(proto.OperationSet)
+	r.host.elapsed = time.Second
+	r.ApplyRecord(newOpenRecord(proto.RolePrimary, proto.RoleBackup))
+	r.sendRequest(late)
+	require.Zero(t, r.GetLastDecree())
+	require.Len(t, r.host.responses, 2)
+	for _, response := range r.host.responses {
+		require.Equal(t, proto.StatusTryAgain, response.Status)
+	}
+}
+
+func TestAttemptOfAnotherBallotLearnsThePrimarysBallot(t *testing.T) {
+	r := newPrimary(t)
+	request := r.newRequest(proto.OperationSet)
+	request.Deadline.Ballot--
+	r.sendRequest(request)
+	require.Equal(t, []proto.Response{{Status: proto.StatusWrongNode, Ballot: testBallot}}, r.host.responses)
+}
+
+func TestProofOfAbsenceExcludesABlockedAttempt(t *testing.T) {
+	r := newLimitedPrimary(t, 0)
+	request := r.newRequest(proto.OperationSet)
+	r.sendRequest(request)
+	require.Equal(t, proto.FindingAbsent, r.askOutcome(request).Finding)
+	r.ApplyRecord(newOpenRecord(proto.RolePrimary, proto.RoleBackup))
+	require.Zero(t, r.GetLastDecree())
+}
+
+func TestRetrySetOutlastsEveryDeadlineAndThenEmpties(t *testing.T) {
+	var set retrySet
+	id := proto.WriteID{Writer: 1, Sequence: 1}
+	set.addAttempt(id, 2)
+	set.expireAttempts(time.Hour)
+	set.expireAttempts(time.Hour + proto.MaxAttemptDuration)
+	require.True(t, set.isSuperseded(id, 1))
+	set.expireAttempts(time.Hour + proto.MaxAttemptDuration + 1)
+	require.Zero(t, len(set.current)+len(set.previous))
+}
+
+func TestServerSaysNothingAboutALaterBallot(t *testing.T) {
+	r := newPrimary(t)
+	request := r.newRequest(proto.OperationSet)
+	retry := r.newRetry(request)
+	retry.Retry.LastBallot++
+	r.sendRequest(retry)
+	require.Zero(t, r.GetLastDecree())
+	require.Equal(t, proto.FindingNone, r.host.responses[0].Finding)
+}
+
+func TestDeleteSeesTheUncommittedWritesBeforeIt(t *testing.T) {
+	r := newPrimary(t)
+	operations := []proto.Operation{proto.OperationDelete, proto.OperationSet, proto.OperationDelete, proto.OperationDelete, proto.OperationSet}
+	for range 2 {
+		for _, operation := range operations {
+			r.startRequest(operation)
+		}
+		r.commitAll()
+	}
+	var results []bool
+	for _, response := range r.host.responses {
+		results = append(results, response.Found)
+	}
+	require.Equal(t, []bool{false, false, true, false, false, true, false, true, false, false}, results)
+}
+
+func TestCheckpointKeepsOnlyTheReceiptsOfPendingWrites(t *testing.T) {
+	r := newPrimary(t)
+	var requests []*proto.Request
+	for index := range uint64(10) {
+		requests = append(requests, r.newRequest(proto.OperationSet))
+		requests[index].Lag = min(index, 2)
+		r.sendRequest(requests[index])
+	}
+	require.Len(t, r.replaceEntries().Receipts, 3)
+	require.Equal(t, proto.Response{Ballot: testBallot, Decree: 8}, r.askOutcome(requests[7]))
+	r.startRequest(proto.OperationSet)
+	require.Len(t, r.replaceEntries().Receipts, 1)
+}
+
+func TestForgottenWriteIsNeverAbsent(t *testing.T) {
+	t.Run("retention", func(t *testing.T) {
+		r := newPrimary(t)
+		request := r.newRequest(proto.OperationSet)
+		r.sendRequest(request)
+		r.replaceEntries()
+		r.host.elapsed = receiptRetention - 1
+		require.Len(t, r.replaceEntries().Receipts, 1)
+		r.host.elapsed = receiptRetention
+		require.Empty(t, r.replaceEntries().Receipts)
+		require.Equal(t, proto.FindingUndecidable, r.askOutcome(request).Finding)
+		require.Equal(t, proto.FindingAbsent, r.askOutcome(r.newRequest(proto.OperationSet)).Finding)
+		r.sendRequest(r.newRetry(request))
+		require.EqualValues(t, 1, r.GetLastDecree())
+	})
+	for name, test := range map[string]struct {
+		writerCount, expectedCount int
+		expectedForUnsent          proto.Finding
+	}{
+		"one writer":   {1, maxReceiptCount + 1, proto.FindingAbsent},
+		"many writers": {1 << 30, maxReceiptCount + maxOmissionCount, proto.FindingUndecidable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newPrimary(t)
+			var requests []*proto.Request
+			for index := range maxReceiptCount + 2*maxOmissionCount {
+				request := r.newRequest(proto.OperationSet)
+				request.Write.Writer, request.Lag = uint64(1+index%test.writerCount), request.Write.Sequence-1
+				r.HandleRequest(Caller{}, request)
+				requests = append(requests, request)
+			}
+			r.replaceEntries()
+			require.Len(t, r.replaceEntries().Receipts, test.expectedCount)
+			for index, request := range requests {
+				if response := r.askOutcome(request); index < 2*maxOmissionCount {
+					require.Equal(t, proto.FindingUndecidable, response.Finding)
+				} else {
+					require.EqualValues(t, index+1, response.Decree)
+				}
+			}
+			require.Equal(t, test.expectedForUnsent, r.askOutcome(r.newRequest(proto.OperationSet)).Finding)
+		})
+	}
+}
