@@ -142,12 +142,16 @@ func (c *cluster) requireReplies(expected replies) {
 func (c *cluster) requireScan(expected replies) {
 	client := c.openClient()
 	defer client.Close()
-	scanned, iterator := replies{}, client.Scan(c.t.Context(), 0, "", 500).Iterator()
-	for iterator.Next(c.t.Context()) {
-		if key := iterator.Val(); !strings.HasPrefix(key, inFlightPrefix) || expected[key] != "" {
-			scanned[key] = expected[key]
+	scanned := replies{}
+	for cursor, isDone := uint64(0), false; !isDone; isDone = cursor == 0 {
+		keys, nextCursor, err := client.Scan(c.t.Context(), cursor, "", 500).Result()
+		require.NoError(c.t, err)
+		for _, key := range keys {
+			if !strings.HasPrefix(key, inFlightPrefix) || expected[key] != "" {
+				scanned[key] = expected[key]
+			}
 		}
+		cursor = nextCursor
 	}
-	require.NoError(c.t, iterator.Err())
 	require.Equal(c.t, expected.filter(func(_, reply string) bool { return reply != absentReply }), scanned, "keys of SCAN")
 }

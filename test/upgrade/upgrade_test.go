@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -20,20 +21,25 @@ func buildBinary(t *testing.T, sourceDirectory string) string {
 	return binary
 }
 
+// TestGoldenDirectoriesOpenWhole upgrades each directory twice: "salvor bootstrap" is not needed, and does no harm.
 func TestGoldenDirectoriesOpenWhole(t *testing.T) {
 	binary := buildBinary(t, "../..")
 	for _, golden := range goldenDirectories {
-		t.Run(golden.name, func(t *testing.T) {
-			t.Parallel()
-			archive, err := os.ReadFile(golden.getArchivePath())
-			require.NoError(t, err)
-			c, restartProcesses := startGoldenDirectory(t, binary, golden, archive)
-			if exitCode := c.newCommand("bootstrap", "--help").Run(); exitCode == nil {
-				c.waitForSuccess("bootstrap")
-				c.requireSuccess(nil, "bootstrap")
-			}
-			c.verifyGoldenDirectory(restartProcesses)
-		})
+		for _, runsBootstrap := range []bool{false, true} {
+			t.Run(fmt.Sprint(golden.name, "/bootstrap=", runsBootstrap), func(t *testing.T) {
+				t.Parallel()
+				archive, err := os.ReadFile(golden.getArchivePath())
+				require.NoError(t, err)
+				c, restartProcesses := startGoldenDirectory(t, binary, golden, archive)
+				if runsBootstrap {
+					var bootstrap struct{ Created bool }
+					c.requireSuccess(&bootstrap, "bootstrap")
+					require.False(t, bootstrap.Created, "bootstrap created the partitions of an existing cluster")
+				}
+				c.verifyGoldenDirectory(restartProcesses)
+				c.requireOutputs(map[string]any{"settings": map[string]any{"settings": map[string]any{"isolation_timeout": "5s"}}})
+			})
+		}
 	}
 }
 
