@@ -49,8 +49,8 @@ type Client struct {
 	ElectionTimeout time.Duration
 	// RequestTimeout bounds a whole call, including the wait for a member that does not answer.
 	RequestTimeout time.Duration
-	// StallTimeout is how long a recovery is followed past its wait while no partition advances. The default
-	// exceeds the isolation timeout, which an approved recovery may have to wait out.
+	// StallTimeout is how long a recovery is followed past its wait while no partition advances, in addition
+	// to the isolation timeout, which an approved recovery may have to wait out.
 	StallTimeout time.Duration
 
 	// CredentialName is the name under which approvals are recorded, or empty in a cluster without credentials.
@@ -81,7 +81,7 @@ func NewClient(cluster *config.Cluster) *Client {
 	return &Client{
 		ElectionTimeout: 10 * time.Second,
 		RequestTimeout:  20 * time.Second,
-		StallTimeout:    cluster.Settings.IsolationTimeout + 30*time.Second,
+		StallTimeout:    30 * time.Second,
 		cluster:         cluster,
 		transport:       &http.Transport{IdleConnTimeout: 5 * time.Second},
 	}

@@ -63,13 +63,21 @@ func (c *Client) followRecovery(
 			mostRecovered, fewestInProgress = max(mostRecovered, len(total.Recovered)), min(fewestInProgress, total.InProgress)
 			lastAdvance = time.Now()
 		}
-		if time.Since(lastAdvance) > c.StallTimeout {
+		if time.Since(lastAdvance) > c.StallTimeout && time.Since(lastAdvance) > c.StallTimeout+c.getIsolationTimeout(ctx) {
 			return total, nil
 		}
 		if err := sleep.ForDuration(ctx, pollInterval); err != nil {
 			return total, err
 		}
 	}
+}
+
+// getIsolationTimeout returns the stored setting, or 0 if the leader does not tell it.
+func (c *Client) getIsolationTimeout(ctx context.Context) (timeout time.Duration) {
+	if settings, err := c.GetSettings(ctx); err == nil {
+		timeout, _ = time.ParseDuration(settings.Values["isolation_timeout"])
+	}
+	return timeout
 }
 
 // mergeRecoveries returns the state of answer, with the earlier recoveries of partitions that still serve.

@@ -112,6 +112,10 @@ func TestInstalledBinary(t *testing.T) {
 			}
 		})
 	}
+	t.Run("rolling upgrade", func(t *testing.T) {
+		t.Parallel()
+		verifyRollingUpgrade(t, setup)
+	})
 	t.Run("demo", func(t *testing.T) {
 		t.Parallel()
 		require.Contains(t, runScript(t, t.TempDir(), "salvor demo --pause 0s"), "recovered with proof and without an approval")

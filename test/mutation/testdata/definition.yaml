@@ -1,0 +1,90 @@
+- name: lease_former_period_is_waited_out
+  file: meta/definition.go
+  text: 'max(stored.Settings.Lease, stored.FormerLease)'
+  replacement: 'stored.Settings.Lease'
+  package: incident
+  test: TestIncident46ShorterLeaseWaitsOutTheLongerOne
+- name: lease_former_period_outlasts_its_renewals
+  file: meta/settings.go
+  text: ' && l.now >= l.addDrift(l.definition.changedAt, *period)'
+  replacement: ''
+  package: incident
+  test: TestIncident46ShorterLeaseWaitsOutTheLongerOne
+- name: lease_is_the_stored_one
+  file: meta/definition.go
+  text: 'max(stored.Settings.Lease, stored.FormerLease)'
+  replacement: 's.file.Settings.Lease'
+  package: incident
+  test: TestIncident46LongerLeaseAppliesOnlyToLaterRenewals
+- name: node_id_follows_the_name
+  file: meta/registration.go
+  text: 'request.Address.Node = node'
+  replacement: ''
+  package: incident
+  test: TestIncident47IdentityIsTheNameAndNotTheOrder
+- name: former_disk_resumes_its_generation
+  file: meta/generations.go
+  text: 'former.LastRun == request.LastRun'
+  replacement: 'false'
+  package: incident
+  test: TestIncident48IntactDiskResumesItsGeneration
+- name: former_disk_of_a_write_set_is_kept
+  file: meta/generations.go
+  text: ' && !s.isInAnyWriteSet(member)'
+  replacement: ' && member.Generation > 0'
+  package: incident
+  test: TestIncident48IntactDiskResumesItsGeneration
+- name: generation_is_never_reused
+  file: meta/generations.go
+  text: 'max(n.Generation, n.HighestGeneration) + 1'
+  replacement: 'n.Generation + 1'
+  package: incident
+  test: TestIncident48IntactDiskResumesItsGeneration
+- name: only_bootstrap_defines_the_cluster
+  file: meta/definition.go
+  text: 'case len(s.state.Partitions) > 0:'
+  replacement: "case true:\n\t\ts.state.Definition = newDefinition(s.file, s.state, proto.MinClusterVersion)\n\t\treturn s.loadDefinition()\n\tcase false:"
+  package: incident
+  test: TestIncident49OnlyBootstrapCreatesPartitions
+- name: live_run_keeps_its_identity
+  file: meta/registration.go
+  text: 'return session.live && !session.disconnected'
+  replacement: 'return false'
+  package: incident
+  test: TestIncident50RunThatRenewsItsLeaseKeepsTheIdentity
+- name: live_run_keeps_its_identity_against_another_disk
+  file: meta/registration.go
+  text: 'takesEffect && session.mayBeAlive()'
+  replacement: 'takesEffect && false'
+  package: incident
+  test: TestIncident50RunThatRenewsItsLeaseKeepsTheIdentity
+- name: refused_copy_loses_its_continuity
+  file: node/registration.go
+  text: 'n.writeIdentity(exit)'
+  replacement: 'exit()'
+  package: incident
+  test: TestIncident50RefusedCopyGivesUpItsContinuity
+- name: decommission_leaves_enough_nodes
+  file: meta/decommission.go
+  text: 'remainingCount < proto.ReplicaCount'
+  replacement: 'remainingCount < 0'
+  package: incident
+  test: TestIncident52DecommissionLeavesEnoughNodesAndCanBeUndone
+- name: decommission_counts_proposals
+  file: meta/decommission.go
+  text: 'l.isDecommissionProposed(session.node)'
+  replacement: 'l.state.GetNode(session.node).Decommissioned'
+  package: incident
+  test: TestIncident52ConcurrentDecommissionsCountEachOther
+- name: unknown_field_is_refused
+  file: proto/unknown_field.go
+  text: '} else if !isZero {'
+  replacement: '} else if !isZero && false {'
+  package: meta
+  test: TestIncident57CommandWithAnUnknownFieldIsRefused
+- name: later_cluster_version_is_refused
+  file: proto/version.go
+  text: ' || version > s.Max'
+  replacement: ''
+  package: meta
+  test: TestIncident57MemberRefusesALaterClusterVersion
