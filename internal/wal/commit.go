@@ -13,7 +13,11 @@ type commitState struct {
 	// segment, and its recordCount is zero if there is none.
 	synced      frame
 	syncedTable []byte
-	writer      sectorWriter
+	// failed is a step that a lack of space or memory interrupted. Its segment is nil if there is none.
+	failed commitStep
+	// unopened is a used spare that could not be opened, or nil.
+	unopened *logFile
+	writer   sectorWriter
 }
 
 // commitStep is the I/O of one call of Sync.
@@ -29,8 +33,7 @@ type commitStep struct {
 // step's records, and the records that were appended since. It returns the LSN up to which records
 // are prepared. The caller repeats it while HasPending is true.
 //
-// An error is permanent, with one exception: if the disk is full and the reserve is exhausted or too
-// small for the next record, the error matches ErrNoSpace and a later call can succeed.
+// An error is permanent unless it matches ErrNoSpace.
 func (l *Log) Sync() (prepared LSN, err error) {
 	for {
 		step, requiredSectorCount, err := l.planStep()
@@ -38,14 +41,15 @@ func (l *Log) Sync() (prepared LSN, err error) {
 			if err = l.activateSpare(requiredSectorCount); err == nil {
 				continue
 			}
-			err = l.classifyAllocationError(fmt.Errorf("start log segment: %w", err))
+			err = l.classifyError(fmt.Errorf("start log segment: %w", err))
 		}
 		if err != nil || step.segment == nil {
 			return step.prepared, err
 		}
 		if err := l.writeStep(step); err != nil {
-			l.eraseStep(step)
-			return step.prepared, l.recordFailure(fmt.Errorf("commit to %s: %w", step.segment.name.getPath(), err))
+			// Linux marks the pages of a failed sync as clean, so the next call writes them again.
+			l.failed = step
+			return step.prepared, l.classifyError(fmt.Errorf("commit to %s: %w", step.segment.name.getPath(), err))
 		}
 		return l.completeStep(step), nil
 	}
@@ -62,13 +66,16 @@ func (l *Log) planStep() (step commitStep, requiredSectorCount int, err error) {
 	if l.failure != nil {
 		return step, 0, l.failure
 	}
+	if l.failed.segment != nil {
+		return l.failed, 0, nil
+	}
 	if l.unwritten.recordCount == 0 && l.incoming.recordCount > 0 {
 		l.outgoing.clearRecords()
 		l.incoming, l.outgoing = l.outgoing, l.incoming
 		l.unwritten = l.outgoing
 		l.peakBatchSectorCount = max(l.peakBatchSectorCount, l.outgoing.countRequiredSectors())
 	}
-	if l.active != nil {
+	if l.active != nil && l.unopened == nil {
 		step.records = l.unwritten.getPrefix(l.applyRotation(), l.active.unallocated.countUsableSectors())
 	}
 	if step.records.recordCount > 0 {
@@ -113,19 +120,6 @@ func (l *Log) writeStep(step commitStep) error {
 	return file.Sync()
 }
 
-// eraseStep removes a failed step's sectors from the page cache. Linux marks pages clean after a failed
-// fsync, so the next Open would read them and could not make them durable. If erasing fails as well,
-// the frame may reappear as damage, which its copy identifies.
-func (l *Log) eraseStep(step commitStep) {
-	if step.frame.recordCount > 0 && step.frame.dataStart == 0 {
-		// Open does not sync a segment that appears to be empty, so zeros would not become durable.
-		_ = l.fs.Remove(step.segment.name.getPath())
-		return
-	}
-	_ = writeZeros(step.segment.file, step.frame.dataStart, step.frame.getDataEnd())
-	_ = writeZeros(step.segment.file, l.synced.copyStart, l.synced.getCopyEnd())
-}
-
 func (l *Log) completeStep(step commitStep) (prepared LSN) {
 	l.syncedTable = append(l.syncedTable[:0], step.records.table...)
 	l.mutex.Lock()
@@ -134,6 +128,6 @@ func (l *Log) completeStep(step commitStep) (prepared LSN) {
 		l.prepared = l.synced.getLast()
 		step.segment.markPrepared(l.synced)
 	}
-	l.synced = step.frame
+	l.synced, l.failed = step.frame, commitStep{}
 	return l.prepared
 }

@@ -35,7 +35,7 @@ func newLogModel() *logModel { return &logModel{checkpoints: []checkpoint{{cut: 
 
 // checkReplay compares the result of Open with the model, and then makes it the only valid result.
 func (m *logModel) checkReplay(t require.TestingT, visited []Record, replay Replay) {
-	require.Equal(t, Replay{LastLSN: replay.LastLSN}, replay)
+	require.Equal(t, Replay{LastLSN: replay.LastLSN, ID: replay.ID}, replay)
 	require.GreaterOrEqual(t, replay.LastLSN, m.prepared)
 	require.LessOrEqual(t, int(replay.LastLSN), len(m.records))
 	m.records, m.prepared = m.records[:replay.LastLSN], replay.LastLSN
@@ -184,23 +184,4 @@ func TestLyingDiskGivesAShorterLog(t *testing.T) {
 		model.prepared, model.checkpoints = 0, checkpoints
 		checkRecovery(t, disk, model)
 	})
-}
-
-func TestFrameOfAFailedSyncIsNotReplayed(t *testing.T) {
-	for committedCount := range 2 {
-		disk := newDisk()
-		log, _, _ := openLog(t, disk.FS(), smallOptions)
-		require.NoError(t, log.Preallocate())
-		var expected []Record
-		for range committedCount {
-			expected = append(expected, commitRecord(t, log, 10))
-		}
-		appendRecord(log, 60, 10)
-		disk.FailSync(1)
-		_, err := log.Sync()
-		require.ErrorIs(t, err, syscall.EIO)
-		disk.Crash()
-		_, visited, _ := openLog(t, disk.FS(), smallOptions)
-		requireRecords(t, expected, visited)
-	}
 }

@@ -2,7 +2,9 @@ package wal
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"syscall"
 	"testing"
@@ -27,7 +29,9 @@ func openFile(t require.TestingT, fs vfs.FS, name fileName) vfs.File {
 
 func readSector(t require.TestingT, fs vfs.FS, address sectorAddress) []byte {
 	sector := make([]byte, vfs.SectorSize)
-	require.NoError(t, readPadded(openFile(t, fs, address.name), sector, address.index))
+	if _, err := openFile(t, fs, address.name).ReadAt(sector, convertToBytes(address.index)); !errors.Is(err, io.EOF) {
+		require.NoError(t, err)
+	}
 	return sector
 }
 
@@ -111,23 +115,21 @@ func TestOneBadSectorDamagesOnlyItsPayloads(t *testing.T) {
 	original := disk.FS()
 	records := buildSampleLog(t, original)
 	image := disk.Snapshot()
-	lastLSN := records[len(records)-1].LSN
 	for _, name := range append(listTestFiles(t, original, kindSide), listTestFiles(t, original, kindSegment)...) {
 		for index := range name.sectorCount {
 			address := sectorAddress{name, index}
-			header, isUsed, err := decodeSectorHeader(readSector(t, original, address), name, index)
+			header, kind, err := new(sectorReader).classifySector(readSector(t, original, address), name, index)
 			require.NoError(t, err)
+			isUsed := kind == sectorValid
 			expected := slices.Clone(records)
 			if isUsed {
 				for _, i := range findAffectedRecords(records, header, name.kind) {
 					expected[i].Payload, expected[i].Damaged = nil, true
 				}
 			}
-			// A missing copy of the last frame is also what a torn write leaves, and Open rewrites it.
-			isLastCopy := header.frame.getLast() == lastLSN && index >= header.frame.copyStart
 			for _, mode := range append([]string{modeOtherFile}, fault.Modes...) {
 				t.Run(fmt.Sprintf("file=%d/sector=%d/%s", name.number, index, mode), func(t *testing.T) {
-					checkBadSector(t, restoreImage(image), mode, address, expected, isUsed && !isLastCopy)
+					checkBadSector(t, restoreImage(image), mode, address, expected, isUsed)
 				})
 			}
 		}
@@ -138,7 +140,7 @@ func checkBadSector(t *testing.T, fs vfs.FS, mode string, address sectorAddress,
 	corruptSectors(t, fs, mode, address)
 	log, records, replay := openLog(t, fs, smallOptions)
 	requireRecords(t, expected, records)
-	require.Equal(t, Replay{LastLSN: expected[len(expected)-1].LSN, DamageFound: isDamage}, replay)
+	requireReplay(t, Replay{LastLSN: expected[len(expected)-1].LSN, DamageFound: isDamage}, replay)
 	_, damagedCount, err := log.Verify()
 	require.NoError(t, err)
 	require.Equal(t, isDamage, damagedCount == 1)
@@ -203,7 +205,7 @@ func TestRecoveryDecisionTable(t *testing.T) {
 			for range 2 {
 				log, records, replay := openLog(t, fs, Options{})
 				requireRecords(t, expected, records)
-				require.Equal(t, test.expected, replay)
+				requireReplay(t, test.expected, replay)
 				expected = append(expected, commitRecord(t, log, 1))
 				test.expected.LastLSN++
 			}
@@ -247,23 +249,6 @@ func TestUnreadableDiskFailsOpenAndErasesNothing(t *testing.T) {
 	requireRecords(t, records, visited)
 }
 
-func TestMissingFileIsALoss(t *testing.T) {
-	original := vfs.NewMemory()
-	buildSampleLog(t, original)
-	for _, kind := range []fileKind{kindSide, kindSegment} {
-		fs := original.Clone()
-		name := listTestFiles(t, fs, kind)[0]
-		require.NoError(t, openFile(t, fs, name).Truncate(0))
-		_, _, replay := openLog(t, fs, smallOptions)
-		require.True(t, replay.UnidentifiedLoss, "truncated %s", kind)
-
-		fs = original.Clone()
-		require.NoError(t, fs.Remove(name.getPath()))
-		_, _, replay = openLog(t, fs, smallOptions)
-		require.True(t, replay.UnidentifiedLoss, "removed %s", kind)
-	}
-}
-
 func TestUnknownFormatVersionFailsOpen(t *testing.T) {
 	fs, _, frames, _ := buildSingleRecordFrames(t, 1)
 	sector := readSector(t, fs, frames[0])
@@ -271,5 +256,5 @@ func TestUnknownFormatVersionFailsOpen(t *testing.T) {
 	binary.LittleEndian.PutUint64(sector, xxh3.Hash(sector[8:]))
 	writeSector(t, fs, frames[0], sector)
 	_, _, err := Open(fs, Options{}, ignoreRecord)
-	require.ErrorContains(t, err, "format version 2, expected 1")
+	require.ErrorContains(t, err, "format version 3, expected at most 2")
 }

@@ -1,8 +1,8 @@
 // Package wal is a node's shared, preallocated, group-committed log. It starts no goroutine and reads
 // no clock: the caller runs the blocking calls (Sync, Preallocate, Reclaim and Verify).
 //
-// The log is one side file and a sequence of segments, in the directory "log" (see fileName). Both
-// kinds of file have the same layout. Frames are allocated from the start, and the copies of their
+// The log is one side file and a sequence of segments, in the directory "log" (see fileName), and the
+// catalog that lists them. Side files and segments have the same layout. Frames are allocated from the start, and the copies of their
 // header tables from the end:
 //
 //	+---------+---------+-----+----------------------+-----+--------+--------+
@@ -22,7 +22,8 @@
 // depends on another and a file needs no header:
 //
 //	 0  u64  XXH3-64 of bytes 8 to 4095
-//	 8  u32  format version
+//	 8  u8   format version
+//	 9  u24  ID of the log (0 in version 1)
 //	12  u32  index of this sector
 //	16  u64  file number
 //	24  u64  prepared LSN when this sector was written

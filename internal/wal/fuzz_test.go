@@ -43,7 +43,7 @@ func FuzzReplay(f *testing.F) {
 
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		log, replay, err := Open(fs, smallOptions, ignoreRecord)
+		log, replay, err := Open(fs, Options{MaxSize: smallOptions.MaxSize, AcceptLoss: true}, ignoreRecord)
 		runtime.ReadMemStats(&after)
 		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(allocationLimit))
 		if err != nil {
@@ -64,6 +64,18 @@ func FuzzParseFileName(f *testing.F) {
 		if name, ok := parseFileName(base); ok {
 			require.Equal(t, directory+"/"+base, name.getPath())
 			require.GreaterOrEqual(t, name.sectorCount, 0)
+		}
+	})
+}
+
+func FuzzDecodeCatalog(f *testing.F) {
+	sample := catalog{id: 1, files: []fileName{{number: 3, sectorCount: 9, cut: 7}, {number: 4, sectorCount: 16}}, retired: []fileName{{number: 2}}}
+	f.Add(sample.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if decoded, err := decodeCatalog(data); err == nil {
+			again, err := decodeCatalog(decoded.encode())
+			require.NoError(t, err)
+			require.Equal(t, decoded, again)
 		}
 	})
 }

@@ -40,12 +40,21 @@ type activeSegment struct {
 type Log struct {
 	fs             vfs.FS
 	maxSectorCount int
+	id             uint64
+	// accepted is catalog.accepted.
+	accepted LSN
+	// takenNumbers is the numbers of unrelated files, which no new file may have.
+	takenNumbers []uint64
 
 	// The lock order is reclaimMutex, allocationMutex, mutex.
 	// reclaimMutex keeps Reclaim from removing a file that Verify reads.
 	reclaimMutex sync.Mutex
-	// allocationMutex serializes the creation of spares, so that they are used in number order.
+	// allocationMutex serializes the changes to the catalog, so that spares are used in number order. It
+	// guards free and obsolete.
 	allocationMutex sync.Mutex
+	// free is the reclaimed files that can become spares, and obsolete is the files to remove. The stored
+	// catalog may still list them until finishRetirement has succeeded.
+	free, obsolete []fileName
 
 	// mutex guards the fields below. It is never held during a read, a write or a sync.
 	mutex sync.Mutex
@@ -62,8 +71,8 @@ type Log struct {
 	segments        []*logFile
 	active          *activeSegment
 	usedSectorCount int
-	// spares is the empty segments, and free is the reclaimed files that can become spares.
-	spares, free   []fileName
+	// spares is the empty segments.
+	spares         []fileName
 	lastFileNumber uint64
 	// peakBatchSectorCount is the measure of the write rate. It decays as segments fill.
 	peakBatchSectorCount int
@@ -122,6 +131,14 @@ func (l *Log) recordFailure(err error) error {
 		l.failure = err
 	}
 	return l.failure
+}
+
+// takeFileNumber requires l.mutex.
+func (l *Log) takeFileNumber() uint64 {
+	for l.lastFileNumber++; slices.Contains(l.takenNumbers, l.lastFileNumber); {
+		l.lastFileNumber++
+	}
+	return l.lastFileNumber
 }
 
 // addSegment requires l.mutex.

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -51,13 +52,20 @@ func ignoreRecord(Record) error { return nil }
 // openLog also checks that Read agrees with Open.
 func openLog(t require.TestingT, fs vfs.FS, options Options) (*Log, []Record, Replay) {
 	var readRecords, records []Record
-	readReplay, err := Read(vfs.NewReadOnly(fs), collectRecords(&readRecords))
+	readReplay, err := ReadExpecting(vfs.NewReadOnly(fs), options.Expected, collectRecords(&readRecords))
 	require.NoError(t, err)
 	log, replay, err := Open(fs, options, collectRecords(&records))
 	require.NoError(t, err)
+	readReplay.ID = cmp.Or(readReplay.ID, replay.ID)
 	require.Equal(t, readReplay, replay)
 	requireRecords(t, readRecords, records)
 	return log, records, replay
+}
+
+// requireReplay ignores the ID.
+func requireReplay(t require.TestingT, expected, actual Replay) {
+	expected.ID = actual.ID
+	require.Equal(t, expected, actual)
 }
 
 func requireRecords(t require.TestingT, expected, actual []Record) {
@@ -97,7 +105,7 @@ func listTestFiles(t require.TestingT, fs vfs.FS, kind fileKind) []fileName {
 
 func TestRecordIsPreparedByTheSecondSync(t *testing.T) {
 	log, _, replay := openLog(t, vfs.NewMemory(), Options{})
-	require.Equal(t, Replay{}, replay)
+	requireReplay(t, Replay{}, replay)
 	require.False(t, log.HasPending())
 	require.Equal(t, LSN(1), appendRecord(log, 60, 100).LSN)
 	require.Equal(t, LSN(0), syncStep(t, log))
@@ -120,7 +128,7 @@ func TestRecordsOfEverySizeSurviveRestarts(t *testing.T) {
 	for range 3 {
 		log, records, replay := openLog(t, fs, Options{})
 		requireRecords(t, expected, records)
-		require.Equal(t, Replay{LastLSN: LSN(len(expected))}, replay)
+		requireReplay(t, Replay{LastLSN: LSN(len(expected))}, replay)
 		require.NoError(t, log.Preallocate())
 		exactLength := sectorBodyLength - entryPrefixLength
 		for _, lengths := range [][2]int{
@@ -183,13 +191,13 @@ func TestReclaimReplacesRecordsBelowTheCut(t *testing.T) {
 
 	log, records, replay := openLog(t, fs, smallOptions)
 	requireRecords(t, append(live, retained), records)
-	require.Equal(t, Replay{LastLSN: 2}, replay)
+	requireReplay(t, Replay{LastLSN: 2}, replay)
 
 	require.NoError(t, log.Reclaim(log.Rotate(), nil))
 	require.Len(t, listTestFiles(t, fs, kindSide), 1)
 	log, records, replay = openLog(t, fs, smallOptions)
 	require.Empty(t, records)
-	require.Equal(t, Replay{LastLSN: 2}, replay)
+	requireReplay(t, Replay{LastLSN: 2}, replay)
 	require.Equal(t, LSN(3), commitRecord(t, log, 1).LSN)
 }
 
@@ -261,6 +269,6 @@ func TestConcurrentCallsLoseNoRecord(t *testing.T) {
 	require.NoError(t, group.Wait())
 
 	_, records, replay := openLog(t, fs, smallOptions)
-	require.Equal(t, Replay{LastLSN: recordCount}, replay)
+	requireReplay(t, Replay{LastLSN: recordCount}, replay)
 	requireRecords(t, expected[log.getCut()-1:], records)
 }

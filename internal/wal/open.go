@@ -2,8 +2,12 @@ package wal
 
 import (
 	"cmp"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
@@ -16,7 +20,7 @@ type Options struct {
 	// Zero means 256 MiB.
 	MaxSize  int64
 	Expected Expectation
-	// NewID becomes the ID of a log that has none. It differs between logs.
+	// NewID is the source of the ID of a log that has none. It differs between logs.
 	NewID uint64
 	// AcceptLoss makes Open continue with the records that remain after a LossError.
 	AcceptLoss bool
@@ -24,113 +28,170 @@ type Options struct {
 
 // Open visits the side file's records and then every record from the cut on, in LSN order. The visitor
 // may keep the slices, which pins the memory of their frame. When Open returns, every visited record
-// is prepared and a torn tail is erased. It takes one directory sync and at most two file syncs.
+// is prepared and a torn tail is erased. After a LossError it has changed nothing.
 func Open(fs vfs.FS, options Options, visit func(Record) error) (*Log, Replay, error) {
+	replayed, err := replayFiles(fs, options.Expected, visit)
+	if err == nil && replayed.Loss != nil && !options.AcceptLoss {
+		err = replayed.Loss
+	}
 	l := &Log{fs: fs, maxSectorCount: int(cmp.Or(options.MaxSize, defaultMaxSize) / vfs.SectorSize)}
-	replay, err := l.recoverState(visit)
+	if err == nil {
+		l.id = cmp.Or(replayed.ID, 1+xxh3.Hash(binary.LittleEndian.AppendUint64(nil, options.NewID))%maxID)
+		replayed.ID, l.writer.id = l.id, l.id
+		err = l.recoverState(replayed)
+	}
 	if err != nil {
 		_ = l.Close()
 		return nil, Replay{}, fmt.Errorf("open log: %w", err)
 	}
-	return l, replay, nil
+	return l, replayed.Replay, nil
 }
 
-func (l *Log) recoverState(visit func(Record) error) (Replay, error) {
+func (l *Log) recoverState(replayed *replayer) error {
 	if err := l.fs.MakeDirectory(directory); err != nil {
-		return Replay{}, err
+		return err
 	}
-	names, err := listFiles(l.fs)
-	if err != nil {
-		return Replay{}, err
+	// The tail is not prepared until it has been repaired.
+	l.prepared, l.accepted = replayed.prepared, replayed.accepted
+	if replayed.Loss != nil {
+		l.prepared, l.accepted = replayed.LastLSN, replayed.LastLSN
 	}
-	replayed, err := replayFiles(l.fs, names, visit)
-	if err != nil {
-		return Replay{}, err
-	}
-	l.appended, l.written, l.prepared = replayed.LastLSN, replayed.LastLSN, replayed.LastLSN
-	if len(names) > 0 {
-		l.lastFileNumber = names[len(names)-1].number
-	}
-	l.free = selectFiles(names, kindFree)
-	if err := l.adoptSegments(replayed); err != nil {
-		return Replay{}, err
-	}
-	if err := removeFiles(l.fs, selectFiles(names, kindTemporary)); err != nil {
-		return Replay{}, err
-	}
-	// The previous process may have crashed between a rename and its directory sync.
-	if err := l.fs.SyncDirectory(directory); err != nil {
-		return Replay{}, err
+	l.lastFileNumber, l.free, l.obsolete = replayed.lastFileNumber, replayed.free, replayed.obsolete
+	for _, name := range replayed.names {
+		if name.number > l.lastFileNumber {
+			l.takenNumbers = append(l.takenNumbers, name.number)
+		}
 	}
 	if replayed.side != nil {
 		l.side = &replayed.side.logFile
-		sideNames := selectFiles(names, kindSide)
-		err = removeFiles(l.fs, sideNames[:len(sideNames)-1])
 	}
-	return replayed.Replay, err
-}
-
-// adoptSegments continues in the last segment with a retained frame. Each later segment is a spare,
-// unless it holds, or may hold, sectors of a dropped frame.
-func (l *Log) adoptSegments(replayed *replayer) error {
-	unused := replayed.getTailSegments()
-	if len(unused) > 0 && unused[0].hasFrames() {
-		last := unused[0]
-		unused = unused[1:]
-		for _, file := range replayed.segments[:len(replayed.segments)-len(unused)] {
-			l.addSegment(&file.logFile)
-		}
+	last := l.adoptSegments(replayed.segments)
+	if err := l.repairDirectory(replayed); err != nil {
+		return err
+	}
+	if last != nil {
 		if err := l.activateSegment(&last.logFile); err != nil {
 			return err
 		}
 		if err := l.repairTail(last, replayed); err != nil {
-			return err
+			return fmt.Errorf("repair the end of %s: %w", last.name.getPath(), err)
+		}
+	}
+	l.appended, l.written, l.prepared = replayed.LastLSN, replayed.LastLSN, replayed.LastLSN
+	return nil
+}
+
+// adoptSegments returns the last segment with a retained frame, or nil. Each later segment is a spare,
+// unless it holds, or may hold, sectors of a dropped frame.
+func (l *Log) adoptSegments(segments []*scannedFile) (last *scannedFile) {
+	unused := getTailSegments(segments)
+	if len(unused) > 0 && unused[0].hasFrames() {
+		last, unused = unused[0], unused[1:]
+		for _, file := range segments[:len(segments)-len(unused)] {
+			l.addSegment(&file.logFile)
 		}
 	}
 	for _, file := range unused {
 		if len(file.valid)+len(file.unreadable) == 0 {
 			l.spares = append(l.spares, file.name)
-		} else if err := l.fs.Remove(file.name.getPath()); err != nil {
-			return err
+		} else {
+			l.obsolete = append(l.obsolete, file.name)
 		}
 	}
-	return nil
+	return last
 }
 
-// repairTail erases the dropped frames of the last segment, and completes the two steps of the commit
-// of its retained frames. The first sync is unconditional: after a process crash, the sectors that
-// the replay read may be in the page cache only.
-func (l *Log) repairTail(last *scannedFile, replayed *replayer) error {
-	file := l.active.file
-	for _, index := range slices.Concat(last.valid, last.unreadable) {
-		if last.gap.containsSector(index) {
-			if err := writeZeros(file, index, index+1); err != nil {
+// repairDirectory makes the catalog and the files agree, durably.
+func (l *Log) repairDirectory(replayed *replayer) error {
+	if replayed.isStored && len(replayed.faults)+len(replayed.unrenamed)+len(l.obsolete) == 0 {
+		// The previous process may have crashed between a rename and its directory sync.
+		return l.fs.SyncDirectory(directory)
+	}
+	// The catalog that was read may be in the page cache only, so it is stored before any file changes.
+	if err := l.storeCatalog(); err != nil {
+		return err
+	}
+	for _, name := range replayed.files {
+		if stored := replayed.getStoredName(name); stored != name {
+			if err := l.fs.Rename(stored.getPath(), name.getPath()); err != nil {
 				return err
 			}
 		}
+	}
+	for _, file := range append(replayed.segments, replayed.side) {
+		if file != nil && checkSize(file.name, file.size) != nil {
+			if err := restoreSize(l.fs, file.name); err != nil {
+				return err
+			}
+		}
+	}
+	err := removeFiles(l.fs, l.obsolete)
+	l.obsolete = nil
+	return cmp.Or(err, l.fs.SyncDirectory(directory))
+}
+
+// restoreSize pads a truncated file with zeros.
+func restoreSize(fs vfs.FS, name fileName) error {
+	file, err := fs.Open(name.getPath())
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(convertToBytes(name.sectorCount)), file.Sync(), file.Close())
+}
+
+// repairTail erases the dropped frames of the last segment, and completes the two steps of the commit of
+// its retained frames. The replay may have read the page cache, which keeps the writes that a failed sync
+// has lost. Only the last step of a run can have failed, so only the tail is compared with the device.
+func (l *Log) repairTail(last *scannedFile, replayed *replayer) error {
+	tail := slices.DeleteFunc(replayed.tail, func(f *scannedFrame) bool { return f.file != last })
+	start, end := last.gap.start, last.gap.end
+	if len(tail) > 0 {
+		start, end = tail[0].dataStart, tail[0].getCopyEnd()
+	}
+	file, reader := l.active.file, sectorReader{id: l.id}
+	onDevice, dropped := map[int]frame{}, slices.Concat(last.valid, last.unreadable)
+	err := reader.readSectors(file.ReadDeviceAt, start, end, func(index int, sector []byte) error {
+		header, kind, err := reader.classifySector(sector, last.name, index)
+		if kind == sectorValid {
+			onDevice[index] = header.frame
+		}
+		if kind == sectorValid || kind == sectorUnreadable {
+			dropped = append(dropped, index)
+		}
+		return err
+	})
+	slices.Sort(dropped)
+	for _, index := range slices.Compact(dropped) {
+		if err == nil && last.gap.containsSector(index) {
+			err = writeZeros(file, index, index+1)
+		}
+	}
+	// restoreSectors writes those sectors of a frame or a copy that the device lacks, and whose content is known.
+	restoreSectors := func(f *scannedFrame, start int, content []byte, isKnown []bool) (isWritten bool) {
+		for i, body := range slices.Collect(slices.Chunk(content, sectorBodyLength)) {
+			if err == nil && isKnown[i] && onDevice[start+i] != f.frame {
+				err = l.writer.writeSectors(file, sectorHeader{last.name.number, start + i, replayed.prepared, f.frame}, body, nil)
+				isWritten = true
+			}
+		}
+		return isWritten
+	}
+	for _, f := range tail {
+		restoreSectors(f, f.dataStart, f.content, f.dataValid)
+	}
+	if err != nil {
+		return err
 	}
 	if err := file.Sync(); err != nil {
 		return err
 	}
 	isSyncNeeded := false
-	for _, f := range replayed.tail {
-		if f.file != last {
-			continue
-		}
-		table := f.content[:f.tableLength]
-		for i, body := range slices.Collect(slices.Chunk(table, sectorBodyLength)) {
-			if f.copyValid[i] {
-				continue
-			}
-			header := sectorHeader{last.name.number, f.copyStart + i, replayed.prepared, f.frame}
-			if err := l.writer.writeSectors(file, header, body, nil); err != nil {
-				return err
-			}
-			isSyncNeeded = true
-		}
+	for _, f := range tail {
+		isKnown := slices.Repeat([]bool{true}, len(f.copyValid))
+		isSyncNeeded = restoreSectors(f, f.copyStart, f.content[:f.tableLength], isKnown) || isSyncNeeded
 	}
-	if !isSyncNeeded {
-		return nil
+	if err != nil || !isSyncNeeded {
+		return err
 	}
 	return file.Sync()
 }

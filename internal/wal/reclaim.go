@@ -4,7 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
+
+	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
 // GetReclaimCut returns the cut for the next Reclaim. Reclamation is needed when the used segments
@@ -38,8 +39,8 @@ func (l *Log) getCut() LSN {
 // Reclaim durably replaces the side file and all records below cut with live, and releases the segments
 // below cut. The records of live keep their LSNs and order. Every record below cut must be prepared.
 //
-// If the side file does not fit on the disk, the error matches ErrNoSpace and the log's records are
-// unchanged. Any other I/O error is permanent.
+// After an error that matches ErrNoSpace, the log has either its old or its new records. Any other I/O error
+// is permanent.
 func (l *Log) Reclaim(cut LSN, live []Record) error {
 	l.reclaimMutex.Lock()
 	defer l.reclaimMutex.Unlock()
@@ -47,18 +48,23 @@ func (l *Log) Reclaim(cut LSN, live []Record) error {
 	if err != nil {
 		return err
 	}
-	err = l.writeFile(side.name, l.fs.Create, side.writeFrames)
+	err = l.writeTemporaryFile(side.name, l.fs.Create, side.writeFrames)
 
 	l.allocationMutex.Lock()
 	defer l.allocationMutex.Unlock()
-	if errors.Is(err, syscall.ENOSPC) {
+	if vfs.IsFull(err) {
 		err = l.writeSideFileToReserve(side, err)
 	}
-	if err != nil {
-		return l.classifyAllocationError(fmt.Errorf("write side file of %d bytes: %w", convertToBytes(side.name.sectorCount), err))
+	if err == nil {
+		err = l.publishFile(side.name)
 	}
-	if err := l.releaseFiles(&side.logFile); err != nil {
-		return l.recordFailure(fmt.Errorf("release log segments below LSN %d: %w", cut, err))
+	if err != nil {
+		// The failed attempts of a caller that retries must not fill the disk.
+		_ = l.finishRetirement()
+		return l.classifyError(fmt.Errorf("write side file of %d bytes: %w", convertToBytes(side.name.sectorCount), err))
+	}
+	if err := errors.Join(l.detachFiles(&side.logFile), l.retireFiles()); err != nil {
+		return l.classifyError(fmt.Errorf("release log segments below LSN %d: %w", cut, err))
 	}
 	if err := l.replenishSpares(); !errors.Is(err, ErrNoSpace) {
 		return err
@@ -67,56 +73,33 @@ func (l *Log) Reclaim(cut LSN, live []Record) error {
 }
 
 // writeSideFileToReserve overwrites a free file or a spare, which needs no new disk space. If none is
-// large enough, it deletes the free files for the next attempt and returns cause. It requires
+// large enough, it gives up the free files for the next attempt and returns cause. It requires
 // l.allocationMutex, so that a Sync that misses the spare waits for the reclaimed segments.
 func (l *Log) writeSideFileToReserve(side *sideFile, cause error) error {
-	l.mutex.Lock()
-	reserve, isFound := takeFile(&l.free, side.name.sectorCount)
-	if !isFound {
-		reserve, isFound = takeFile(&l.spares, side.name.sectorCount)
-	}
-	var free []fileName
-	if !isFound {
-		free, l.free = l.free, nil
-	}
-	l.mutex.Unlock()
-	if !isFound {
-		if err := removeFiles(l.fs, free); err != nil {
-			return err
+	if findFile(l.free, side.name.sectorCount) < 0 {
+		l.mutex.Lock()
+		if spare, isFound := takeFile(&l.spares, side.name.sectorCount); isFound {
+			l.free = append(l.free, spare)
 		}
-		return cause
+		l.mutex.Unlock()
 	}
-	side.name.sectorCount = reserve.sectorCount
-	// The old name must be durably gone before the file holds sectors with the new number.
-	if err := renameDurably(l.fs, reserve, side.name.replaceKind(kindTemporary)); err != nil {
-		return err
+	isFound, err := l.reuseFreeFile(&side.name, side.name.sectorCount)
+	if err == nil && !isFound {
+		l.obsolete, l.free, err = append(l.obsolete, l.free...), nil, cause
 	}
-	return l.writeFile(side.name, l.fs.Open, side.writeFrames)
-}
-
-// releaseFiles installs the new side file, and recycles or deletes the files that it replaces.
-func (l *Log) releaseFiles(side *logFile) error {
-	recycled, deleted, err := l.detachFiles(side)
 	if err != nil {
 		return err
 	}
-	if err := removeFiles(l.fs, deleted); err != nil {
+	// The old name must be durably gone before the file holds sectors with the new number.
+	if err := l.fs.SyncDirectory(directory); err != nil {
+		l.obsolete = append(l.obsolete, side.name.makeTemporary(l.id))
 		return err
 	}
-	for _, name := range recycled {
-		free := name.replaceKind(kindFree)
-		if err := l.fs.Rename(name.getPath(), free.getPath()); err != nil {
-			return err
-		}
-		l.mutex.Lock()
-		l.free = append(l.free, free)
-		l.mutex.Unlock()
-	}
-	return l.fs.SyncDirectory(directory)
+	return l.writeTemporaryFile(side.name, l.fs.Open, side.writeFrames)
 }
 
-// detachFiles removes the old side file and the segments below the cut from the log's state.
-func (l *Log) detachFiles(side *logFile) (recycled, deleted []fileName, err error) {
+// detachFiles installs side, and makes the files that it replaces free or obsolete. It requires l.allocationMutex.
+func (l *Log) detachFiles(side *logFile) (err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	minSectorCount := l.getSegmentSectorCount() / 2
@@ -133,8 +116,9 @@ func (l *Log) detachFiles(side *logFile) (recycled, deleted []fileName, err erro
 			err = l.deactivateSegment()
 		}
 	}
-	recycled, deleted = l.selectRecycledFiles(released, minSectorCount)
-	return recycled, deleted, err
+	recycled, deleted := l.selectRecycledFiles(released, minSectorCount)
+	l.free, l.obsolete = append(l.free, recycled...), append(l.obsolete, deleted...)
+	return err
 }
 
 // selectRecycledFiles keeps the newest segments of at least minSectorCount, while used and free files

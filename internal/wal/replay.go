@@ -1,9 +1,7 @@
 package wal
 
 import (
-	"errors"
 	"fmt"
-	iofs "io/fs"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/vfs"
@@ -30,12 +28,8 @@ func Read(fs vfs.FS, visit func(Record) error) (Replay, error) {
 }
 
 // ReadExpecting is Read for a caller with an Expectation.
-func ReadExpecting(fs vfs.FS, _ Expectation, visit func(Record) error) (Replay, error) {
-	names, err := listFiles(fs)
-	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
-		return Replay{}, fmt.Errorf("read log: %w", err)
-	}
-	replayed, err := replayFiles(fs, names, visit)
+func ReadExpecting(fs vfs.FS, expected Expectation, visit func(Record) error) (Replay, error) {
+	replayed, err := replayFiles(fs, expected, visit)
 	if err != nil {
 		return Replay{}, fmt.Errorf("read log: %w", err)
 	}
@@ -84,38 +78,51 @@ func classifyFrame(f *scannedFrame, provenPrepared bool) verdict {
 // replayer visits records and computes the state from which Open continues.
 type replayer struct {
 	Replay
+	// inventory.prepared rises to the highest prepared LSN that any source records.
+	*inventory
 	fs     vfs.FS
 	visit  func(Record) error
 	reader sectorReader
 
 	side     *scannedFile // nil before the first reclamation
 	segments []*scannedFile
-	// prepared is the highest prepared LSN that any scanned sector records.
-	prepared LSN
+	// hasDamagedFrame means that a retained frame lacks a sector.
+	hasDamagedFrame bool
 	// next is the ordinal of the next expected record.
 	next LSN
 	// tail is the retained frames above prepared. Their copies may be incomplete without any damage.
 	tail []*scannedFrame
 }
 
-func replayFiles(fs vfs.FS, names []fileName, visit func(Record) error) (*replayer, error) {
-	r := &replayer{fs: fs, visit: visit, next: 1}
-	if sideNames := selectFiles(names, kindSide); len(sideNames) > 0 {
-		if err := r.replaySideFile(sideNames[len(sideNames)-1]); err != nil {
+func replayFiles(fs vfs.FS, expected Expectation, visit func(Record) error) (*replayer, error) {
+	found, err := takeInventory(fs, expected)
+	if err != nil {
+		return nil, err
+	}
+	r := &replayer{inventory: found, fs: fs, visit: visit, reader: sectorReader{id: found.id}, next: 1}
+	r.prepared = max(r.prepared, expected.MinLastLSN)
+	for _, name := range selectFiles(r.files, kindSide) {
+		if err := r.replaySideFile(name); err != nil {
 			return nil, err
 		}
 	}
-	if err := r.replaySegments(selectFiles(names, kindSegment)); err != nil {
+	if err := r.replaySegments(selectFiles(r.files, kindSegment)); err != nil {
 		return nil, err
 	}
+	if r.ID = r.reader.id; r.ID != found.id && len(r.faults) == 0 {
+		r.addFault("%s is missing", catalogPath)
+	}
+	r.decideLoss(expected)
 	r.LastLSN = r.next - 1
 	return r, nil
 }
 
 // replaySideFile needs no torn-write rule: a side file gets its name only after it is synced.
 func (r *replayer) replaySideFile(name fileName) error {
-	file, frames, err := r.reader.scanFile(r.fs, name)
-	if err != nil {
+	file, frames, err := r.reader.scanFile(r.fs, name, r.getStoredName(name))
+	if err != nil || !r.checkFile(file) {
+		r.next = max(name.cut, 1)
+		r.reportLoss()
 		return err
 	}
 	for _, f := range frames {
@@ -124,7 +131,7 @@ func (r *replayer) replaySideFile(name fileName) error {
 		}
 	}
 	r.skipLostRecords(LSN(name.recordCount))
-	r.side, r.prepared, r.next = file, file.prepared, max(name.cut, 1)
+	r.side, r.prepared, r.next = file, max(r.prepared, file.prepared), max(name.cut, 1)
 	return nil
 }
 
@@ -132,20 +139,28 @@ func (r *replayer) replaySegments(names []fileName) error {
 	// A frame stays undecided until a sector proves it prepared, or all segments are scanned.
 	var undecided []*scannedFrame
 	for _, name := range names {
-		file, frames, err := r.reader.scanFile(r.fs, name)
+		file, frames, err := r.reader.scanFile(r.fs, name, r.getStoredName(name))
 		if err != nil {
 			return err
+		}
+		if !r.checkFile(file) {
+			continue
 		}
 		r.segments = append(r.segments, file)
 		r.prepared = max(r.prepared, file.prepared)
 		undecided = append(undecided, frames...)
 		for len(undecided) > 0 && undecided[0].getLast() <= r.prepared {
-			if err := r.retainFrame(undecided[0], classifyFrame(undecided[0], true), true); err != nil {
+			f := undecided[0]
+			if f.dataStart == 0 {
+				r.checkHole(r.segments[:slices.Index(r.segments, f.file)], f.first-1)
+			}
+			if err := r.retainFrame(f, classifyFrame(f, true), true); err != nil {
 				return err
 			}
 			undecided[0], undecided = nil, undecided[1:]
 		}
 	}
+	r.checkHole(r.segments, r.prepared)
 	r.skipLostRecords(r.prepared)
 	for _, f := range undecided {
 		result := classifyFrame(f, false)
@@ -172,18 +187,18 @@ func (r *replayer) skipLostRecords(last LSN) {
 func (r *replayer) reportLoss() { r.UnidentifiedLoss, r.DamageFound = true, true }
 
 // getTailSegments returns the segments from the last one with a retained frame, or all if there is none.
-func (r *replayer) getTailSegments() []*scannedFile {
-	for i, file := range slices.Backward(r.segments) {
+func getTailSegments(segments []*scannedFile) []*scannedFile {
+	for i, file := range slices.Backward(segments) {
 		if file.hasFrames() {
-			return r.segments[i:]
+			return segments[i:]
 		}
 	}
-	return r.segments
+	return segments
 }
 
 // checkUnreadableTail reports a loss if read errors hide both the next frame and its copy.
 func (r *replayer) checkUnreadableTail() {
-	for _, file := range r.getTailSegments() {
+	for _, file := range getTailSegments(r.segments) {
 		if slices.Contains(file.unreadable, file.gap.start) && slices.Contains(file.unreadable, file.gap.end-1) {
 			r.reportLoss()
 		}
@@ -197,6 +212,7 @@ func (r *replayer) retainFrame(f *scannedFrame, result verdict, provenPrepared b
 		return nil
 	}
 	r.skipLostRecords(f.first - 1)
+	r.hasDamagedFrame = r.hasDamagedFrame || result != verdictIntact
 	if result != verdictIntact || provenPrepared && slices.Contains(f.copyValid, false) {
 		r.DamageFound, f.file.damaged = true, true
 	}

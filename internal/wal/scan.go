@@ -14,28 +14,31 @@ import (
 // readSectorCount is the size of a read. The buffer stays in the CPU cache while it is validated.
 const readSectorCount = 32
 
-// sectorReader reads sectors through a reused buffer.
-type sectorReader struct{ buffer []byte }
+// sectorReader reads and validates sectors through a reused buffer.
+type sectorReader struct {
+	// id is the log's ID. If it is 0, the first valid sector that has one supplies it.
+	id     uint64
+	buffer []byte
+}
 
-// readSectors calls visit for each sector in [start, end). The sector is nil if reading it fails with
-// EIO, and zeros if it is beyond the end of the file.
-func (r *sectorReader) readSectors(file vfs.File, start, end int, visit func(index int, sector []byte) error) error {
+// readSectors calls visit for each sector in [start, end), which it reads with a file's ReadAt or
+// ReadDeviceAt. The sector is nil if it is unreadable, and zeros if it is beyond the end of the file.
+func (r *sectorReader) readSectors(
+	read func([]byte, int64) (int, error), start, end int, visit func(index int, sector []byte) error,
+) error {
 	if r.buffer == nil {
-		r.buffer = make([]byte, readSectorCount*vfs.SectorSize)
+		r.buffer = vfs.NewAlignedBuffer(readSectorCount * vfs.SectorSize)
 	}
-	for ; start < end; start += readSectorCount {
-		chunk := r.buffer[:convertToBytes(min(end-start, readSectorCount))]
-		chunkErr := readPadded(file, chunk, start)
-		index := start
+	for index := start; index < end; {
+		chunk := r.buffer[:convertToBytes(min(end-index, readSectorCount))]
+		count, badOffsets, err := vfs.ReadAroundBadSectors(read, chunk, convertToBytes(index))
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		clear(chunk[count:])
 		for sector := range slices.Chunk(chunk, vfs.SectorSize) {
-			err := chunkErr
-			if err != nil {
-				err = readPadded(file, sector, index)
-			}
-			if errors.Is(err, syscall.EIO) {
+			if slices.Contains(badOffsets, convertToBytes(index)) {
 				sector = nil
-			} else if err != nil {
-				return err
 			}
 			if err := visit(index, sector); err != nil {
 				return err
@@ -44,15 +47,6 @@ func (r *sectorReader) readSectors(file vfs.File, start, end int, visit func(ind
 		}
 	}
 	return nil
-}
-
-func readPadded(file vfs.File, buffer []byte, index int) error {
-	length, err := file.ReadAt(buffer, convertToBytes(index))
-	if errors.Is(err, io.EOF) {
-		clear(buffer[length:])
-		return nil
-	}
-	return err
 }
 
 // scannedFrame is what the valid sectors of a file hold of one frame.
@@ -93,24 +87,34 @@ type scannedFile struct {
 	logFile
 	// prepared is the highest prepared LSN that a valid sector records.
 	prepared LSN
-	// valid and unreadable are sector indexes in ascending order.
-	valid, unreadable []int
+	size     int64
+	// valid, invalid and unreadable are sector indexes in ascending order. Foreign sectors are invalid.
+	valid, invalid, unreadable []int
+	foreignCount               int
+	// hasID means that a valid sector has the log's ID.
+	hasID bool
 }
 
 // scanFile reads every sector of a file, so that no run of bad sectors can pass for the end of the
-// log. It returns the frames in the order of their records.
-func (r *sectorReader) scanFile(fs vfs.FS, name fileName) (*scannedFile, []*scannedFrame, error) {
-	file, err := fs.Open(name.getPath())
+// log. It returns the frames in the order of their records. The file exists as storedName.
+func (r *sectorReader) scanFile(fs vfs.FS, name, storedName fileName) (*scannedFile, []*scannedFrame, error) {
+	file, err := fs.Open(storedName.getPath())
 	if err != nil {
 		return nil, nil, err
 	}
 	defer file.Close()
-	collector := frameCollector{
-		file:            &scannedFile{logFile: newLogFile(name)},
-		byDescription:   map[frame]*scannedFrame{},
-		unclaimedLength: name.sectorCount * sectorBodyLength,
+	size, err := file.Size()
+	if err != nil {
+		return nil, nil, err
 	}
-	if err := r.readSectors(file, 0, name.sectorCount, collector.addSector); err != nil {
+	sectorCount := int(min(int64(name.sectorCount), size/vfs.SectorSize))
+	collector := frameCollector{
+		reader:          r,
+		file:            &scannedFile{logFile: newLogFile(name), size: size},
+		byDescription:   map[frame]*scannedFrame{},
+		unclaimedLength: min(name.sectorCount, sectorCount+countSectors(maxFrameLength)) * sectorBodyLength,
+	}
+	if err := r.readSectors(file.ReadAt, 0, sectorCount, collector.addSector); err != nil {
 		return nil, nil, err
 	}
 	if count := len(collector.file.unreadable); count > name.sectorCount/2 {
@@ -124,6 +128,7 @@ func (r *sectorReader) scanFile(fs vfs.FS, name fileName) (*scannedFile, []*scan
 
 // frameCollector groups a file's valid sectors by frame.
 type frameCollector struct {
+	reader        *sectorReader
 	file          *scannedFile
 	frames        []*scannedFrame
 	byDescription map[frame]*scannedFrame
@@ -133,15 +138,20 @@ type frameCollector struct {
 }
 
 func (c *frameCollector) addSector(index int, sector []byte) error {
-	if sector == nil {
+	header, kind, err := c.reader.classifySector(sector, c.file.name, index)
+	switch kind {
+	case sectorUnreadable:
 		c.file.unreadable = append(c.file.unreadable, index)
-		return nil
+	case sectorForeign:
+		c.file.foreignCount++
+		fallthrough
+	case sectorCorrupt:
+		c.file.invalid = append(c.file.invalid, index)
 	}
-	header, valid, err := decodeSectorHeader(sector, c.file.name, index)
-	if !valid {
+	if kind != sectorValid {
 		return err
 	}
-	c.file.valid = append(c.file.valid, index)
+	c.file.valid, c.file.hasID = append(c.file.valid, index), c.file.hasID || getSectorID(sector) != 0
 	c.file.prepared = max(c.file.prepared, header.prepared)
 	if c.current == nil || c.current.frame != header.frame {
 		c.current = c.findOrAddFrame(header.frame)

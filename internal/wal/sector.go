@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -11,7 +12,8 @@ import (
 )
 
 const (
-	formatVersion      = 1
+	// formatVersion 1 has no ID. A segment can hold sectors of both versions.
+	formatVersion      = 2
 	sectorHeaderLength = 60
 	sectorBodyLength   = vfs.SectorSize - sectorHeaderLength
 	// maxFrameLength limits the table and the payloads of one frame.
@@ -76,7 +78,10 @@ type sectorHeader struct {
 }
 
 // sectorWriter encodes and writes sectors through a reused buffer.
-type sectorWriter struct{ buffer []byte }
+type sectorWriter struct {
+	id     uint64
+	buffer []byte
+}
 
 // writeSectors writes table followed by payloads to consecutive sectors from header.index.
 func (w *sectorWriter) writeSectors(file vfs.File, header sectorHeader, table, payloads []byte) error {
@@ -89,7 +94,7 @@ func (w *sectorWriter) writeSectors(file vfs.File, header sectorHeader, table, p
 		payloadLength := copy(body[tableLength:], payloads)
 		clear(body[tableLength+payloadLength:])
 		table, payloads = table[tableLength:], payloads[payloadLength:]
-		encodeSectorHeader(sector, header)
+		encodeSectorHeader(sector, header, w.id)
 		header.index++
 	}
 	_, err := file.WriteAt(w.buffer, offset)
@@ -97,9 +102,9 @@ func (w *sectorWriter) writeSectors(file vfs.File, header sectorHeader, table, p
 }
 
 // encodeSectorHeader completes a sector whose body is already filled.
-func encodeSectorHeader(sector []byte, header sectorHeader) {
+func encodeSectorHeader(sector []byte, header sectorHeader, id uint64) {
 	order := binary.LittleEndian
-	order.PutUint32(sector[8:], formatVersion)
+	order.PutUint32(sector[8:], formatVersion|uint32(id)<<8)
 	order.PutUint32(sector[12:], uint32(header.index))
 	order.PutUint64(sector[16:], header.fileNumber)
 	order.PutUint64(sector[24:], uint64(header.prepared))
@@ -112,18 +117,45 @@ func encodeSectorHeader(sector []byte, header sectorHeader) {
 	order.PutUint64(sector, xxh3.Hash(sector[8:]))
 }
 
-// decodeSectorHeader validates the sector that was read from the given index of the named file. An
-// intact sector of an unknown format version is an error, because recovery would otherwise erase it.
-func decodeSectorHeader(sector []byte, name fileName, index int) (header sectorHeader, valid bool, err error) {
-	order := binary.LittleEndian
-	if order.Uint64(sector[16:]) != name.number || int(order.Uint32(sector[12:])) != index ||
-		order.Uint64(sector) != xxh3.Hash(sector[8:]) {
-		return header, false, nil
+type sectorKind uint8
+
+const (
+	sectorValid sectorKind = iota
+	// sectorUnused holds zeros, or what an earlier use of the file left.
+	sectorUnused
+	// sectorForeign is an intact sector of another log, or of a later file.
+	sectorForeign
+	sectorCorrupt
+	sectorUnreadable
+)
+
+func getSectorID(sector []byte) uint64 { return uint64(binary.LittleEndian.Uint32(sector[8:]) >> 8) }
+
+// classifySector validates the sector that was read from the given index of the named file. An intact
+// sector of an unknown format version is an error, because recovery would otherwise erase it.
+func (r *sectorReader) classifySector(sector []byte, name fileName, index int) (header sectorHeader, kind sectorKind, err error) {
+	if sector == nil {
+		return header, sectorUnreadable, nil
 	}
-	if version := order.Uint32(sector[8:]); version != formatVersion {
-		return header, false, fmt.Errorf("%s: sector %d has format version %d, expected %d",
+	order := binary.LittleEndian
+	version, id, number := sector[8], getSectorID(sector), order.Uint64(sector[16:])
+	isOwn := id == 0 || r.id == 0 || id == r.id
+	switch {
+	case vfs.IsZero(sector[:sectorHeaderLength]):
+		return header, sectorUnused, nil
+	case int(order.Uint32(sector[12:])) != index:
+		return header, sectorCorrupt, nil
+	case isOwn && number < name.number:
+		return header, sectorUnused, nil
+	case order.Uint64(sector) != xxh3.Hash(sector[8:]):
+		return header, sectorCorrupt, nil
+	case !isOwn || number != name.number:
+		return header, sectorForeign, nil
+	case version == 0 || version > formatVersion:
+		return header, sectorCorrupt, fmt.Errorf("%s: sector %d has format version %d, expected at most %d",
 			name.getPath(), index, version, formatVersion)
 	}
+	r.id = cmp.Or(r.id, id)
 	header = sectorHeader{
 		fileNumber: name.number,
 		index:      index,
@@ -137,7 +169,10 @@ func decodeSectorHeader(sector []byte, name fileName, index int) (header sectorH
 			payloadLength: int(order.Uint32(sector[56:])),
 		},
 	}
-	return header, header.isConsistent(name.sectorCount), nil
+	if !header.isConsistent(name.sectorCount) {
+		return header, sectorCorrupt, nil
+	}
+	return header, sectorValid, nil
 }
 
 func (h sectorHeader) isConsistent(fileSectorCount int) bool {

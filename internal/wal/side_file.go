@@ -13,13 +13,14 @@ const sideFrameLength = 256 << 10
 // sideFile is a side file that is being written.
 type sideFile struct {
 	logFile
+	id       uint64
 	prepared LSN
 	frames   [][]Record
 }
 
 // planSideFile validates the arguments of Reclaim, divides live into frames and names the file.
 func (l *Log) planSideFile(cut LSN, live []Record) (*sideFile, error) {
-	side := &sideFile{}
+	side := &sideFile{id: l.id}
 	name := fileName{kind: kindSide, sectorCount: regionGap, cut: cut, recordCount: len(live)}
 	start, tableLength, length := 0, 0, 0
 	for i, record := range live {
@@ -47,15 +48,14 @@ func (l *Log) planSideFile(cut LSN, live []Record) (*sideFile, error) {
 		return nil, fmt.Errorf("reclaim log: cut %d is outside the range from the previous cut %d to the first unprepared LSN %d",
 			cut, l.getCut(), l.prepared+1)
 	}
-	l.lastFileNumber++
-	name.number = l.lastFileNumber
+	name.number = l.takeFileNumber()
 	side.name, side.prepared = name, l.prepared
 	return side, nil
 }
 
 func (s *sideFile) writeFrames(file vfs.File) error {
 	s.logFile = newLogFile(s.name)
-	var writer sectorWriter
+	writer := sectorWriter{id: s.id}
 	var encoded batch
 	next := LSN(1)
 	for _, records := range s.frames {

@@ -3,14 +3,15 @@ package wal
 import (
 	"errors"
 	"fmt"
+	iofs "io/fs"
 	"slices"
 	"syscall"
 
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
-// ErrNoSpace marks the errors that a full disk causes. They are not permanent.
-var ErrNoSpace = errors.New("no disk space for the log")
+// ErrNoSpace marks the errors that a lack of disk space, descriptors or memory causes. They are not permanent.
+var ErrNoSpace = errors.New("the log lacks a resource")
 
 const (
 	// spareCount is the number of empty segments that Preallocate maintains. When it fails to replace
@@ -66,14 +67,14 @@ func (l *Log) replenishSpares() error {
 			return failure
 		}
 		if err := l.addSpare(0); err != nil {
-			return l.classifyAllocationError(fmt.Errorf("preallocate log segment: %w", err))
+			return l.classifyError(fmt.Errorf("preallocate log segment: %w", err))
 		}
 	}
 }
 
-// classifyAllocationError marks ENOSPC as ErrNoSpace, and makes any other error permanent.
-func (l *Log) classifyAllocationError(err error) error {
-	if errors.Is(err, syscall.ENOSPC) {
+// classifyError marks a lack of resources as ErrNoSpace, and makes any other error permanent.
+func (l *Log) classifyError(err error) error {
+	if (vfs.IsFull(err) || vfs.IsExhausted(err)) && !errors.Is(err, syscall.EIO) {
 		return fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}
 	return l.recordFailure(err)
@@ -90,31 +91,72 @@ func (l *Log) getSegmentSectorCount() int {
 // addSpare recycles or creates a spare of at least requiredSectorCount. It requires l.allocationMutex.
 func (l *Log) addSpare(requiredSectorCount int) error {
 	l.mutex.Lock()
-	l.lastFileNumber++
-	name := fileName{
-		kind:        kindSegment,
-		number:      l.lastFileNumber,
-		sectorCount: max(requiredSectorCount, l.getSegmentSectorCount()),
-	}
-	free, isRecycled := takeFile(&l.free, requiredSectorCount)
+	name := fileName{kind: kindSegment, number: l.takeFileNumber(), sectorCount: max(requiredSectorCount, l.getSegmentSectorCount())}
 	l.mutex.Unlock()
-
-	var err error
-	if isRecycled {
-		name.sectorCount = free.sectorCount
-		err = renameDurably(l.fs, free, name)
-	} else {
-		err = l.writeFile(name, l.fs.Create, func(file vfs.File) error { return writeZeros(file, 0, name.sectorCount) })
+	isRecycled, err := l.reuseFreeFile(&name, requiredSectorCount)
+	if err == nil && !isRecycled {
+		err = l.writeTemporaryFile(name, l.fs.Create, func(file vfs.File) error { return writeZeros(file, 0, name.sectorCount) })
+	}
+	if err == nil {
+		err = l.publishFile(name)
 	}
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err == nil {
 		l.spares = append(l.spares, name)
-	} else if errors.Is(err, syscall.ENOSPC) {
+	} else if vfs.IsFull(err) {
 		l.isDiskFull = true
 	}
 	return err
+}
+
+// reuseFreeFile gives the temporary name of name to a free file of at least requiredSectorCount, and sets
+// name's size to that file's. It requires l.allocationMutex.
+func (l *Log) reuseFreeFile(name *fileName, requiredSectorCount int) (isFound bool, err error) {
+	if err := l.finishRetirement(); err != nil {
+		return false, err
+	}
+	for {
+		free, isFound := takeFile(&l.free, requiredSectorCount)
+		if !isFound {
+			return false, nil
+		}
+		isIntact, err := l.checkFreeFile(free)
+		if isIntact {
+			name.sectorCount = free.sectorCount
+			err = l.fs.Rename(free.getPath(), name.makeTemporary(l.id).getPath())
+		}
+		if err != nil {
+			l.free = append(l.free, free)
+		}
+		if err != nil || isIntact {
+			return err == nil, err
+		}
+		l.obsolete = append(l.obsolete, free)
+	}
+}
+
+// checkFreeFile reports false for a file that is missing, truncated or replaced.
+func (l *Log) checkFreeFile(name fileName) (isIntact bool, err error) {
+	file, err := l.fs.Open(name.getPath())
+	if errors.Is(err, iofs.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	if size, err := file.Size(); err != nil || size != convertToBytes(name.sectorCount) {
+		return false, err
+	}
+	reader := sectorReader{id: l.id}
+	err = reader.readSectors(file.ReadAt, 0, 1, func(index int, sector []byte) error {
+		_, kind, _ := reader.classifySector(sector, name, index)
+		isIntact = kind == sectorValid || kind == sectorUnused
+		return nil
+	})
+	return isIntact, err
 }
 
 // takeFile removes and returns the first name with at least requiredSectorCount sectors.
@@ -132,27 +174,29 @@ func findFile(names []fileName, requiredSectorCount int) int {
 	return slices.IndexFunc(names, func(name fileName) bool { return name.sectorCount >= requiredSectorCount })
 }
 
-// writeFile opens the temporary name, fills and syncs the file, and durably renames it to name.
-func (l *Log) writeFile(name fileName, open func(path string) (vfs.File, error), fill func(vfs.File) error) error {
-	temporary := name.replaceKind(kindTemporary)
+// writeTemporaryFile opens the temporary name of name, and fills and syncs the file.
+func (l *Log) writeTemporaryFile(name fileName, open func(path string) (vfs.File, error), fill func(vfs.File) error) error {
+	temporary := name.makeTemporary(l.id)
 	file, err := open(temporary.getPath())
+	if err == nil {
+		if err = fill(file); err == nil {
+			err = file.Sync()
+		}
+		err = errors.Join(err, file.Close())
+	}
 	if err != nil {
-		return err
-	}
-	if err = fill(file); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
 		// The removal releases the space early. If it fails, the next Open repeats it.
 		_ = l.fs.Remove(temporary.getPath())
-		return err
 	}
-	return renameDurably(l.fs, temporary, name)
+	return err
 }
 
 // activateSpare replaces the active segment with a spare of at least requiredSectorCount.
 func (l *Log) activateSpare(requiredSectorCount int) error {
-	segment := l.useSpare(requiredSectorCount)
+	segment := l.unopened
+	if segment == nil {
+		segment = l.useSpare(requiredSectorCount)
+	}
 	if segment == nil {
 		l.allocationMutex.Lock()
 		defer l.allocationMutex.Unlock()
@@ -164,7 +208,12 @@ func (l *Log) activateSpare(requiredSectorCount int) error {
 			segment = l.useSpare(requiredSectorCount)
 		}
 	}
-	return l.activateSegment(segment)
+	l.unopened = segment
+	if err := l.activateSegment(segment); err != nil {
+		return err
+	}
+	l.unopened = nil
+	return nil
 }
 
 // useSpare moves the first spare of at least requiredSectorCount to the used segments and returns it,

@@ -1,0 +1,150 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	iofs "io/fs"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+// lostFileNumberCount is skipped when the last file number is lost, so that no new file takes the number of
+// one that is restored later.
+const lostFileNumberCount = 1 << 20
+
+// inventory is the directory's files, divided by what the catalog says of them.
+type inventory struct {
+	// catalog.files holds only those that exist, in the order of their numbers.
+	catalog
+	// isStored means that catalog is the stored one, and that both of its copies are valid.
+	isStored bool
+	// unrenamed holds the temporary name of each listed file that still has it.
+	unrenamed      map[uint64]fileName
+	free, obsolete []fileName
+	// names holds every name of the log's form, whether or not the file is the log's.
+	names []fileName
+	// faults has one sentence for each file that is not as the log left it.
+	faults []string
+}
+
+func (v *inventory) addFault(format string, arguments ...any) {
+	v.faults = append(v.faults, fmt.Sprintf(format, arguments...))
+}
+
+// getStoredName returns the name under which a listed file exists.
+func (v *inventory) getStoredName(name fileName) fileName {
+	if temporary, ok := v.unrenamed[name.number]; ok {
+		return temporary
+	}
+	return name
+}
+
+// takeInventory changes nothing.
+func takeInventory(fs vfs.FS, expected Expectation) (*inventory, error) {
+	v := &inventory{catalog: catalog{id: expected.ID}, unrenamed: map[uint64]fileName{}}
+	var err error
+	if v.names, err = listFiles(fs); err != nil && !errors.Is(err, iofs.ErrNotExist) {
+		return nil, err
+	}
+	stored, isDegraded, err := readCatalog(fs)
+	switch {
+	case errors.Is(err, iofs.ErrNotExist):
+		if len(v.names) == 0 && (expected.MustExist || expected.ID != 0) {
+			v.addFault("the directory %s is missing or has none of the log's files", directory)
+		} else if expected.ID != 0 {
+			v.addFault("%s is missing", catalogPath)
+		}
+	case errors.Is(err, vfs.ErrCorrupt):
+		v.addFault("%s is corrupt", catalogPath)
+	case err != nil:
+		return nil, err
+	case expected.ID != 0 && stored.id != expected.ID:
+		v.addFault("%s belongs to log %d, expected %d", catalogPath, stored.id, expected.ID)
+	default:
+		v.id, v.prepared, v.accepted = stored.id, stored.prepared, stored.accepted
+		newer, isFound, err := findNewerFile(fs, stored, v.names)
+		if err != nil {
+			return nil, err
+		}
+		if !isFound {
+			v.applyCatalog(stored)
+			v.isStored = !isDegraded
+			return v, nil
+		}
+		v.addFault("%s is older than %s", catalogPath, newer.getPath())
+	}
+	v.adoptAllFiles()
+	return v, nil
+}
+
+func readCatalog(fs vfs.FS) (stored *catalog, isDegraded bool, err error) {
+	data, isDegraded, err := vfs.ReadMirrored(fs, catalogPath)
+	if err == nil {
+		stored, err = decodeCatalog(data)
+	}
+	return stored, isDegraded, err
+}
+
+// findNewerFile returns a file that the log wrote after stored.
+func findNewerFile(fs vfs.FS, stored *catalog, names []fileName) (newer fileName, isFound bool, err error) {
+	reader := sectorReader{id: stored.id}
+	for _, name := range names {
+		if name.number <= stored.lastFileNumber || name.kind != kindSegment && name.kind != kindSide {
+			continue
+		}
+		// An unrelated file may be unreadable, or a directory.
+		if file, _, err := reader.scanFile(fs, name, name); vfs.IsExhausted(err) {
+			return name, false, err
+		} else if err == nil && file.hasID {
+			return name, true, nil
+		}
+	}
+	return fileName{}, false, nil
+}
+
+func (v *inventory) applyCatalog(stored *catalog) {
+	v.lastFileNumber = stored.lastFileNumber
+	for _, name := range stored.files {
+		if !slices.Contains(v.names, name) {
+			if !slices.Contains(v.names, name.makeTemporary(v.id)) {
+				v.addFault("%s is missing", name.getPath())
+				continue
+			}
+			v.unrenamed[name.number] = name.makeTemporary(v.id)
+		}
+		v.files = append(v.files, name)
+	}
+	for _, name := range v.names {
+		isRetired := slices.Contains(stored.retired, name.getRetiredName())
+		switch {
+		case name.kind == kindTemporary:
+			if name.id == v.id && v.unrenamed[name.number] != name {
+				v.obsolete = append(v.obsolete, name)
+			}
+		case isRetired && name.kind == kindFree:
+			v.free = append(v.free, name)
+		case isRetired:
+			v.obsolete = append(v.obsolete, name)
+		}
+	}
+}
+
+// adoptAllFiles takes every file as the log's. A log of format version 1 has no catalog.
+func (v *inventory) adoptAllFiles() {
+	sides := selectFiles(v.names, kindSide)
+	for _, name := range v.names {
+		v.lastFileNumber = name.number
+		switch {
+		case name.kind == kindSegment || name.kind == kindSide && name == sides[len(sides)-1]:
+			v.files = append(v.files, name)
+		case name.kind == kindFree:
+			v.free = append(v.free, name)
+		case len(v.faults) == 0:
+			v.obsolete = append(v.obsolete, name)
+		}
+	}
+	if len(v.faults) > 0 {
+		v.lastFileNumber += lostFileNumberCount
+	}
+}
