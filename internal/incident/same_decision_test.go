@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/sim"
@@ -64,7 +63,7 @@ var outagePreparations = map[string]func(*scenario) *outage{"proven": preparePro
 
 // runUntilStep starts the tool and runs stepCount simulation steps. It reports false if the tool has finished by then.
 func (o *outage) runUntilStep(stepCount int) bool {
-	o.historyLength, o.tool = len(o.GetState().Partitions[0].History), o.startTool(o.token)
+	o.historyLength, o.tool = len(o.GetState().Partitions[0].GetEvents()), o.startTool(o.token)
 	o.waitUntil("the step is reached", func() bool {
 		stepCount--
 		return stepCount < 0 || o.tool.hasEnded
@@ -74,7 +73,7 @@ func (o *outage) runUntilStep(stepCount int) bool {
 
 // listDecisions returns the seals and approvals that have been stored since the recovery began.
 func (o *outage) listDecisions() (decisions []meta.Event) {
-	for _, event := range o.GetState().Partitions[0].History[o.historyLength:] {
+	for _, event := range o.GetState().Partitions[0].GetEvents()[o.historyLength:] {
 		if event.Kind == meta.EventSeal || event.Kind == meta.EventApproval {
 			decisions = append(decisions, event)
 		}
@@ -96,7 +95,7 @@ func sweepSteps(t *testing.T, manual bool, script func(*outage)) {
 					runScenario(t, sim.Options{Seed: seed, Manual: true}, func(s *scenario) {
 						o := prepare(s)
 						if !manual {
-							s.Config.Recovery = config.RecoveryAuto
+							require.NoError(s.t, s.SetSettings("recovery=auto"))
 						}
 						stepIndex := undecidedCount + decidedCount
 						if isRunning = o.runUntilStep(stepIndex); !isRunning {

@@ -24,7 +24,7 @@ func (l *Leader) ListEvents(query admin.EventQuery) admin.EventPage {
 			page.NextPartition = &partition
 			break
 		}
-		history := l.state.Partitions[partition].History
+		history := l.state.Partitions[partition].GetEvents()
 		eventCount += len(history)
 		for index := range history {
 			event, eventTime := &history[index], toTime(history[index].Time)

@@ -13,9 +13,11 @@ import (
 
 func TestEventPagesCountEachRecentEventOnce(t *testing.T) {
 	const partitionCount = eventsPerPage + 1
-	history := []Event{{Kind: EventSeal, Time: 1}, {Kind: EventSeal, Rule: "seal", Time: int64(time.Hour)}}
+	var partition Partition
+	partition.appendEvent(&Event{Kind: EventSeal, Time: 1})
+	partition.appendEvent(&Event{Kind: EventSeal, Rule: "seal", Time: int64(time.Hour)})
 	service := NewService(nil, config.NewCluster(partitionCount), nil)
-	service.state.Partitions = slices.Repeat([]Partition{{History: history}}, partitionCount)
+	service.state.Partitions = slices.Repeat([]Partition{partition}, partitionCount)
 	leader := &Leader{Service: service}
 	leader.partitions = slices.Grow(leader.partitions, partitionCount)[:partitionCount]
 

@@ -1,14 +1,9 @@
 package meta
 
 import (
-	"slices"
-
 	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
-
-// maxHistoryLength is the number of events that a partition keeps. Approvals are kept beyond it.
-const maxHistoryLength = 128
 
 // GetHistory returns a partition's stored events.
 func (l *Leader) GetHistory(partition proto.PartitionID) admin.History {
@@ -16,9 +11,8 @@ func (l *Leader) GetHistory(partition proto.PartitionID) admin.History {
 		Partition: partition, Events: []admin.Event{}, Seals: []admin.Event{},
 		Approvals: []admin.Event{}, DropHistory: l.getDropHistory(partition, 0),
 	}
-	for index := range l.state.Partitions[partition].History {
-		stored := &l.state.Partitions[partition].History[index]
-		event := l.describeEvent(stored)
+	for _, stored := range l.state.Partitions[partition].GetEvents() {
+		event := l.describeEvent(&stored)
 		history.Events = append(history.Events, event)
 		if event.RecoveryPoint != nil {
 			history.Seals = append(history.Seals, event)
@@ -33,7 +27,7 @@ func (l *Leader) GetHistory(partition proto.PartitionID) admin.History {
 // getDropHistory returns the changes of a partition's write set: the newest limit, or all if that is 0.
 func (l *Leader) getDropHistory(partition proto.PartitionID, limit int) []admin.Event {
 	var changes []*Event
-	history := l.state.Partitions[partition].History
+	history := l.state.Partitions[partition].GetEvents()
 	for index := range history {
 		if kind := history[index].Kind; kind == EventOpen || kind == EventDrop || kind == EventAdd {
 			changes = append(changes, &history[index])
@@ -65,15 +59,3 @@ func (l *Leader) describeEvent(stored *Event) admin.Event {
 	}
 	return event
 }
-
-func (p *Partition) appendEvent(event *Event) {
-	if len(p.History) >= 2*maxHistoryLength {
-		old := len(p.History) - maxHistoryLength
-		approvals := slices.DeleteFunc(slices.Clone(p.History[:old]), func(event Event) bool { return event.Kind != EventApproval })
-		p.History = slices.Concat(approvals, p.History[old:])
-	}
-	p.History = append(p.History, *event)
-}
-
-// GetEvents returns the partition's stored events, oldest first.
-func (p *Partition) GetEvents() []Event { return p.History }

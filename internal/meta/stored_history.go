@@ -79,6 +79,5 @@ type Partition struct {
 	Record *proto.Record
 	// Committed is the lazily saved committed point: a lower bound.
 	Committed proto.Decree
-	// History is append-only, so a snapshot can share it.
-	History []Event
+	History   History
 }

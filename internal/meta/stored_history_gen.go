@@ -310,13 +310,10 @@ func (z *Partition) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, uint64(z.Committed))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.History)))
-	for za0001 := range z.History {
-		o, err = z.History[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "History", za0001)
-			return
-		}
+	o, err = z.History.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "History")
+		return
 	}
 	return
 }
@@ -361,23 +358,10 @@ func (z *Partition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.History.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "History")
 			return
-		}
-		if cap(z.History) >= int(zb0003) {
-			z.History = (z.History)[:zb0003]
-		} else {
-			z.History = make([]Event, zb0003)
-		}
-		for za0001 := range z.History {
-			bts, err = z.History[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "History", za0001)
-				return
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -402,10 +386,7 @@ func (z *Partition) Msgsize() (s int) {
 	} else {
 		s += z.Record.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.History {
-		s += z.History[za0001].Msgsize()
-	}
+	s += msgp.Uint64Size + z.History.Msgsize()
 	return
 }
 

@@ -24,7 +24,7 @@ func (s *Survivor) CountDamagedEntries() (count int) {
 	return count
 }
 
-// clipEvidence removes from evidence every entry that a seal of record voids.
+// clipEvidence removes from evidence every entry that the seals of record do not show to be valid.
 func clipEvidence(record *proto.Record, evidence proto.Evidence) Survivor {
 	survivor := Survivor{
 		Evidence: evidence,
@@ -42,16 +42,46 @@ func clipEvidence(record *proto.Record, evidence proto.Evidence) Survivor {
 			survivor.Spans = append(survivor.Spans, span)
 			continue
 		}
-		if span.First <= bound {
+		if span.First <= bound && span.Last.Ballot != seal.Position.Ballot && seal.Pruned != proto.PrunedNone {
+			survivor.Spans = append(survivor.Spans, span) // clipUnprovenEntries shortens it.
+		} else if span.First <= bound {
 			span.Last = seal.Position
 			survivor.Spans = append(survivor.Spans, span)
 		}
 		break
 	}
+	survivor.clipUnprovenEntries(record)
 	if prepared := survivor.GetPrepared(); survivor.Committed.Decree > prepared.Decree || record.IsVoid(survivor.Committed) {
 		survivor.Committed = prepared
 	}
 	return survivor
+}
+
+// clipUnprovenEntries removes the entries at the end of the log that a pruned seal may have voided.
+func (s *Survivor) clipUnprovenEntries(record *proto.Record) {
+	settled := s.Committed
+	if s.Tail == proto.TailUnbounded {
+		settled = s.Checkpoint // The committed point may belong to entries that the log has lost.
+	}
+	if record.IsValid(s.GetPrepared(), settled.Decree) {
+		return
+	}
+	for len(s.Spans) > 0 && !record.IsValid(s.GetPrepared(), settled.Decree) {
+		span := s.Spans[len(s.Spans)-1]
+		s.Spans = s.Spans[:len(s.Spans)-1]
+		if span.First <= settled.Decree && settled.Decree < span.Last.Decree {
+			// The time of the entry at settled is unknown, and a loss report needs a lower bound.
+			span.Last, span.Time = settled, s.CheckpointTime
+			if len(s.Spans) > 0 {
+				span.Time = s.Spans[len(s.Spans)-1].Time
+			}
+			s.Spans = append(s.Spans, span)
+		}
+	}
+	if !record.IsValid(s.GetPrepared(), settled.Decree) {
+		s.Checkpoint, s.CheckpointTime, s.LostBlocks = proto.Position{}, 0, nil
+	}
+	s.Keys = slices.DeleteFunc(slices.Clone(s.Keys), func(known proto.KnownKey) bool { return known.Decree > s.GetPrepared().Decree })
 }
 
 // readableHistory is the longest history whose every entry is intact on some survivor.

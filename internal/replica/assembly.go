@@ -118,7 +118,7 @@ func (r *Replica) maybeFinishAssembly() {
 
 // HandleEntryRequest donates entries. Any copy may, with or without a role: the receiver verifies them.
 func (r *Replica) HandleEntryRequest(from proto.NodeID, request *proto.EntryRequest) {
-	reply := proto.EntryReply{Partition: r.partition, Epoch: request.Epoch}
+	reply := proto.EntryReply{Partition: r.partition, Epoch: request.Epoch, Last: r.log.getLast(), Committed: r.getSettledDecree()}
 	var size int64
 	if request.After < r.log.getBase() {
 		reply.Checkpoint = r.log.manifest
@@ -138,18 +138,24 @@ func (r *Replica) HandleEntryReply(from proto.NodeID, reply *proto.EntryReply) {
 	if assembly == nil || reply.Epoch != r.grant.Since || !assembly.isAsking(from) {
 		return
 	}
-	if reply.Checkpoint != nil && !r.record.IsVoid(reply.Checkpoint.Position) && reply.Checkpoint.Position.Decree > r.log.getIntactEnd() {
+	// A valid end of the donor's log also proves the entries whose own seals were pruned.
+	isDonorValid := reply.Last.Decree > 0 && r.record.IsValid(reply.Last, reply.Committed)
+	isValid := func(position proto.Position) bool {
+		return r.record.IsValid(position, reply.Committed) || isDonorValid && !r.record.IsVoid(position)
+	}
+	if reply.Checkpoint != nil && isValid(reply.Checkpoint.Position) && reply.Checkpoint.Position.Decree > r.log.getIntactEnd() {
 		r.fetchCheckpoint(reply.Checkpoint, from, r.continueAssembly)
 		return
 	}
 	entries := reply.Entries
-	isExcluded := func(entry proto.Entry) bool {
-		return entry.Decree > assembly.target.Decree || r.record.IsVoid(entry.Position())
-	}
-	if index := slices.IndexFunc(entries, isExcluded); index >= 0 {
-		entries = entries[:index]
+	for len(entries) > 0 && (entries[len(entries)-1].Decree > assembly.target.Decree || !isValid(entries[len(entries)-1].Position())) {
+		entries = entries[:len(entries)-1]
 	}
 	result := r.acceptEntries(entries)
+	if last := r.log.getLast(); last.Decree > r.committed && !r.record.IsValid(last, r.committed) {
+		r.committed = last.Decree // It precedes the seal. Only the committed point shows that after a restart.
+		r.saveState()
+	}
 	r.env.CountCopied(result.size)
 	if result.size == 0 {
 		r.skipDonor()
