@@ -120,6 +120,7 @@ func (s *Service) Restore(data []byte) error {
 	if err := decodeVersioned(data, state); err != nil {
 		return fmt.Errorf("snapshot: %w", err)
 	}
+	state.compact()
 	s.state = state
 	s.markAllRoutes()
 	return s.loadDefinition()

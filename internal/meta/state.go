@@ -38,7 +38,8 @@ func (s *State) contains(revision proto.Revision) bool {
 	count, _ := slices.BinarySearchFunc(s.Leaderships, revision.Index+1, func(first proto.Revision, index uint64) int {
 		return cmp.Compare(first.Index, index)
 	})
-	return revision.Term <= s.TermOffset || revision.Index <= s.Applied.Index && count > 0 && s.Leaderships[count-1].Stamp == revision.Stamp
+	return revision.Term <= s.TermOffset || s.precedesLeaderships(revision.Term) ||
+		revision.Index <= s.Applied.Index && count > 0 && s.Leaderships[count-1].Stamp == revision.Stamp
 }
 
 // GetNode returns node's record, or the zero record when it has never registered.
@@ -65,6 +66,7 @@ func (s *State) apply(revision proto.Revision, command *Command) {
 	revision.Stamp = command.Stamp
 	if len(s.Leaderships) == 0 || s.Applied.Stamp != revision.Stamp {
 		s.Leaderships = append(s.Leaderships, revision)
+		s.compactLeaderships()
 	}
 	s.Applied, s.Rollback = revision, cmp.Or(s.Rollback, command.Rollback)
 	if command.Rebuild != nil {
@@ -148,4 +150,5 @@ func (s *State) applyChange(change Change) {
 	if change.Event != nil {
 		partition.appendEvent(change.Event)
 	}
+	s.compactPartition(partition)
 }

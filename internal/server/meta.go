@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -142,9 +143,10 @@ func (s *metaServer) Snapshot() func(io.Writer) error {
 }
 
 func (s *metaServer) Restore(reader io.Reader) error {
-	data, err := io.ReadAll(reader)
+	var data bytes.Buffer
+	_, err := io.Copy(&data, reader)
 	if err == nil {
-		s.loop.run(func() { err = s.service.Restore(data) })
+		s.loop.run(func() { err = s.service.Restore(data.Bytes()) })
 	}
 	return err
 }
