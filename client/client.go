@@ -1,6 +1,9 @@
 // Package client is the Go client of Salvor. It sends each request directly to the node that serves the
-// key's partition, batches concurrent requests, and hides an ordinary failover by retrying what is safe
-// to retry. A write that may have been applied is never retried: it fails with ErrUnknown.
+// key's partition, batches concurrent requests, and hides a failover by retrying. The partition applies a
+// write once, however often it is retried.
+//
+// When a context ends or the client is closed, a write that has been sent is not attempted again. It returns
+// with its outcome, or once it can no longer get a decree: within about a second, and by the context's deadline.
 package client
 
 import (
@@ -32,7 +35,8 @@ var (
 	ErrTryAgain = router.ErrTryAgain
 	// ErrDamaged means that no copy can supply a block that the request needs.
 	ErrDamaged = router.ErrDamaged
-	// ErrUnknown means that the write may have been applied, or may still be applied later.
+	// ErrUnknown means that the write may have been applied. It may become visible later, but it never
+	// overwrites a write that starts after this error.
 	ErrUnknown = router.ErrUnknown
 	// ErrInvalid means that the request is malformed or exceeds a size limit.
 	ErrInvalid = router.ErrInvalid
@@ -71,7 +75,8 @@ func Open(ctx context.Context, clusterFile string, options ...Option) (*Client, 
 	return client, nil
 }
 
-// Close ends all pending requests and closes all connections. It always returns nil.
+// Close ends all pending requests, which takes about a second if a node is silent, and closes all connections.
+// It always returns nil.
 func (c *Client) Close() error {
 	c.router.Close()
 	return nil

@@ -67,6 +67,7 @@ type Environment struct {
 
 	// salvageCount makes the file identifiers of each salvage unique within the run.
 	salvageCount uint64
+	retries      retrySet
 	// scratch spares an allocation for each stored entry.
 	scratch struct {
 		header proto.LogHeader

@@ -6,23 +6,36 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
-// retrySet maps each write that a primary has seen retried to the request ID of its newest attempt. An earlier
-// attempt that arrives later gets no decree.
+// maxRetryCount bounds the writes that a node sees retried within proto.MaxAttemptDuration, under their own ballots.
+const maxRetryCount = 1 << 18
+
+type retryKey struct {
+	partition proto.PartitionID
+	write     proto.WriteID
+}
+
+// retrySet maps each write that a node's primaries have seen retried to the request ID of its newest attempt. An
+// earlier attempt that arrives later gets no decree.
 type retrySet struct {
 	// An element moves from current to previous, and then goes, so it outlasts the deadlines of the earlier attempts.
-	current, previous map[proto.WriteID]uint64
+	current, previous map[retryKey]uint64
 	rotatedAt         time.Duration
 }
 
-func (s *retrySet) addAttempt(id proto.WriteID, requestID uint64) {
-	if s.current == nil {
-		s.current = make(map[proto.WriteID]uint64)
+// addAttempt returns false if the set is full.
+func (s *retrySet) addAttempt(key retryKey, requestID uint64) bool {
+	if len(s.current) >= maxRetryCount {
+		return false
 	}
-	s.current[id] = max(s.current[id], requestID)
+	if s.current == nil {
+		s.current = make(map[retryKey]uint64)
+	}
+	s.current[key] = max(s.current[key], requestID)
+	return true
 }
 
-func (s *retrySet) isSuperseded(id proto.WriteID, requestID uint64) bool {
-	return s.current[id] > requestID || s.previous[id] > requestID
+func (s *retrySet) isSuperseded(key retryKey, requestID uint64) bool {
+	return s.current[key] > requestID || s.previous[key] > requestID
 }
 
 func (s *retrySet) expireAttempts(now time.Duration) {
@@ -40,8 +53,8 @@ func (r *Replica) resolveRetry(caller Caller, request *proto.Request) (finding p
 	if retry == nil || !r.isServing() || retry.LastBallot > r.grantBallot || retry.LastBallot == r.grantBallot && r.primary == nil {
 		return proto.FindingNone, false
 	}
-	if retry.LastBallot == r.grantBallot {
-		r.primary.writes.retries.addAttempt(request.Write, request.ID)
+	if retry.LastBallot == r.grantBallot && !r.env.retries.addAttempt(retryKey{r.partition, request.Write}, request.ID) {
+		return proto.FindingNone, false
 	}
 	index := r.updateReceiptIndex()
 	if receipt, found := index.receipts[request.Write]; found {

@@ -77,13 +77,25 @@ func TestProofOfAbsenceExcludesABlockedAttempt(t *testing.T) {
 
 func TestRetrySetOutlastsEveryDeadlineAndThenEmpties(t *testing.T) {
 	var set retrySet
-	id := proto.WriteID{Writer: 1, Sequence: 1}
+	id := retryKey{write: proto.WriteID{Writer: 1, Sequence: 1}}
 	set.addAttempt(id, 2)
 	set.expireAttempts(time.Hour)
 	set.expireAttempts(time.Hour + proto.MaxAttemptDuration)
 	require.True(t, set.isSuperseded(id, 1))
 	set.expireAttempts(time.Hour + proto.MaxAttemptDuration + 1)
 	require.Zero(t, len(set.current)+len(set.previous))
+}
+
+func TestFullRetrySetDelaysTheProofOfAbsence(t *testing.T) {
+	r := newPrimary(t)
+	r.expireWrites(time.Hour)
+	for sequence := range uint64(maxRetryCount) {
+		require.True(t, r.env.retries.addAttempt(retryKey{write: proto.WriteID{Writer: 2, Sequence: sequence}}, 1))
+	}
+	request := r.newRequest(proto.OperationSet)
+	require.Equal(t, proto.FindingNone, r.askOutcome(request).Finding)
+	r.expireWrites(2 * time.Hour)
+	require.Equal(t, proto.FindingAbsent, r.askOutcome(request).Finding)
 }
 
 func TestServerSaysNothingAboutALaterBallot(t *testing.T) {

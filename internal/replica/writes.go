@@ -33,7 +33,6 @@ type writeQueue struct {
 	pending []pendingWrite
 	// blocked awaits a higher decree limit, in arrival order.
 	blocked []waitingWrite
-	retries retrySet
 }
 
 // HandleRequest starts a valid client request. Host.Respond is called exactly once for caller.
@@ -105,7 +104,7 @@ func (r *Replica) advanceWrite(write *waitingWrite) {
 	switch queue := &r.primary.writes; {
 	case write.hasExpired(r.env.Now()):
 		r.refuseWrite(write, proto.Response{Status: proto.StatusTryAgain, Expired: true, Detail: "the write's deadline has passed"})
-	case queue.retries.isSuperseded(write.entry.Write, write.caller.ID):
+	case r.env.retries.isSuperseded(retryKey{r.partition, write.entry.Write}, write.caller.ID):
 		r.refuseWrite(write, proto.Response{Status: proto.StatusTryAgain, Detail: "a later attempt of the write has arrived"})
 	case len(queue.blocked) > 0 || !r.canAssignDecree():
 		queue.blocked = append(queue.blocked, *write)
@@ -217,7 +216,7 @@ func (r *Replica) endRequests() {
 // expireWrites refuses the blocked writes whose deadlines have passed.
 func (r *Replica) expireWrites(now time.Duration) {
 	queue := &r.primary.writes
-	queue.retries.expireAttempts(now)
+	r.env.retries.expireAttempts(now)
 	queue.blocked = slices.DeleteFunc(queue.blocked, func(write waitingWrite) bool {
 		if write.hasExpired(now) {
 			r.refuseWrite(&write, proto.Response{

@@ -20,8 +20,8 @@
   simulation: caught
 - name: write_superseded_attempt
   file: replica/retries.go
-  text: 'r.primary.writes.retries.addAttempt(request.Write, request.ID)'
-  replacement: ''
+  text: '!r.env.retries.addAttempt(retryKey{r.partition, request.Write}, request.ID)'
+  replacement: 'false'
   package: incident
   test: TestIncident56FirstAttemptAfterItsRetryHasNoEffect
   simulation: caught
