@@ -17,6 +17,7 @@ type machineTruth struct {
 	hasLostPower    bool
 	// hasDamagedLog and hasDamagedTables are set by bad sectors.
 	hasDamagedLog, hasDamagedTables bool
+	hasFailedSync                   bool
 	// losesPowerOnExit is set while a power cut is to interrupt the next I/O.
 	losesPowerOnExit bool
 	needsRestart     bool
@@ -33,6 +34,8 @@ var faultKinds = []func(*schedule, *Node){
 	(*schedule).damageLog, (*schedule).damageTables, (*schedule).failIO, (*schedule).fillDisk, (*schedule).cutPowerOnSend,
 	(*schedule).dropMessages, (*schedule).stallDisk, (*schedule).drainNode, (*schedule).decommissionNode, (*schedule).shiftWallClock,
 	(*schedule).replaceLeader, (*schedule).pauseLeader, (*schedule).approveLoss, (*schedule).runOperatorCommand, (*schedule).changeRebuild,
+	(*schedule).changeSettings, (*schedule).startOnEmptyDisk, (*schedule).recommissionNode,
+	(*schedule).failFileSync, (*schedule).evictCache, (*schedule).denyAccess, (*schedule).exhaustDescriptors,
 }
 
 func (s *schedule) restartLater(node *Node) {
@@ -148,11 +151,17 @@ func (s *schedule) restoreImage(node *Node) {
 	if truth.image == nil && node.run != nil && s.GetState().GetNode(node.ID).Address.Run == node.run.id {
 		truth.image, truth.imageRun = new(node.Disk.Snapshot()), node.run.id
 		s.runDuringFaults(s.drawPause(), func() { s.restoreImage(node) })
-	} else if truth.image != nil && (node == s.liar || s.GetState().GetNode(node.ID).Address.Run != truth.imageRun) {
+	} else if truth.image != nil && (node == s.liar || !s.isResumableRun(node, truth.imageRun)) {
 		node.Restore(*truth.image)
 		truth.image, truth.hasReplacedDisk = nil, true
 		s.restartLater(node)
 	}
+}
+
+// isResumableRun reports whether run is the last one of a generation of node, so that its disk is taken as current.
+func (s *schedule) isResumableRun(node *Node, run proto.RunID) bool {
+	stored := s.GetState().GetNode(node.ID)
+	return stored.Address.Run == run || slices.ContainsFunc(stored.FormerDisks, func(disk meta.FormerDisk) bool { return disk.LastRun == run })
 }
 
 func (s *schedule) pauseNode(node *Node) {
@@ -194,60 +203,6 @@ func (s *schedule) cutFromMeta(spared *Node) {
 	}
 	s.healLater()
 }
-
-func (s *schedule) corruptSectors(node *Node, files string, sectorCount int) {
-	mode := fault.Modes[s.random.IntN(len(fault.Modes))]
-	sectors, err := node.Disk.Corrupt(fault.Corruption{Sectors: sectorCount, Mode: mode, Files: files, Seed: s.random.Uint64()})
-	if err == nil && len(sectors) > 0 {
-		s.countFault("bad "+files+" sector "+mode, []any{node.Address(), sectors})
-	}
-}
-
-// damageLog damages one sector of an honest disk. Two could be a tail frame and its identifiers: a lie.
-func (s *schedule) damageLog(node *Node) {
-	if truth := &s.machines[node.ID]; node == s.liar {
-		truth.hasDamagedLog, truth.hasReplacedDisk = true, true
-		s.corruptSectors(node, "log", 1+s.random.IntN(12))
-	} else if !truth.hasDamagedLog {
-		truth.hasDamagedLog = true
-		s.corruptSectors(node, "log", 1)
-	}
-	if s.random.IntN(2) == 0 {
-		s.cutPowerOfMany(nil)
-	}
-}
-
-func (s *schedule) damageTables(*Node) {
-	for _, node := range s.Nodes {
-		if s.random.IntN(4) != 0 {
-			s.machines[node.ID].hasDamagedTables = true
-			s.corruptSectors(node, "table", 1+s.random.IntN(6))
-		}
-	}
-}
-
-func (s *schedule) failIO(node *Node) {
-	s.machines[node.ID].needsRestart = true
-	switch countdown := 1 + s.random.IntN(6); s.random.IntN(3) {
-	case 0:
-		s.countFault("write error", node.Address())
-		node.Disk.FailWrite(countdown)
-	case 1:
-		s.countFault("fsync error", node.Address())
-		node.Disk.FailSync(countdown)
-	default:
-		s.countFault("disk failure", node.Address())
-		node.Disk.Fail()
-	}
-}
-
-func (s *schedule) fillDisk(node *Node) {
-	s.countFault("full disk", node.Address())
-	node.Disk.SetFreeBytes(new(s.random.Int64N(64 << 10)))
-	s.runDuringFaults(3*s.drawPause(), func() { node.Disk.SetFreeBytes(nil) })
-}
-
-func (s *schedule) stallDisk(node *Node) { node.StallDisk(4 * s.drawPause()) }
 
 func (s *schedule) drainNode(node *Node) {
 	s.countFault("drain", node.Address())
