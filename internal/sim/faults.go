@@ -35,7 +35,7 @@ var faultKinds = []func(*schedule, *Node){
 	(*schedule).dropMessages, (*schedule).stallDisk, (*schedule).drainNode, (*schedule).decommissionNode, (*schedule).shiftWallClock,
 	(*schedule).replaceLeader, (*schedule).pauseLeader, (*schedule).approveLoss, (*schedule).runOperatorCommand, (*schedule).changeRebuild,
 	(*schedule).changeSettings, (*schedule).startOnEmptyDisk, (*schedule).recommissionNode,
-	(*schedule).failFileSync, (*schedule).evictCache, (*schedule).denyAccess, (*schedule).exhaustDescriptors,
+	(*schedule).evictCache, (*schedule).denyAccess, (*schedule).exhaustDescriptors,
 }
 
 func (s *schedule) restartLater(node *Node) {

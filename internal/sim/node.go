@@ -17,15 +17,6 @@ const (
 	tableBlockSize = 4096
 )
 
-// memoryMark is a node.Mark in a simulated machine's memory.
-type memoryMark struct {
-	run proto.RunID
-	lsn wal.LSN
-}
-
-func (m *memoryMark) Load() (proto.RunID, wal.LSN)       { return m.run, m.lsn }
-func (m *memoryMark) Store(run proto.RunID, lsn wal.LSN) { m.run, m.lsn = run, lsn }
-
 // Node is a simulated machine with one storage node.
 type Node struct {
 	ID   proto.NodeID
