@@ -51,6 +51,9 @@ func RunSchedule(seed uint64, trace func(string)) (result ScheduleResult) {
 	s.Run(s.faultsEnd)
 	result.Err = s.checkLiveness()
 	if result.Err == nil {
+		result.Err = s.checkDevices()
+	}
+	if result.Err == nil {
 		_, result.Err = s.VerifyHistory()
 	}
 	return result
