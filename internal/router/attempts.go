@@ -27,8 +27,8 @@ func (b *ClockBound) AddReading(nodeTime, now time.Duration) {
 	*b = ClockBound{nodeTime: nodeTime, localTime: now, hasReading: true}
 }
 
-// IsFresh reports whether a write may be sent without another reading.
-func (b *ClockBound) IsFresh(now time.Duration) bool {
+// isFresh reports whether a write may be sent without another reading.
+func (b *ClockBound) isFresh(now time.Duration) bool {
 	return b.hasReading && now-b.localTime < maxReadingAge
 }
 

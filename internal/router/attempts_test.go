@@ -2,6 +2,8 @@ package router
 
 import (
 	"context"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -206,4 +208,30 @@ func TestRequestPastItsDeadlineIsRefused(t *testing.T) {
 	request.Deadline = clock.Now()
 	_, err := router.Submit(request, nil)
 	require.ErrorIs(t, err, ErrTryAgain)
+}
+
+func TestWriteToSilentNodeIsNotSent(t *testing.T) {
+	cluster := routertest.Start(t, 6)
+	router := newRouter(t, cluster, testConfig)
+	var isSilent atomic.Bool
+	interceptWrites(router, "n0", func(conn net.Conn, data []byte) (int, error) {
+		if isSilent.Load() {
+			return len(data), nil
+		}
+		return conn.Write(data)
+	})
+	key := cluster.FindKey(0)
+	require.NoError(t, executeRequest(t, router, newSet(key)))
+	isSilent.Store(true)
+	read := newGet(key)
+	read.Timeout = 2 * stallTimeout
+	require.ErrorIs(t, executeRequest(t, router, read), ErrTryAgain)
+	outcome := submitRequest(t, router, newSet(key))
+	routertest.WaitUntil(t, func() bool {
+		router.mutex.Lock()
+		defer router.mutex.Unlock()
+		return !router.routes[0].link.flushing
+	})
+	cluster.SetRoute(0, proto.RouteUnavailable, 0)
+	require.ErrorIs(t, routertest.Receive(t, outcome), ErrUnavailable)
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,12 +54,20 @@ type connection struct {
 	socket   net.Conn
 	inFlight map[uint64]*Call
 	clock    ClockBound
+	// unansweredSince is when the first batch after the last response was sent, or 0.
+	unansweredSince time.Duration
 	// awaitsReading is true from an empty batch until the next response. Writes wait meanwhile.
 	awaitsReading bool
 	// writing is true during a write, whose result tells whether its batch can have reached the node.
 	writing bool
 	// err is not nil once the receiving goroutine has ended.
 	err error
+}
+
+// acceptsWrites reports whether the node has answered recently. A write that stays queued for a silent node can still
+// end without ErrUnknown.
+func (c *connection) acceptsWrites(now time.Duration) bool {
+	return c.clock.isFresh(now) && (c.unansweredSince == 0 || now-c.unansweredSince < stallTimeout)
 }
 
 func (l *nodeLink) setAddress(name, address string) {
@@ -154,10 +163,9 @@ func (l *nodeLink) dialNode() {
 	}
 }
 
-// fillBatch moves calls from the head of the queue to batch. It stops at a write that needs a reading of the node's clock.
-func (l *nodeLink) fillBatch(connection *connection, batch *proto.RequestBatch) {
+// fillBatch moves calls from the head of the queue to batch. It stops at a write that must await a response.
+func (l *nodeLink) fillBatch(connection *connection, batch *proto.RequestBatch, now time.Duration) {
 	router := l.router
-	now := clock.Now()
 	for size, count := 0, l.getSendableCount(); l.queue.head != nil && size < maxBatchBytes && len(batch.Requests) < count; {
 		call := l.queue.head.call
 		if call.deadline <= now { // The process was paused, and the timer has yet to run.
@@ -165,7 +173,7 @@ func (l *nodeLink) fillBatch(connection *connection, batch *proto.RequestBatch) 
 			continue
 		}
 		if call.isWrite() {
-			if !connection.clock.IsFresh(now) {
+			if !connection.acceptsWrites(now) {
 				return
 			}
 			router.startAttempt(call, &connection.clock, now)
@@ -195,7 +203,9 @@ func (r *Router) startAttempt(call *Call, nodeClock *ClockBound, now time.Durati
 func (l *nodeLink) writeBatch(connection *connection) {
 	router := l.router
 	batch := batchPool.Get().(*proto.RequestBatch)
-	l.fillBatch(connection, batch)
+	sendTime := clock.Now()
+	l.fillBatch(connection, batch, sendTime)
+	connection.unansweredSince = cmp.Or(connection.unansweredSince, sendTime)
 	connection.awaitsReading = connection.awaitsReading || len(batch.Requests) == 0
 	connection.writing = true
 	router.unlockAndNotify()
@@ -266,7 +276,7 @@ func (l *nodeLink) handleResponses(connection *connection, batch *proto.Response
 	router.mutex.Lock()
 	l.progressTime = now
 	connection.clock.AddReading(time.Duration(batch.Time), now)
-	connection.awaitsReading = false
+	connection.awaitsReading, connection.unansweredSince = false, 0
 	for index := range batch.Responses {
 		response := &batch.Responses[index]
 		switch call := connection.inFlight[response.ID]; {

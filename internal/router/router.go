@@ -25,7 +25,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/transport"
 )
 
-// stallTimeout is the silence after which a node with pending calls counts as stalled, for admission.
+// stallTimeout is the silence after which a node with pending calls counts as stalled, for admission and for
+// sending writes.
 const stallTimeout = 100 * time.Millisecond
 
 // Config holds the limits of a Router. All must be positive.
