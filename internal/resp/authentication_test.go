@@ -15,6 +15,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/clock"
 	"github.com/pinecrest-freight/salvor/internal/credentials"
 	"github.com/pinecrest-freight/salvor/internal/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/router/routertest"
@@ -35,7 +36,7 @@ func startSecureServer(t *testing.T, limits limits) *secureFixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := newServer(cluster,
-		&transport.Endpoint{ClusterID: cluster.ID, Name: "n0", Credential: credentialstest.Load(t, cluster, "n0")}, "n0", limits)
+		&transport.Endpoint{ClusterID: cluster.ID, Name: "n0", Credential: credentialstest.Load(t, cluster, "n0")}, "n0", limits, clock.Now)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Close)
 	f := &secureFixture{

@@ -16,9 +16,10 @@ const maxReplyBytes = 64 << 20
 
 // command is one command of a pipeline, from its arrival until its reply is queued for output.
 type command struct {
-	spec        *commandSpec
-	arguments   [][]byte
-	arrivalTime time.Time
+	spec      *commandSpec
+	arguments [][]byte
+	// arrivalTime is the clock reading when the command had been read.
+	arrivalTime time.Duration
 	protocol    int
 	// heldBytes is the command's share of the connection's memoryAccount.
 	heldBytes int

@@ -27,8 +27,9 @@ type commandSpec struct {
 	maxArguments int
 	// valuePosition is the argument that may be as large as a value, or 0.
 	valuePosition int
-	// isPublic permits the command before authentication.
-	isPublic bool
+	scope         scope
+	// noteRefusal, if not nil, runs whenever the reply is an error. It receives the arguments that have been read.
+	noteRefusal func(c *connection, arguments [][]byte)
 	// handle computes the reply on the connection's goroutine. It is nil for a command on keys.
 	handle func(c *connection, arguments [][]byte) ([]byte, error)
 	// operation runs on each key of a command on keys.
@@ -63,21 +64,30 @@ var commandSpecs = []commandSpec{
 	{name: "SCAN", usage: "cursor [MATCH pattern] [COUNT count]", minArguments: 1, maxArguments: 7, handle: handleScan},
 	{name: "PING", usage: "[message]", maxArguments: 1, valuePosition: 1, handle: handlePing},
 	{name: "ECHO", usage: "message", minArguments: 1, maxArguments: 1, valuePosition: 1, handle: handlePing},
-	{name: "HELLO", usage: "[2|3 [AUTH user password] [SETNAME name]]", maxArguments: 6, handle: handleHello, isPublic: true},
-	{name: "AUTH", usage: "[user] password", minArguments: 1, maxArguments: 2, handle: handleAuth, isPublic: true},
+	{name: "HELLO", usage: "[2|3 [AUTH user password] [SETNAME name]]", maxArguments: 6, handle: handleHello, scope: scopeUnauthenticated},
+	{name: "AUTH", usage: "[user] password", minArguments: 1, maxArguments: 2, handle: handleAuth, scope: scopeUnauthenticated},
 	{name: "INFO", usage: "[section ...]", maxArguments: 32, handle: handleInfo},
-	{name: "QUIT", usage: "without arguments", handle: handleQuit, isPublic: true},
+	{name: "QUIT", usage: "without arguments", handle: handleQuit, scope: scopeAlways},
+	{name: "RESET", usage: "without arguments", handle: handleReset, scope: scopeAlways},
+	{name: "MULTI", usage: "without arguments", handle: handleMulti, noteRefusal: noteRefusedMulti},
+	{name: "EXEC", usage: "without arguments", handle: handleExec, scope: scopeAlways},
+	{name: "DISCARD", usage: "without arguments", handle: handleDiscard, scope: scopeAlways},
+	{
+		name: "SELECT", usage: "0", minArguments: 1, maxArguments: 1,
+		handle: handleSelect, scope: scopeAnyDatabase, noteRefusal: noteRefusedSelect,
+	},
+	{name: "CLIENT", usage: "subcommand [argument ...]", maxArguments: 16, handle: handleClient, noteRefusal: noteRefusedClient},
 }
 
-// findCommand returns the command name, if it accepts argumentCount arguments.
+// findCommand returns the command name or nil, and an error unless it accepts argumentCount arguments.
 func findCommand(name []byte, argumentCount int) (*commandSpec, error) {
 	for index := range commandSpecs {
 		switch spec := &commandSpecs[index]; {
 		case !isKeyword(name, spec.name):
 		case argumentCount < spec.minArguments || argumentCount > spec.maxArguments:
-			return nil, fmt.Errorf("ERR wrong number of arguments or unsupported option: expected %s %s", spec.name, spec.usage)
+			return spec, fmt.Errorf("ERR wrong number of arguments or unsupported option: expected %s %s", spec.name, spec.usage)
 		case argumentCount > maxArgumentCount:
-			return nil, fmt.Errorf("ERR command has %d arguments, limit is %d", argumentCount, maxArgumentCount)
+			return spec, fmt.Errorf("ERR command has %d arguments, limit is %d", argumentCount, maxArgumentCount)
 		default:
 			return spec, nil
 		}

@@ -1,6 +1,9 @@
 package resp
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,93 +21,134 @@ const (
 	maxCommandBytes  = 16 << 20
 	// argumentOverhead is the memory counted for each argument, beyond its bytes.
 	argumentOverhead = 128
+	// unrefusedBytes is the start of a command, which is read even without memory, so that MULTI is always recognized.
+	unrefusedBytes = 512
 	// lingerTimeout is how long a closing connection discards input.
 	lingerTimeout = 200 * time.Millisecond
 )
 
+var (
+	errPaused    = errors.New("the node was paused after the command arrived")
+	errAbandoned = errors.New("the client closed the connection while the command waited")
+)
+
+func newRefusal(cause error) error { return fmt.Errorf("TRYAGAIN command not applied: %w", cause) }
+
 // connection reads the commands of one client. Only its own goroutine uses it.
 type connection struct {
-	server   *Server
+	session
+	server *Server
+	// socket is client, or TLS above it.
 	socket   net.Conn
+	client   *clientSocket
 	id       int64
 	parser   *parser
 	pipeline *pipeline
-	// protocol is the RESP version: 2 or 3.
-	protocol int
 	// readDeadline is zero between commands.
 	readDeadline time.Time
+	// lastArrivalTime is that of the previous command, or zero.
+	lastArrivalTime time.Duration
 	// quitting ends the connection after the current command.
 	quitting bool
-	// Until authenticated is set, every read ends at authenticationDeadline, and commandCount is limited.
-	authenticated          bool
-	authenticationDeadline time.Time
-	commandCount           int
 }
 
-func newConnection(server *Server, socket net.Conn, id int64) *connection {
-	c := &connection{server: server, socket: socket, id: id, pipeline: newPipeline(server, socket), protocol: 2}
-	c.authenticated, c.authenticationDeadline = server.endpoint.Credential == nil, time.Now().Add(server.limits.clientTimeout)
+func newConnection(server *Server, socket net.Conn, client *clientSocket, id int64) *connection {
+	c := &connection{
+		session: newSession(server), server: server, socket: socket, client: client, id: id, pipeline: newPipeline(server, socket, client),
+	}
 	c.parser = newParser(c)
 	return c
 }
 
 // Read is the parser's source. It applies readDeadline only when the read buffer is empty.
 func (c *connection) Read(buffer []byte) (int, error) {
+	c.pipeline.setCorked(false)
 	if !c.authenticated {
 		c.readDeadline = c.authenticationDeadline
 	}
 	_ = c.socket.SetReadDeadline(c.readDeadline)
-	// This check follows the call above, which may have replaced the deadline that Server.Close set.
-	if err := c.server.readCtx.Err(); err != nil {
+	// This check follows the call above, which may have replaced the deadline that Server.Close or a pause set.
+	if err := cmp.Or(c.server.readCtx.Err(), c.client.period.Err()); err != nil {
 		return 0, err
 	}
 	return c.socket.Read(buffer)
 }
 
 func (c *connection) serveCommands() {
+	defer context.AfterFunc(c.client.period, func() { c.pipeline.stopWrites(errPaused) })()
 	var err error
 	for err == nil && !c.quitting && c.pipeline.waitForCapacity() {
 		err = c.serveCommand()
-		c.commandCount++
-		if !c.authenticated && c.commandCount >= maxUnauthenticatedCommands {
-			break
+		if !c.authenticated {
+			c.unauthenticatedCount++
+			c.quitting = c.quitting || c.unauthenticatedCount >= maxUnauthenticatedCommands
 		}
 	}
-	if errors.Is(err, errProtocol) {
+	if errors.Is(err, errProtocol) || errors.Is(err, errAbandoned) {
 		c.pipeline.addReply(&command{}, redcon.AppendError(nil, err.Error()))
 	}
+	// The delay lets a client that has only shut down its sending side receive its replies.
+	defer time.AfterFunc(c.lastArrivalTime+c.server.limits.getLateAge()-c.server.readClock(), func() {
+		if c.client.isAbandoned(0) {
+			c.pipeline.stopWrites(errAbandoned)
+		}
+	}).Stop()
 	c.pipeline.waitUntilDrained()
 	closeGracefully(c.socket)
 }
 
 // serveCommand reads and starts one command. An error ends the connection.
 func (c *connection) serveCommand() error {
+	if c.lastArrivalTime != 0 && c.server.readClock()-c.lastArrivalTime >= c.server.limits.getLateAge() {
+		c.client.waitForReset() // The pipeline was full for long enough that the client may have timed out.
+	}
 	c.readDeadline = time.Time{}
 	if err := c.parser.waitForInput(); err != nil {
 		return err
 	}
-	command := &command{arrivalTime: time.Now(), protocol: c.protocol}
-	c.readDeadline = command.arrivalTime.Add(c.server.limits.clientTimeout)
+	command := &command{protocol: c.protocol}
+	c.readDeadline = time.Now().Add(c.server.limits.clientTimeout)
 	argumentCount, err := c.parser.startCommand()
 	if err != nil || argumentCount == 0 {
 		return err
 	}
 	refusal, err := c.readArguments(command, argumentCount)
-	switch {
-	case err != nil:
+	if err == nil {
+		err = c.noteArrival(command)
+	}
+	if err != nil {
 		c.pipeline.memory.addBytes(-command.heldBytes)
 		return err
-	case refusal != nil:
-		c.pipeline.addReply(command, redcon.AppendError(nil, refusal.Error()))
-		return c.parser.discardCommand()
-	case command.spec.handle == nil:
+	}
+	if refusal == nil && command.spec.handle == nil {
 		c.pipeline.addKeyCommand(command)
-	default:
-		reply, err := command.spec.handle(c, command.arguments)
-		if err != nil {
-			reply = redcon.AppendError(nil, err.Error())
+		return nil
+	}
+	var reply []byte
+	if refusal == nil {
+		reply, refusal = command.spec.handle(c, command.arguments)
+	}
+	if refusal != nil {
+		reply = redcon.AppendError(nil, refusal.Error())
+		if command.spec != nil && command.spec.noteRefusal != nil {
+			command.spec.noteRefusal(c, command.arguments)
 		}
-		c.pipeline.addReply(command, reply)
+	}
+	c.pipeline.addReply(command, reply)
+	return c.parser.discardCommand()
+}
+
+// noteArrival returns an error if the command may have waited in the socket until its client gave up. It can have
+// waited for long only if the previous command was read long ago.
+func (c *connection) noteArrival(command *command) error {
+	command.arrivalTime = c.server.readClock()
+	lateAge, sinceLast := c.server.limits.getLateAge(), command.arrivalTime-c.lastArrivalTime
+	c.lastArrivalTime = command.arrivalTime
+	switch {
+	case c.server.pauses.getPeriod() != c.client.period:
+		return errPaused
+	case sinceLast >= lateAge && c.client.isAbandoned(lateAge):
+		return newRefusal(errAbandoned)
 	}
 	return nil
 }
@@ -115,14 +159,15 @@ func (c *connection) readArguments(command *command, argumentCount int) (refusal
 	if refusal != nil || err != nil {
 		return refusal, err
 	}
-	if isHTTP(name) {
+	if isHTTP(name, c.parser.inline) {
 		return nil, fmt.Errorf("%w: this port does not serve HTTP", errProtocol)
 	}
 	if command.spec, refusal = findCommand(name, argumentCount-1); refusal != nil {
 		return refusal, nil
 	}
-	if !c.authenticated && !command.spec.isPublic {
-		return errNoAuth, nil
+	scopeRefusal := c.checkScope(command.spec.scope)
+	if scopeRefusal != nil && command.spec.noteRefusal == nil {
+		return scopeRefusal, nil
 	}
 	command.arguments = make([][]byte, 0, min(argumentCount-1, 16))
 	for position := 1; position < argumentCount; position++ {
@@ -133,7 +178,7 @@ func (c *connection) readArguments(command *command, argumentCount int) (refusal
 		}
 		command.arguments = append(command.arguments, argument)
 	}
-	return nil, nil
+	return scopeRefusal, nil
 }
 
 func (c *connection) readArgument(command *command, description string, limit int) (argument []byte, refusal, err error) {
@@ -146,6 +191,8 @@ func (c *connection) readArgument(command *command, description string, limit in
 		return nil, fmt.Errorf("ERR %s has %d bytes, limit is %d", description, length, limit), nil
 	case command.heldBytes+size > maxCommandBytes:
 		return nil, fmt.Errorf("ERR command is larger than the limit of %d bytes", maxCommandBytes), nil
+	case command.heldBytes+size <= unrefusedBytes:
+		c.pipeline.memory.addBytes(size)
 	case !c.pipeline.memory.reserveBytes(size):
 		return nil, errNoMemory, nil
 	}
@@ -154,8 +201,12 @@ func (c *connection) readArgument(command *command, description string, limit in
 	return argument, nil, err
 }
 
-// isHTTP detects a browser's request, whose body would otherwise run as inline commands.
-func isHTTP(name []byte) bool { return string(name) == "POST" || string(name) == "Host:" }
+// isHTTP detects an HTTP request, whose body would otherwise run as inline commands. The request line of the
+// method PUT is itself a valid command.
+func isHTTP(name []byte, inline [][]byte) bool {
+	return string(name) == "POST" || string(name) == "Host:" ||
+		string(name) == "PUT" && len(inline) == 2 && bytes.HasPrefix(inline[1], []byte("HTTP/1."))
+}
 
 // closeGracefully discards input before it closes socket: a close with unread input resets the connection,
 // and the client would lose the last replies.

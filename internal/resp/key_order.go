@@ -2,6 +2,8 @@ package resp
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
@@ -12,7 +14,7 @@ import (
 // only their number can bound their memory.
 const maxPendingGets = 32
 
-var errPredecessorTimeout = errors.New("TRYAGAIN request not applied: an earlier command on the key used up the timeout")
+var errPredecessorTimeout = errors.New("TRYAGAIN request not applied: earlier commands used up the timeout")
 
 // operation is the part of a command that concerns one key. The pending operations of a key form a list,
 // and only the oldest of them are at the router, so no retry can reorder them.
@@ -93,21 +95,55 @@ func (p *pipeline) submitRequest(first, last *operation, followsFailure bool) er
 	if request.Operation == proto.OperationSet {
 		request.Value = last.command.arguments[1]
 	}
-	if followsFailure {
-		// The timeout counts from arrival, so that n commands on a failing key do not take n timeouts. A write
-		// with almost no time left would only end as UNKNOWN.
-		timeout := p.server.limits.requestTimeout
-		request.Timeout = timeout - time.Since(last.command.arrivalTime)
-		if request.Timeout < timeout/8 {
-			return errPredecessorTimeout
-		}
+	now := p.server.readClock()
+	deadline, err := p.computeDeadline(last.command, now, followsFailure)
+	if err != nil {
+		return err
 	}
-	_, err := p.server.router.Submit(request, func(response *proto.Response, err error) {
+	request.Deadline = deadline
+	call, err := p.server.router.Submit(request, func(response *proto.Response, err error) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
+		delete(p.writeCalls, first)
+		if err == nil {
+			p.progressTime = max(p.progressTime, now)
+		}
 		p.startOperations(p.finishOperations(first, last, response, err), err != nil)
 	})
+	if err == nil && request.Operation.IsWrite() {
+		p.writeCalls[first] = call
+	}
 	return err
+}
+
+// stopWrites ends the retries of the writes at the router. Each still gets the outcome of its earlier attempts.
+func (p *pipeline) stopWrites(cause error) {
+	p.mutex.Lock()
+	calls := slices.Collect(maps.Values(p.writeCalls))
+	p.mutex.Unlock()
+	for _, call := range calls {
+		p.server.router.Stop(call, cause)
+	}
+}
+
+// computeDeadline returns the clock reading after which command may not take effect, or the reason not to start it.
+//
+// The timeout counts from arrival, so that n commands on a failing key do not take n timeouts. In a long pipeline
+// that advances it counts from progressTime, as long as the client is connected.
+func (p *pipeline) computeDeadline(command *command, now time.Duration, followsFailure bool) (time.Duration, error) {
+	limits, start := &p.server.limits, command.arrivalTime
+	if !followsFailure {
+		start = max(start, p.progressTime)
+	}
+	switch isLate := now-command.arrivalTime >= limits.getLateAge(); {
+	case p.server.pauses.getPeriod() != p.client.period:
+		return 0, newRefusal(errPaused)
+	case p.broken || isLate && command.spec.operation.IsWrite() && p.client.isAbandoned(0):
+		return 0, newRefusal(errAbandoned)
+	case start+limits.requestTimeout-now < limits.requestTimeout/8: // A write with almost no time left would only end as UNKNOWN.
+		return 0, errPredecessorTimeout
+	}
+	return start + limits.requestTimeout, nil
 }
 
 // finishOperations gives one outcome to the operations from first to last, and returns the key's next one.

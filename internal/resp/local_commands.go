@@ -28,7 +28,7 @@ func handleHello(c *connection, arguments [][]byte) ([]byte, error) {
 		if version != "2" && version != "3" {
 			return nil, fmt.Errorf("NOPROTO protocol version '%s' is not 2 or 3", quoteInput(arguments[0]))
 		}
-		if err := checkHelloOptions(c, arguments[1:]); err != nil {
+		if err := applyHelloOptions(c, arguments[1:]); err != nil {
 			return nil, err
 		}
 		if c.authenticated {
@@ -52,21 +52,23 @@ func handleHello(c *connection, arguments [][]byte) ([]byte, error) {
 	return reply, nil
 }
 
-func checkHelloOptions(c *connection, options [][]byte) error {
+// applyHelloOptions authenticates only if every option is valid.
+func applyHelloOptions(c *connection, options [][]byte) (err error) {
+	var login [][]byte
 	for len(options) > 0 {
 		switch {
 		case len(options) >= 3 && isKeyword(options[0], "AUTH"):
-			if _, err := handleAuth(c, options[1:3]); err != nil {
-				return err
-			}
-			options = options[3:]
+			login, options = options[1:3], options[3:]
 		case len(options) >= 2 && isKeyword(options[0], "SETNAME"):
 			options = options[2:]
 		default:
 			return fmt.Errorf("ERR unsupported or incomplete HELLO option '%s'", quoteInput(options[0]))
 		}
 	}
-	return nil
+	if login != nil {
+		_, err = handleAuth(c, login)
+	}
+	return err
 }
 
 func handleInfo(c *connection, arguments [][]byte) ([]byte, error) {

@@ -68,10 +68,12 @@ func FuzzParser(f *testing.F) {
 func FuzzConnection(f *testing.F) {
 	f.Add([]byte(
 		"SET k v\nPUT k v\nMGET k k\nDEL k\nSCAN 0 MATCH * COUNT 5\nHELLO 2 AUTH default x\nINFO all\n*2\r\n$4\r\nECHO\r\n$1\r\nx\r\n"))
-	server := startServer(f, routertest.Start(f, 2), defaultLimits).server
+	f.Add([]byte("MULTI\nSELECT 1\nEXEC\nGET k\nRESET\nMULTI\nCLIENT REPLY OFF\n"))
+	fixture := startServer(f, routertest.Start(f, 2), defaultLimits)
+	established := fixture.newEstablishedSocket()
 	f.Fuzz(func(t *testing.T, input []byte) {
 		socket := &memorySocket{input: bytes.NewReader(input)}
-		connection := newConnection(server, socket, 1)
+		connection := newConnection(fixture.server, socket, established, 1)
 		connection.serveCommands()
 		require.Zero(t, connection.pipeline.memory.heldBytes.Load())
 		require.Empty(t, connection.pipeline.lastOperations)

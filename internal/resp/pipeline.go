@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/router"
 )
 
 const (
@@ -19,6 +21,7 @@ const (
 type pipeline struct {
 	server *Server
 	socket net.Conn
+	client *clientSocket
 	memory memoryAccount
 
 	mutex sync.Mutex
@@ -30,17 +33,24 @@ type pipeline struct {
 	// lastOperations maps each key with pending operations to the newest of them.
 	lastOperations map[string]*operation
 	operationCount int
+	// writeCalls holds each write at the router, by its first operation.
+	writeCalls map[*operation]*router.Call
 	// getCount counts the pending operations that return a value.
 	getCount int
+	// progressTime is the start of the latest request that has succeeded.
+	progressTime time.Duration
 
 	output   []byte
 	flushing bool
+	// corked holds output back until the connection's goroutine blocks.
+	corked bool
 	// broken is true after a failed write. Replies are then discarded.
 	broken bool
 }
 
-func newPipeline(server *Server, socket net.Conn) *pipeline {
-	p := &pipeline{server: server, socket: socket, lastOperations: make(map[string]*operation)}
+func newPipeline(server *Server, socket net.Conn, client *clientSocket) *pipeline {
+	p := &pipeline{server: server, socket: socket, client: client, lastOperations: make(map[string]*operation)}
+	p.writeCalls = make(map[*operation]*router.Call)
 	p.memory.server, p.progress.L = server, &p.mutex
 	return p
 }
@@ -48,6 +58,8 @@ func newPipeline(server *Server, socket net.Conn) *pipeline {
 // waitUntil blocks until condition holds. The caller holds the mutex.
 func (p *pipeline) waitUntil(condition func() bool) {
 	for !condition() {
+		p.corked = false
+		p.startFlush()
 		p.progress.Wait()
 	}
 }
@@ -71,7 +83,7 @@ func (p *pipeline) waitForOperations() {
 func (p *pipeline) waitUntilDrained() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.waitUntil(func() bool { return p.head == nil && !p.flushing })
+	p.waitUntil(func() bool { return p.head == nil && len(p.output) == 0 && !p.flushing })
 }
 
 // addReply adds a command whose reply is known.
@@ -109,17 +121,28 @@ func (p *pipeline) emitReplies() {
 		p.tail = nil
 	}
 	p.memory.addBytes(byteChange + len(p.output))
-	if len(p.output) > 0 && !p.flushing {
+	p.startFlush()
+	p.progress.Signal()
+}
+
+func (p *pipeline) setCorked(corked bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.corked = corked
+	p.startFlush()
+}
+
+func (p *pipeline) startFlush() {
+	if len(p.output) > 0 && !p.flushing && !p.corked {
 		p.flushing = true
 		go p.flushOutput()
 	}
-	p.progress.Signal()
 }
 
 func (p *pipeline) flushOutput() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for len(p.output) > 0 {
+	for len(p.output) > 0 && !p.corked {
 		output := p.output
 		p.output = nil
 		p.mutex.Unlock()

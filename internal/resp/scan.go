@@ -17,16 +17,19 @@ import (
 const (
 	defaultScanCount = 10
 	maxPatternSize   = 1 << 10
-	// handleBits is the number of low bits of a RESP cursor that identify a key. The high bits are the partition.
-	handleBits = 40
+	// cursorBits keeps a cursor exact as a JavaScript number, which some clients convert it to.
+	cursorBits = 53
 	// maxCursorCount is the number of cursors whose keys a node remembers.
 	maxCursorCount = 4096
 )
 
-// cursorTable converts between router cursors and the unsigned 64-bit cursors of RESP. Handle 0 is the
+// cursorTable converts between router cursors and the integer cursors of RESP. Handle 0 is the
 // start of a partition. Other handles are random, so one from another node or run is unknown here, and
 // restarts its partition: a scan may then repeat keys, but skips none.
 type cursorTable struct {
+	// handleBits is the number of low bits of a cursor that identify a key. The high bits are the partition.
+	handleBits int
+
 	mutex sync.Mutex
 	keys  map[uint64][]byte
 	// order lists the entries of keys, oldest first.
@@ -34,13 +37,15 @@ type cursorTable struct {
 }
 
 func (t *cursorTable) encodeCursor(cursor router.Cursor) uint64 {
-	encoded := uint64(cursor.Partition) << handleBits
+	encoded := uint64(cursor.Partition) << t.handleBits
 	if len(cursor.Key) == 0 {
 		return encoded
 	}
-	encoded |= 1 + rand.Uint64N(1<<handleBits-1)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for start := encoded; encoded == start || t.keys[encoded] != nil; {
+		encoded = start | rand.Uint64N(1<<t.handleBits)
+	}
 	if t.keys == nil {
 		t.keys = make(map[uint64][]byte)
 	}
@@ -55,14 +60,14 @@ func (t *cursorTable) encodeCursor(cursor router.Cursor) uint64 {
 func (t *cursorTable) decodeCursor(encoded uint64) router.Cursor {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return router.Cursor{Partition: proto.PartitionID(encoded >> handleBits), Key: t.keys[encoded]}
+	return router.Cursor{Partition: proto.PartitionID(encoded >> t.handleBits), Key: t.keys[encoded]}
 }
 
 // handleScan runs alone in its pipeline: after all earlier commands, and before all later ones.
 func handleScan(c *connection, arguments [][]byte) ([]byte, error) {
 	server := c.server
 	encoded, err := strconv.ParseUint(string(arguments[0]), 10, 64)
-	if err != nil || encoded>>handleBits >= uint64(server.cluster.Partitions) {
+	if err != nil || encoded>>server.cursors.handleBits >= uint64(server.cluster.Partitions) {
 		return nil, fmt.Errorf("ERR invalid cursor '%s'", quoteInput(arguments[0]))
 	}
 	pattern, count, err := parseScanOptions(arguments[1:])
@@ -70,7 +75,12 @@ func handleScan(c *connection, arguments [][]byte) ([]byte, error) {
 		return nil, err
 	}
 	c.pipeline.waitForOperations()
+	reservedBytes := min(count, proto.MaxScanLimit) * proto.MaxKeySize
+	if !c.pipeline.memory.reserveBytes(reservedBytes) {
+		reservedBytes, count = 0, min(count, defaultScanCount) // COUNT is a hint.
+	}
 	keys, next, err := server.router.Scan(server.socketCtx, server.cursors.decodeCursor(encoded), count)
+	c.pipeline.memory.addBytes(-reservedBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -9,8 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/router"
 	"github.com/pinecrest-freight/salvor/internal/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/transport"
 )
 
 func TestScanReturnsEachMatchingKeyOnce(t *testing.T) {
@@ -59,7 +62,7 @@ func TestScanSeesEarlierWritesAndCrossesEmptyPartitions(t *testing.T) {
 func TestScanRefusesInvalidArguments(t *testing.T) {
 	client := startFixture(t).dialServer()
 	for _, arguments := range []string{
-		"x", "-1", fmt.Sprint(6 << handleBits), "0 COUNT 0", "0 COUNT", "0 TYPE string", "0 MATCH " + strings.Repeat("?", maxPatternSize+1),
+		"x", "-1", fmt.Sprint(6 << (cursorBits - 3)), "0 COUNT 0", "0 COUNT", "0 TYPE string", "0 MATCH " + strings.Repeat("?", maxPatternSize+1),
 	} {
 		client.sendInput("SCAN %s\n", arguments)
 		client.requireLines("-ERR .*")
@@ -67,7 +70,7 @@ func TestScanRefusesInvalidArguments(t *testing.T) {
 }
 
 func TestEvictedCursorRestartsItsPartition(t *testing.T) {
-	var table cursorTable
+	table := cursorTable{handleBits: 40}
 	cursor := router.Cursor{Partition: 5, Key: []byte("key")}
 	encoded := table.encodeCursor(cursor)
 	require.Equal(t, cursor, table.decodeCursor(encoded))
@@ -102,4 +105,17 @@ func FuzzMatchGlob(f *testing.F) {
 		}
 		require.True(t, matchGlob(escaped, key))
 	})
+}
+
+func TestCursorsAreExactAsFloat64(t *testing.T) {
+	for _, partitionCount := range []int{1, 2, 8192, 8193, 48000, config.MaxPartitionCount} {
+		server := NewServer(config.NewCluster(partitionCount), &transport.Endpoint{}, "n0", 1)
+		for range 100 {
+			cursor := router.Cursor{Partition: proto.PartitionID(partitionCount - 1), Key: []byte("key")}
+			encoded := server.cursors.encodeCursor(cursor)
+			require.Less(t, encoded, uint64(1<<53))
+			require.Equal(t, cursor, server.cursors.decodeCursor(encoded))
+		}
+		server.Close()
+	}
 }

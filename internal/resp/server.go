@@ -3,11 +3,16 @@
 //
 // Each connection has one goroutine that parses commands and adds them to a pipeline. The pipeline runs
 // commands on different keys concurrently, runs those on one key in order, and writes replies in order.
+//
+// A command must not take effect long after its client has given up on it. So a connection ends at a pause of the
+// process, and a write that has waited starts only if its client is still connected.
 package resp
 
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
+	"math/bits"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -15,14 +20,19 @@ import (
 
 	"github.com/tidwall/redcon"
 
+	"github.com/pinecrest-freight/salvor/internal/clock"
 	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/credentials"
 	"github.com/pinecrest-freight/salvor/internal/router"
 	"github.com/pinecrest-freight/salvor/internal/transport"
 )
 
-// RefusalCount is the sockets that a Server holds, beyond its connection limit, to send that limit to clients.
-const RefusalCount = 16
+const (
+	// MaxConnectionCount is the connection limit of a node with enough file descriptors.
+	MaxConnectionCount = 4096
+	// RefusalCount is the sockets that a Server holds, beyond its connection limit, to send that limit to clients.
+	RefusalCount = 16
+)
 
 // limits are the bounds of a Server.
 type limits struct {
@@ -39,8 +49,11 @@ type limits struct {
 	shutdownTimeout time.Duration
 }
 
+// getLateAge returns the wait after which a command starts only if its client is still connected.
+func (l *limits) getLateAge() time.Duration { return l.requestTimeout / 8 }
+
 var defaultLimits = limits{
-	connectionCount: 4096,
+	connectionCount: MaxConnectionCount,
 	connectionBytes: 64 << 20,
 	sharedBytes:     256 << 20,
 	requestTimeout:  4 * time.Second,
@@ -50,12 +63,14 @@ var defaultLimits = limits{
 
 // Server serves RESP connections. It opens no connection of its own until the first command on a key.
 type Server struct {
-	cluster  *config.Cluster
-	endpoint *transport.Endpoint
-	nodeName string
-	limits   limits
-	router   *router.Router
-	cursors  cursorTable
+	cluster   *config.Cluster
+	endpoint  *transport.Endpoint
+	nodeName  string
+	limits    limits
+	router    *router.Router
+	cursors   cursorTable
+	readClock func() time.Duration
+	pauses    *pauseDetector
 	// sharedBytes is the memory of all connections beyond their privateBytes.
 	sharedBytes atomic.Int64
 	// readCtx ends when Close stops reading commands, and socketCtx when it closes the remaining sockets.
@@ -69,41 +84,51 @@ type Server struct {
 }
 
 // NewServer returns the RESP server of the node nodeName. If endpoint has a credential, it requires TLS and AUTH.
-func NewServer(cluster *config.Cluster, endpoint *transport.Endpoint, nodeName string) *Server {
-	return newServer(cluster, endpoint, nodeName, defaultLimits)
+func NewServer(cluster *config.Cluster, endpoint *transport.Endpoint, nodeName string, connectionCount int) *Server {
+	limits := defaultLimits
+	limits.connectionCount = connectionCount
+	return newServer(cluster, endpoint, nodeName, limits, clock.Now)
 }
 
-func newServer(cluster *config.Cluster, endpoint *transport.Endpoint, nodeName string, limits limits) *Server {
-	server := &Server{cluster: cluster, endpoint: endpoint, nodeName: nodeName, limits: limits}
+func newServer(cluster *config.Cluster, endpoint *transport.Endpoint, nodeName string, limits limits, readClock func() time.Duration) *Server {
+	server := &Server{cluster: cluster, endpoint: endpoint, nodeName: nodeName, limits: limits, readClock: readClock}
 	server.router = router.New(cluster, endpoint, router.Config{
 		Timeout: limits.requestTimeout, MaxPendingRequests: 1 << 17, MaxPendingBytes: int(limits.sharedBytes),
 	})
+	server.cursors.handleBits = cursorBits - bits.Len(uint(cluster.Partitions-1))
 	server.readCtx, server.stopReading = context.WithCancel(context.Background())
 	server.socketCtx, server.closeSockets = context.WithCancel(context.Background())
+	server.pauses = startPauseDetector(server.readCtx, readClock)
 	return server
 }
 
-// Serve accepts connections. It returns nil once listener is closed, which Close does too.
+// Serve accepts connections on a *net.TCPListener. It returns nil once listener is closed, which Close does too.
 func (s *Server) Serve(listener net.Listener) error {
-	defer context.AfterFunc(s.readCtx, func() { _ = listener.Close() })()
-	return s.endpoint.AcceptConns(listener, s.handleSocket)
+	limited := transport.NewQuota(s.limits.connectionCount + RefusalCount).LimitListener(listener)
+	defer context.AfterFunc(s.readCtx, func() { _ = limited.Close() })()
+	return s.endpoint.AcceptConns(&periodListener{Listener: limited, socket: listener.(*net.TCPListener), pauses: s.pauses}, s.handleSocket)
 }
 
 func (s *Server) handleSocket(socket net.Conn) {
+	client := socket.(*clientSocket)
 	if credential := s.endpoint.Credential; credential != nil {
 		socket = credentials.Conn{Conn: tls.Server(socket, credential.NewServerConfig(tls.NoClientCert))}
 	}
 	id, isAdmitted := s.addConnection()
 	if !isAdmitted {
 		_ = socket.SetDeadline(time.Now().Add(s.limits.shutdownTimeout)) // The write may begin with a TLS handshake.
-		_, _ = socket.Write(redcon.AppendError(nil, "TRYAGAIN the node is stopping or at its connection limit"))
+		_, _ = socket.Write(redcon.AppendError(nil, fmt.Sprintf(
+			"TRYAGAIN max number of clients reached: the node is stopping, or has %d connections, its connection limit", s.limits.connectionCount)))
+		client.AllowEviction(0)
 		closeGracefully(socket)
 		return
 	}
 	defer s.removeConnection()
-	defer context.AfterFunc(s.readCtx, func() { _ = socket.SetReadDeadline(time.Now()) })()
+	interruptRead := func() { _ = socket.SetReadDeadline(time.Now()) }
+	defer context.AfterFunc(s.readCtx, interruptRead)()
+	defer context.AfterFunc(client.period, interruptRead)()
 	defer context.AfterFunc(s.socketCtx, func() { _ = socket.Close() })()
-	newConnection(s, socket, id).serveCommands()
+	newConnection(s, socket, client, id).serveCommands()
 }
 
 func (s *Server) addConnection() (id int64, isAdmitted bool) {
@@ -137,8 +162,10 @@ func (s *Server) Close() {
 	s.mutex.Lock()
 	s.stopReading()
 	s.mutex.Unlock()
-	defer time.AfterFunc(s.limits.shutdownTimeout, s.router.Close).Stop()
-	defer time.AfterFunc(2*s.limits.shutdownTimeout, s.closeSockets).Stop()
+	defer time.AfterFunc(s.limits.shutdownTimeout, func() {
+		s.router.Close() // Like UNKNOWN, the end of a connection must follow the expiry of its writes.
+		time.AfterFunc(s.limits.shutdownTimeout, s.closeSockets)
+	}).Stop()
 	s.connections.Wait()
 	s.router.Close()
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/redcon"
 
+	"github.com/pinecrest-freight/salvor/internal/clock"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/router/routertest"
 	"github.com/pinecrest-freight/salvor/internal/transport"
@@ -25,12 +28,17 @@ type fixture struct {
 	cluster *routertest.Cluster
 	server  *Server
 	address string
+	// clockOffset is the time that the server's clock has skipped.
+	clockOffset atomic.Int64
+	// clockGate stops every goroutine of the server at its next clock reading.
+	clockGate sync.RWMutex
 }
 
 func startServer(t testing.TB, cluster *routertest.Cluster, limits limits) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := newServer(cluster.Config, &transport.Endpoint{ClusterID: cluster.Config.ID, Name: "n0"}, "n0", limits)
+	f := &fixture{t: t, cluster: cluster, address: listener.Addr().String()}
+	server := newServer(cluster.Config, &transport.Endpoint{ClusterID: cluster.Config.ID, Name: "n0"}, "n0", limits, f.readClock)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	t.Cleanup(func() {
@@ -38,7 +46,14 @@ func startServer(t testing.TB, cluster *routertest.Cluster, limits limits) *fixt
 		require.NoError(t, routertest.Receive(t, served))
 		require.Zero(t, server.sharedBytes.Load())
 	})
-	return &fixture{t: t, cluster: cluster, server: server, address: listener.Addr().String()}
+	f.server = server
+	return f
+}
+
+func (f *fixture) readClock() time.Duration {
+	f.clockGate.RLock()
+	defer f.clockGate.RUnlock()
+	return clock.Now() + time.Duration(f.clockOffset.Load())
 }
 
 func startFixture(t *testing.T) *fixture {

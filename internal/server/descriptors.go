@@ -48,7 +48,7 @@ type DescriptorBudget struct {
 // maxDescriptorBudget is the budget under an ample limit.
 var maxDescriptorBudget = DescriptorBudget{
 	NodeCount: 2 * config.MaxNodeCount, InboundPeerCount: 2 * config.MaxNodeCount * peerLinkCount,
-	HandshakeCount: 1024, HTTPCount: 1024, GoClientCount: 16384, RESPCount: 4096, TableFileCount: 1024,
+	HandshakeCount: 1024, HTTPCount: 1024, GoClientCount: 16384, RESPCount: resp.MaxConnectionCount, TableFileCount: 1024,
 }
 
 // descriptorUse is a count of DescriptorBudget that grows with the limit.

@@ -35,7 +35,7 @@ type Process struct {
 const clientMemorySize = 256 << 20
 
 func (p *Process) newRESPServer(endpoint *transport.Endpoint) *resp.Server {
-	return resp.NewServer(p.Cluster, endpoint, p.Name)
+	return resp.NewServer(p.Cluster, endpoint, p.Name, p.getBudget().RESPCount)
 }
 
 func (p *Process) newEndpoint() *transport.Endpoint {

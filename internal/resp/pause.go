@@ -1,0 +1,102 @@
+package resp
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	// observationInterval is the longest time between two clock readings of a process that runs.
+	observationInterval = 100 * time.Millisecond
+	// A gap between readings is a pause from minPauseGap on if SIGCONT ends it, and from maxBusyGap on in any case:
+	// a suspension, a frozen cgroup and a debugger send no signal. Any other gap is a shortage of CPU time.
+	minPauseGap = 250 * time.Millisecond
+	maxBusyGap  = 2 * time.Second
+	// signalDelay is how long the runtime may take to deliver SIGCONT.
+	signalDelay = 50 * time.Millisecond
+)
+
+// period is a time in which the process runs without a pause. It is canceled once the pause after it is detected.
+type period struct {
+	context.Context
+	cancel context.CancelFunc
+}
+
+// pauseDetector divides the life of the process into periods. Every goroutine examines the clock itself before it
+// starts a command, so the order in which goroutines resume does not matter.
+type pauseDetector struct {
+	readClock func() time.Duration
+	// observedAt is a recent clock reading, and continuedAt the one at the last SIGCONT.
+	observedAt, continuedAt atomic.Int64
+	current                 atomic.Pointer[period]
+	// gapMutex makes all goroutines wait for the verdict on a gap.
+	gapMutex sync.Mutex
+}
+
+// startPauseDetector returns a detector that observes readClock until ctx ends.
+func startPauseDetector(ctx context.Context, readClock func() time.Duration) *pauseDetector {
+	d := &pauseDetector{readClock: readClock}
+	d.observedAt.Store(int64(readClock()))
+	d.startPeriod()
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGCONT)
+	context.AfterFunc(ctx, func() {
+		signal.Stop(signals)
+		close(signals)
+	})
+	go func() {
+		for range signals {
+			d.continuedAt.Store(int64(readClock()))
+		}
+	}()
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(observationInterval) {
+			d.getPeriod()
+		}
+	}()
+	return d
+}
+
+func (d *pauseDetector) startPeriod() {
+	next := &period{}
+	next.Context, next.cancel = context.WithCancel(context.Background())
+	if previous := d.current.Swap(next); previous != nil {
+		previous.cancel()
+	}
+}
+
+// getPeriod returns the period that includes the present.
+func (d *pauseDetector) getPeriod() *period {
+	observedAt := d.observedAt.Load()
+	switch gap := d.readClock() - time.Duration(observedAt); {
+	case gap >= minPauseGap:
+		d.examineGap(observedAt)
+	case gap >= observationInterval/10:
+		d.observedAt.CompareAndSwap(observedAt, observedAt+int64(gap))
+	}
+	return d.current.Load()
+}
+
+func (d *pauseDetector) examineGap(start int64) {
+	d.gapMutex.Lock()
+	defer d.gapMutex.Unlock()
+	if d.observedAt.Load() >= start+int64(minPauseGap) {
+		return // Another goroutine has examined it.
+	}
+	for deadline := time.Now().Add(signalDelay); ; time.Sleep(time.Millisecond) {
+		now := int64(d.readClock())
+		isPause := now >= start+int64(maxBusyGap) || d.continuedAt.Load() >= start+int64(minPauseGap)
+		if isPause {
+			d.startPeriod()
+		}
+		if isPause || time.Now().After(deadline) {
+			d.observedAt.Store(now)
+			return
+		}
+	}
+}
