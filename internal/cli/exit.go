@@ -35,7 +35,7 @@ func newUsageError(format string, arguments ...any) error {
 }
 
 // classifyErrors gives an exit code to every error from a RunE in the command tree. The errors that remain
-// without one come from cobra's checks of the command line.
+// without one come from cobra's checks of the command line, to which it adds that of repeated flags.
 func classifyErrors(command *cobra.Command) {
 	for _, child := range command.Commands() {
 		classifyErrors(child)
@@ -43,9 +43,13 @@ func classifyErrors(command *cobra.Command) {
 	if !command.Runnable() {
 		command.Args, command.RunE = cobra.ArbitraryArgs, requireSubcommand
 	}
+	recordFlagValues(command)
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		err := run(command, arguments)
+		err := checkRepeatedFlags(command)
+		if err == nil {
+			err = run(command, arguments)
+		}
 		if err == nil || errors.As(err, new(*exitError)) {
 			return err
 		}

@@ -20,7 +20,7 @@ type parsedFlag[Value any] struct {
 	parse func(string) (Value, error)
 }
 
-// addParsedFlag adds a flag that may be given once, since a repeat would silently override the first value.
+// addParsedFlag adds a flag whose value parse computes.
 func addParsedFlag[Value any](command *cobra.Command, name, usage string, parse func(string) (Value, error)) *parsedFlag[Value] {
 	flag := &parsedFlag[Value]{parse: parse}
 	command.Flags().Var(flag, name, usage)
@@ -44,9 +44,6 @@ func (f *parsedFlag[Value]) String() string { return f.text }
 func (f *parsedFlag[Value]) Type() string { return "value" }
 
 func (f *parsedFlag[Value]) Set(text string) error {
-	if f.value != nil {
-		return errors.New("the flag is given twice, and takes one value")
-	}
 	value, err := f.parse(text)
 	if err == nil {
 		f.value, f.text = &value, text
