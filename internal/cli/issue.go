@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -29,7 +30,8 @@ A node or member must be in the cluster file. An approval is recorded under the 
 		Args:    cobra.MinimumNArgs(1),
 	}
 	addClusterFlag(command)
-	validity := addParsedFlag(command, "valid-for", "the credentials expire after `DURATION` (default 10 years)", parseDuration)
+	validity := addParsedFlag(command, "valid-for",
+		"the credentials expire after `DURATION`, and no later than the authority (default 10 years)", parseDuration)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		createsAuthority := slices.Equal(arguments, []string{"authority"}) && validity.value == nil
 		role := credentials.Role(arguments[0])
@@ -52,16 +54,22 @@ A node or member must be in the cluster file. An approval is recorded under the 
 			identities = append(identities, credentials.Identity{Role: role, Name: name})
 			files = append(files, credentials.GetFile(cluster, name))
 		}
+		var firstFile string // The empty path selects operator.pem.
 		if createsAuthority {
 			files, err = []string{cluster.GetCredentialsDirectory()}, credentials.Create(cluster)
 		} else {
-			err = credentials.Issue(cluster, validity.getOrDefault(credentials.DefaultValidity), identities...)
+			firstFile, err = files[0], credentials.Issue(cluster, validity.getOrDefault(credentials.DefaultValidity), identities...)
 		}
 		if err != nil {
 			return err
 		}
-		return printResult(command, map[string]any{"files": files}, func(output io.Writer) {
-			fmt.Fprintf(output, "Wrote %s.\n", formatList(files, maxListedNames))
+		issued, err := credentials.Load(cluster, firstFile, issuedRoles...)
+		if err != nil {
+			return err
+		}
+		expiry := issued.GetExpiryTime().UTC()
+		return printResult(command, map[string]any{"files": files, "expires": expiry}, func(output io.Writer) {
+			fmt.Fprintf(output, "Wrote %s.\nValid until %s.\n", formatList(files, maxListedNames), expiry.Format(time.RFC3339))
 		})
 	}
 	return command

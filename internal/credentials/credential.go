@@ -70,12 +70,13 @@ type Credential struct {
 	Identity
 	certificate tls.Certificate
 	authority   *x509.CertPool
+	expiryTime  time.Time
 	// passwordDigests is set for a node.
 	passwordDigests [][]byte
 }
 
-// GetExpiryTime returns the end of the certificate's validity.
-func (c *Credential) GetExpiryTime() time.Time { return c.certificate.Leaf.NotAfter }
+// GetExpiryTime returns the end of the certificate's validity, or of its authority's if that is earlier.
+func (c *Credential) GetExpiryTime() time.Time { return c.expiryTime }
 
 // GetFile returns the path of the credential name in the cluster's credentials directory.
 func GetFile(cluster *config.Cluster, name string) string {
@@ -132,10 +133,12 @@ func loadFile(cluster *config.Cluster, path string) (*Credential, error) {
 	if !slices.Equal(leaf.Subject.Organization, []string{cluster.ID}) {
 		return nil, fmt.Errorf("credential %s belongs to cluster %s, expected %s", path, leaf.Subject.Organization, cluster.ID)
 	}
-	if _, err := leaf.Verify(x509.VerifyOptions{Roots: authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
+	chains, err := leaf.Verify(x509.VerifyOptions{Roots: authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	if err != nil {
 		return nil, fmt.Errorf("credential %s: %w", path, err)
 	}
-	return &Credential{Identity: getIdentity(leaf), certificate: certificate, authority: authority}, nil
+	first := slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+	return &Credential{Identity: getIdentity(leaf), certificate: certificate, authority: authority, expiryTime: first.NotAfter}, nil
 }
 
 func readAuthority(cluster *config.Cluster) (*x509.CertPool, error) {

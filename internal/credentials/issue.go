@@ -64,6 +64,7 @@ func createFiles(cluster *config.Cluster) error {
 }
 
 // Issue writes a new credential for each identity to GetFile. A node or member must be in the cluster file.
+// The credentials expire after validity, or with the authority if that is earlier.
 func Issue(cluster *config.Cluster, validity time.Duration, identities ...Identity) error {
 	directory := cluster.GetCredentialsDirectory()
 	certificate, certificateErr := readTextFile(filepath.Join(directory, AuthorityFile))
@@ -71,6 +72,10 @@ func Issue(cluster *config.Cluster, validity time.Duration, identities ...Identi
 	authority, err := tls.X509KeyPair(certificate, key)
 	if err := cmp.Or(certificateErr, keyErr, err); err != nil {
 		return fmt.Errorf("load the certificate authority: %w", err)
+	}
+	if expiry := authority.Leaf.NotAfter; !time.Now().Before(expiry) {
+		return fmt.Errorf("the certificate authority expired at %s: move %s away, and run 'salvor issue authority'",
+			expiry.Format(time.RFC3339), directory)
 	}
 	// A directory of hundreds of files would otherwise wait for as many syncs in turn.
 	var writes errgroup.Group
@@ -85,6 +90,9 @@ func issueCredential(cluster *config.Cluster, identity Identity, validity time.D
 	template, err := newLeafTemplate(cluster, identity, validity)
 	if err != nil {
 		return err
+	}
+	if template.NotAfter.After(authority.Leaf.NotAfter) {
+		template.NotAfter = authority.Leaf.NotAfter
 	}
 	certificate, key, err := signCertificate(template, authority)
 	if err == nil {
