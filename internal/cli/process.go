@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 
@@ -49,6 +50,8 @@ func (f *processFlags) runProcess(
 	if f.dataDirectory == "" {
 		return newUsageError("--data-dir is empty")
 	}
+	// A panic or a lack of memory then ends the process with SIGABRT. By default Go exits with 2, which means wrong usage.
+	debug.SetTraceback("crash")
 	var logHandler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), nil)
 	if f.logFormat.String() == "json" {
 		logHandler = slog.NewJSONHandler(command.ErrOrStderr(), nil)
