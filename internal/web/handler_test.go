@@ -25,6 +25,9 @@ const (
 type fakeLeader struct {
 	t          *testing.T
 	isRefusing atomic.Bool
+	// keptDecree is the best copy of every loss report. hasRackReturned makes rack r1 alive.
+	keptDecree      atomic.Uint64
+	hasRackReturned atomic.Bool
 }
 
 func (l *fakeLeader) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
@@ -44,7 +47,7 @@ func (l *fakeLeader) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Req
 		}
 		for index := range 400 {
 			status.Nodes = append(status.Nodes, admin.NodeStatus{
-				Name: fmt.Sprintf("n%d", index), Rack: fmt.Sprintf("r%d", index%20), Alive: index%2 == 0,
+				Name: fmt.Sprintf("n%d", index), Rack: fmt.Sprintf("r%d", index%20), Alive: index%2 == 0 || index%20 == 1 && l.hasRackReturned.Load(),
 			})
 		}
 		response = status
@@ -62,6 +65,7 @@ func (l *fakeLeader) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Req
 			ID: *request.Partition, State: "dead", Verdict: "unproven", Rule: "none",
 			WaitingFor: []string{"n1", "n3"}, Survivors: []admin.Survivor{{Node: "n4"}},
 			Loss: &admin.Loss{
+				BestCopy:    admin.Point{Decree: proto.Decree(l.keptDecree.Load())},
 				FirstDecree: 1235, LastDecree: 3400, Keys: []admin.Text{admin.Text(markupKey)}, KeyRanges: []admin.KeyRange{},
 			},
 		}}}
