@@ -26,6 +26,7 @@ var requiredRoles = map[string]credentials.Role{
 	admin.PathTimings:          credentials.RoleReader,
 	admin.PathCheckStop:        credentials.RoleReader,
 	admin.PathEstimateRebuild:  credentials.RoleReader,
+	admin.PathSettings:         credentials.RoleReader,
 	admin.PathSetRebuild:       credentials.RoleOperator,
 	admin.PathRecover:          credentials.RoleOperator,
 	admin.PathApprove:          credentials.RoleOperator,
@@ -34,6 +35,10 @@ var requiredRoles = map[string]credentials.Role{
 	admin.PathQuarantineList:   credentials.RoleOperator,
 	admin.PathQuarantineExport: credentials.RoleOperator,
 	admin.PathRebuildMeta:      credentials.RoleOperator,
+	admin.PathSetSettings:      credentials.RoleOperator,
+	admin.PathBootstrap:        credentials.RoleOperator,
+	admin.PathRecommission:     credentials.RoleOperator,
+	admin.PathFinalizeUpgrade:  credentials.RoleOperator,
 	admin.PathDrain:            credentials.RoleOperator,
 	admin.PathDecommission:     credentials.RoleOperator,
 }
