@@ -121,7 +121,8 @@ func (r *Replica) listApprovedBlocks() []proto.LostBlock {
 	if len(r.record.AcceptedBlocks) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(r.getLostBlocks(), func(block proto.LostBlock) bool { return !r.record.IsAccepted(block) })
+	lost := r.env.Tables.GetLocatedBlocks(r.partition, r.log.manifest)
+	return slices.DeleteFunc(lost, func(block proto.LostBlock) bool { return !r.record.IsAccepted(block) })
 }
 
 // advanceApproval takes the next step of a primary without a flush or an uncommitted install. It reports whether an
@@ -138,10 +139,10 @@ func (r *Replica) advanceApproval() bool {
 	case r.env.Now() < state.retryAt || r.isSwitching():
 	case len(deletions) > 0 && !slices.ContainsFunc(deletions, func(pending deletion) bool { return !r.isApplicable(pending) }):
 		r.startFlush()
-	case len(deletions) > 0 || len(r.tables.installs) > 0:
+	case len(deletions) > 0 || len(r.tables.installs) > 0 && !r.tables.isHoldingBack:
 		// The tables of the pending install are better than a flush, which supersedes them.
 		suppliedAt := state.approval.suppliedAt
-		if len(r.tables.installs) == 0 || r.tables.isHoldingBack || suppliedAt != 0 && r.env.Now() >= suppliedAt+r.env.IsolationTimeout {
+		if len(r.tables.installs) == 0 || suppliedAt != 0 && r.env.Now() >= suppliedAt+r.env.IsolationTimeout {
 			r.startFlush()
 		}
 	case state.approval.phase == approvalIdle:

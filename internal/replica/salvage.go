@@ -11,9 +11,14 @@ import (
 // A replica's own tables and entries may be the last copy of the keys in another checkpoint's lost block. It never
 // discards them for such a checkpoint: it holds back, salvages those keys, or moves its data to quarantine.
 
-// hasFurtherBlocks reports whether blocks has one that known, which is sorted, lacks.
+// hasFurtherBlocks reports whether blocks has one that known, which is sorted, lacks. A block within the keys of another
+// of its file does not count: copies differ in which blocks they find below a lost index or digest page.
 func hasFurtherBlocks(blocks, known []proto.LostBlock) bool {
-	return slices.ContainsFunc(blocks, func(block proto.LostBlock) bool { return !block.IsIn(known) })
+	return slices.ContainsFunc(blocks, func(block proto.LostBlock) bool {
+		return !block.IsIn(known) && (hasUnknownKeys(block) || !slices.ContainsFunc(known, func(other proto.LostBlock) bool {
+			return other.File == block.File && other.Keys.Contains(block.Keys.Start) && other.Keys.Contains(block.Keys.End)
+		}))
+	})
 }
 
 // addsLostBlocks reports whether manifest has a lost block that the current checkpoint does not have.
@@ -26,16 +31,13 @@ func (r *Replica) hasMissedApproval(manifest *proto.Manifest) bool {
 	return hasFurtherBlocks(r.log.manifest.ListMissedApprovals(manifest), r.getLostBlocks())
 }
 
-func (r *Replica) isBehindApproval() bool { return len(r.listDeletions()) > 0 }
-
 // mustHoldBack reports whether the replica keeps its own checkpoint instead of the installed manifest. It does so
 // only if its own has no further lost block, so two replicas never take turns.
 func (r *Replica) mustHoldBack(manifest *proto.Manifest) bool {
 	if !r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest) || len(r.listDeletions()) > 0 {
 		return false
 	}
-	unapproved := slices.DeleteFunc(r.getLostBlocks(), r.record.IsAccepted)
-	return !hasFurtherBlocks(unapproved, r.env.Tables.GetLostBlocks(r.partition, manifest))
+	return !hasFurtherBlocks(r.getLostBlocks(), r.env.Tables.GetLostBlocks(r.partition, manifest))
 }
 
 // replacesData reports whether a switch to manifest discards tables or writes.

@@ -22,8 +22,8 @@ type tableFetch struct {
 	// isVerified is set once the replica has read them back from its device.
 	isVerified bool
 	// isAdopting is set while it reads them, or fills their lost blocks from its own data.
-	isAdopting, isSalvaging bool
-	cancel                  func()
+	isAdopting bool
+	cancel     func()
 }
 
 // install is the manifest of an install entry.

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/proto"
@@ -21,8 +22,9 @@ type decision struct {
 	fence proto.Ballot
 	point proto.Decree
 	// loss and sample are nil for a proven seal.
-	loss   *meta.StoredLoss
-	sample *LossSample
+	loss     *meta.StoredLoss
+	sample   *LossSample
+	storedAt time.Duration
 }
 
 // partitionTruth is what the checker has observed of one partition.
@@ -35,13 +37,18 @@ type partitionTruth struct {
 	highestAcknowledged proto.Decree
 	// committed maps each decree that a serving replica has committed to its digest.
 	committed map[proto.Decree]proto.Digest
+	// highestCommitted is the highest decree that any replica has ever committed.
+	highestCommitted proto.Decree
+	// approvedRanges holds the keys of the approved blocks.
+	approvedRanges []proto.KeyRange
 }
 
 // checker holds the state of the safety checks. It shares no logic with the code under test.
 type checker struct {
-	partitions []partitionTruth
-	samples    []*LossSample
-	err        error
+	partitions   []partitionTruth
+	samples      []*LossSample
+	approvedKeys approvedKeyChecker
+	err          error
 	// minTermOffset is above the state's from a rollback until the rebuild.
 	// Meanwhile the records say nothing about the replicas.
 	minTermOffset uint64
@@ -122,12 +129,16 @@ func describeCopies(record *proto.Record) (descriptions []string) {
 
 func (c *Cluster) checkEvent(record *proto.Record, event *meta.Event) {
 	c.tracef("  %s %+v", event.Reason, event.Evidence)
-	stored := decision{fence: record.Ballot, point: event.Point.Decree, loss: event.Loss}
+	truth := &c.checker.partitions[record.Partition]
+	stored := decision{fence: record.Ballot, point: event.Point.Decree, loss: event.Loss, storedAt: c.now}
 	switch event.Kind {
 	case meta.EventSeal:
 		c.Coverage["rule "+event.Rule]++
 	case meta.EventApproval:
 		c.Coverage["approval "+event.Loss.Source]++
+		for _, block := range event.Loss.Blocks {
+			truth.approvedRanges = append(truth.approvedRanges, block.Keys)
+		}
 		if event.Loss.First == 0 {
 			return
 		}
@@ -137,7 +148,6 @@ func (c *Cluster) checkEvent(record *proto.Record, event *meta.Event) {
 		c.Coverage["event "+event.Kind.String()]++
 		return
 	}
-	truth := &c.checker.partitions[record.Partition]
 	truth.decisions = append(truth.decisions, stored)
 	truth.acknowledged = slices.DeleteFunc(truth.acknowledged, func(receipt proto.Position) bool {
 		return c.isLostBy(record.Partition, stored, receipt)
@@ -152,6 +162,7 @@ func (c *Cluster) checkEvent(record *proto.Record, event *meta.Event) {
 
 // checkReplicas compares every running replica with the committed record.
 func (c *Cluster) checkReplicas() {
+	defer c.checkApprovedKeys()
 	if c.GetState().TermOffset < c.checker.minTermOffset {
 		return
 	}
@@ -163,6 +174,7 @@ func (c *Cluster) checkReplicas() {
 			if r == nil {
 				continue
 			}
+			truth.highestCommitted = max(truth.highestCommitted, r.GetProgress().Committed)
 			role, grant := r.GetRole(), record.FindCopy(node.ID)
 			isServer, isGranted := role == proto.RolePrimary || role == proto.RoleReader, grant != nil && grant.Run == node.run.id
 			if isServer && server != nil && server.Run != 0 && server.Run != node.run.id && node.run.node.HasLease() {

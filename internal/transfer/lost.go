@@ -22,6 +22,9 @@ type lostFile struct {
 
 type lostBlock struct {
 	keys proto.KeyRange
+	// isLocated is unset if the file's index was unreadable. keys is then the range of the whole file, which may be
+	// wider than the range that another copy has reported.
+	isLocated bool
 	// mayReturn is set if some holder was unreachable during the last attempt.
 	mayReturn bool
 }
@@ -29,6 +32,17 @@ type lostBlock struct {
 // GetLostBlocks returns the lost blocks that are known in manifest's files, and its gaps that are not
 // accepted, sorted by file and block. It performs no I/O.
 func (m *Manager) GetLostBlocks(partition proto.PartitionID, manifest *proto.Manifest) []proto.LostBlock {
+	return m.listBlocks(partition, manifest, (*lostFile).getLostBlocks)
+}
+
+// GetLocatedBlocks is GetLostBlocks without the blocks whose keys are unknown. Only these may be deleted.
+func (m *Manager) GetLocatedBlocks(partition proto.PartitionID, manifest *proto.Manifest) []proto.LostBlock {
+	return m.listBlocks(partition, manifest, (*lostFile).getLocatedBlocks)
+}
+
+func (m *Manager) listBlocks(
+	partition proto.PartitionID, manifest *proto.Manifest, getBlocks func(*lostFile) []proto.LostBlock,
+) []proto.LostBlock {
 	manifest = replaceNil(manifest)
 	var blocks []proto.LostBlock
 	for _, gap := range manifest.Gaps {
@@ -39,7 +53,7 @@ func (m *Manager) GetLostBlocks(partition proto.PartitionID, manifest *proto.Man
 	if p := m.partitions[partition]; p != nil {
 		for _, lost := range p.lostFiles {
 			if slices.Contains(manifest.Files, lost.file) {
-				blocks = append(blocks, lost.getLostBlocks()...)
+				blocks = append(blocks, getBlocks(lost)...)
 			}
 		}
 	}
@@ -60,6 +74,10 @@ func (f *lostFile) getLostBlocks() []proto.LostBlock {
 		blocks = append(blocks, proto.LostBlock{File: f.file.ID, Block: block, Keys: f.blocks[block].keys})
 	}
 	return blocks
+}
+
+func (f *lostFile) getLocatedBlocks() []proto.LostBlock {
+	return slices.DeleteFunc(f.getLostBlocks(), func(lost proto.LostBlock) bool { return !f.blocks[lost.Block].isLocated })
 }
 
 // mayReturn reports whether an unreachable holder may have a lost block that is not accepted.
@@ -83,14 +101,14 @@ func (m *Manager) isLost(key blockKey) bool {
 func (m *Manager) recordMissingBlocks(
 	partition proto.PartitionID, file proto.TableFile, layout table.Layout, missing []missingBlock, done func(),
 ) {
-	record := func(entry missingBlock, keys proto.KeyRange) {
-		m.getLostFile(partition, file, layout).blocks[entry.block] = lostBlock{keys, entry.mayReturn}
+	record := func(entry missingBlock, keys proto.KeyRange, isLocated bool) {
+		m.getLostFile(partition, file, layout).blocks[entry.block] = lostBlock{keys, isLocated, entry.mayReturn}
 	}
 	var located []missingBlock
 	var blocks []int64
 	for _, entry := range missing {
 		if layout.AffectsAllKeys(entry.block) {
-			record(entry, table.GetFileKeys(&file))
+			record(entry, table.GetFileKeys(&file), true)
 		} else {
 			located, blocks = append(located, entry), append(blocks, entry.block)
 		}
@@ -102,9 +120,9 @@ func (m *Manager) recordMissingBlocks(
 	m.findKeyRanges(partition, file, blocks, func(ranges []proto.KeyRange, err error) {
 		for index, entry := range located {
 			if err == nil {
-				record(entry, ranges[index])
+				record(entry, ranges[index], true)
 			} else {
-				record(entry, table.GetFileKeys(&file))
+				record(entry, table.GetFileKeys(&file), false)
 			}
 		}
 		done()

@@ -65,12 +65,13 @@ func (m *Manager) skipLostBlocks(job *mergeJob, cause error) {
 			m.abortMerge(job, err)
 			return
 		}
-		for _, block := range lost.getLostBlocks() {
-			added := job.merge.AddGap(block, false)
-			if !added && block.Block == corruption.Block {
-				m.abortMerge(job, corruption)
-				return
-			}
+		mayAdvance := !m.isLost(blockKey{key, corruption.Block})
+		for _, block := range lost.getLocatedBlocks() {
+			mayAdvance = job.merge.AddGap(block, false) || mayAdvance
+		}
+		if !mayAdvance {
+			m.abortMerge(job, corruption)
+			return
 		}
 		m.runMerge(job)
 	})

@@ -1,0 +1,110 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/sim"
+)
+
+// missApproval leaves C alone. It can read the keys of an approved block, from the same table if hasTable is set and
+// otherwise from its log, and has committed the approval without having fetched any table. It returns a write that the
+// approval lost, and one outside the block.
+func (s *scenario) missApproval(hasTable bool) (lost, kept *sim.Call) {
+	s.t.Helper()
+	s.SetValueSize(tableValueSize)
+	writes := s.writeKeys(60)
+	s.waitForIdleDisks()
+	if hasTable {
+		s.writeTable(0)
+	}
+	s.dropReplica(s.c)
+	s.writeTable(0)
+	s.loseBlock(0)
+	s.dropBlockReplies(s.c)
+	s.startNodes(s.c)
+	s.waitForWriteSet(s.a, s.b, s.c)
+
+	lastDecree := s.c.GetReplica(0).GetLastDecree()
+	s.approveLoss(0, s.diagnosePartition(0).Loss)
+	s.waitUntil("c has the deletion", func() bool { return s.c.GetReplica(0).GetPrepared() > lastDecree })
+	s.dropReplica(s.c)
+	s.waitUntil("the tables lack the block", func() bool { return len(s.getManifest().AcceptedBlocks) > 0 })
+	s.waitForIdleDisks()
+	s.requireAbsent(writes[0])
+	s.writeKey() // C has something to flush.
+
+	s.startNodes(s.c)
+	s.waitForWriteSet(s.a, s.b, s.c)
+	s.killNodes(s.a, s.b)
+	s.waitForReader(s.c)
+	require.Empty(s.t, s.c.GetReplica(0).GetManifest().AcceptedBlocks)
+	return writes[0], writes[len(writes)-1]
+}
+
+// requireNoValue requires that write's key reads as absent if isKnownAbsent is set, and that C refuses it otherwise.
+func (s *scenario) requireNoValue(write *sim.Call, isKnownAbsent bool) {
+	s.t.Helper()
+	if isKnownAbsent {
+		s.requireAbsent(write)
+	} else {
+		require.Equal(s.t, proto.StatusTryAgain, s.Request(s.c.ID, proto.OperationGet, write.Key).Response.Status)
+		require.Equal(s.t, proto.StatusTryAgain, s.Request(s.c.ID, proto.OperationDelete, write.Key).Response.Status)
+	}
+}
+
+var missedApprovalVariants = map[string]bool{"copy has the table": true, "copy has the entries": false}
+
+func TestPendingInstallDoesNotUndoAnApproval(t *testing.T) {
+	runVariants(t, sim.Options{Configure: keepEntriesInLog}, missedApprovalVariants, func(s *scenario, hasTable bool) {
+		lost, kept := s.missApproval(hasTable)
+		s.requireNoValue(lost, hasTable)
+		s.requireValues(kept)
+		s.startNodes(s.b)
+		s.waitUntil("c is the primary", func() bool { return getRole(s.c) == proto.RolePrimary })
+		s.requireNoValue(lost, hasTable)
+		manifest := s.getManifest()
+		s.c.GetReplica(0).RequestCheckpoint()
+		s.Run(time.Second)
+		require.Same(s.t, manifest, s.getManifest())
+
+		s.restoreNetwork()
+		s.waitUntil("c has applied the approval", func() bool { return len(s.getManifest().AcceptedBlocks) > 0 })
+		s.requireAbsent(lost)
+		s.writeTable(1)
+		s.startNodes(s.a)
+		s.waitUntilHealthy()
+		s.Run(5 * time.Second)
+		s.requireAbsent(lost)
+	})
+}
+
+// The only copies that have the approval in their tables are destroyed, so the partition goes on with what C has.
+func TestApprovedKeyStaysAbsentWithoutTheApprovedTables(t *testing.T) {
+	runVariants(t, sim.Options{Configure: keepEntriesInLog}, missedApprovalVariants, func(s *scenario, hasTable bool) {
+		lost, kept := s.missApproval(hasTable)
+		s.a.Wipe()
+		s.b.Wipe()
+		s.restoreNetwork()
+		s.startNodes(s.a, s.b)
+		s.Run(s.Config.Settings.IsolationTimeout + 5*time.Second)
+		s.waitUntilHealthy()
+		s.requireValues(kept)
+		require.Len(s.t, s.listQuarantine(), proto.ReplicaCount, "the new copies have had what C has")
+		if !hasTable {
+			require.Equal(s.t, proto.StatusDamaged, s.Get(lost.Key).Response.Status)
+			s.approveLoss(0, s.diagnosePartition(0).Loss)
+			s.Run(time.Second)
+		}
+		s.requireAbsent(lost)
+		s.writeTable(1)
+		s.cutPower(s.a, s.b, s.c)
+		s.startNodes(s.a, s.b, s.c)
+		s.waitUntilHealthy()
+		s.requireAbsent(lost)
+		s.requireValues(kept)
+	})
+}

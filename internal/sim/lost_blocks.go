@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/fault"
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/table"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
+)
+
+// loseBlock steers a schedule toward salvages and missed approvals, which independent faults rarely reach. While
+// former is down or receives no tables, one block goes bad on every other node. An operator may approve it, and the
+// other nodes may then fail.
+func (s *schedule) loseBlock(former *Node) {
+	s.countFault("lost block", former.Address())
+	if s.random.IntN(2) == 0 {
+		former.Kill()
+		s.runDuringFaults(s.drawDuration(0, 4*time.Second), former.Start)
+	} else {
+		s.withholdTables(former, s.now+s.drawDuration(time.Second, 8*time.Second))
+	}
+	s.runDuringFaults(s.drawDuration(0, 200*time.Millisecond), func() {
+		for partition := range proto.PartitionID(s.Config.Partitions) {
+			if r := s.Nodes[s.clients.routes[partition].Node].GetReplica(partition); r != nil && s.random.IntN(3) != 0 {
+				r.RequestCheckpoint()
+			}
+		}
+	})
+	s.runDuringFaults(s.drawDuration(200*time.Millisecond, 500*time.Millisecond), func() {
+		s.damageSharedBlocks(former)
+		if s.random.IntN(4) != 0 {
+			s.startScrub()
+		}
+		if s.random.IntN(3) != 0 {
+			s.approveRepeatedly(former, s.random.IntN(6))
+		}
+	})
+}
+
+// withholdTables drops the blocks that node sends or is sent until end.
+func (s *schedule) withholdTables(node *Node, end time.Duration) {
+	s.Filter = func(from, to Address, message proto.Message) Fate {
+		if _, isBlock := message.(*proto.BlockReply); isBlock && s.now < end && (from == node.Address() || to == node.Address()) {
+			return Drop
+		}
+		return Deliver
+	}
+}
+
+// damageSharedBlocks damages one block of each partition's checkpoint on every node but spared.
+func (s *schedule) damageSharedBlocks(spared *Node) {
+	for partition := range proto.PartitionID(s.Config.Partitions) {
+		r := s.Nodes[s.clients.routes[partition].Node].GetReplica(partition)
+		if r == nil || len(r.GetManifest().Files) == 0 {
+			continue
+		}
+		file := r.GetManifest().Files[s.random.IntN(len(r.GetManifest().Files))]
+		sector := fault.Sector{
+			File: table.GetKey(partition, &file).GetPath(true), Offset: s.random.Int64N(file.DataSize/vfs.SectorSize+1) * vfs.SectorSize,
+		}
+		for _, node := range s.Nodes {
+			if node != spared && fault.DamageSector(node.Disk.FS(), sector, fault.ModeFlip, s.random.Uint64()) == nil {
+				s.machines[node.ID].hasDamagedTables = true
+			}
+		}
+	}
+}
+
+// approveRepeatedly approves what is reported, count more times. Once former has missed an approval,
+// it may kill or wipe the other nodes.
+func (s *schedule) approveRepeatedly(former *Node, count int) {
+	s.runDuringFaults(s.drawDuration(200*time.Millisecond, time.Second), func() {
+		s.approveLoss(former)
+		s.sendRequests(4)
+		if s.hasMissedApproval(former) && s.random.IntN(2) == 0 {
+			s.Coverage["missed approval"]++
+			fail := [...]func(*Node){s.killNode, s.wipeNode}[s.random.IntN(2)]
+			for _, node := range s.Nodes {
+				if node != former {
+					fail(node)
+				}
+			}
+		} else if count > 0 {
+			s.approveRepeatedly(former, count-1)
+		}
+	})
+}
+
+// hasMissedApproval reports whether node runs with a copy whose checkpoint lacks an approval of its record.
+func (s *schedule) hasMissedApproval(node *Node) bool {
+	for partition := range proto.PartitionID(s.Config.Partitions) {
+		if r := node.GetReplica(partition); r != nil && len(r.GetManifest().AcceptedBlocks) < len(s.GetRecord(partition).AcceptedBlocks) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *schedule) startScrub() {
+	id := s.random.Uint64()
+	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.TaskState, error)) {
+		leader.PollTask(proto.TaskScrub, id, done)
+	}, func(admin.TaskState, error) {})
+}
