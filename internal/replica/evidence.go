@@ -20,7 +20,7 @@ func (r *Replica) GetEvidence(epoch proto.Epoch, member proto.Member) proto.Evid
 		Tail:          r.env.Identity.GetTail(r.tailEpoch),
 		PrimaryBallot: r.primaryBallot,
 		LostBlocks:    r.getLostBlocks(),
-		Run:           r.env.Identity.Run, RestoredRun: r.env.Identity.GetRestoredRun(),
+		Run:           r.env.Identity.Run,
 	}
 	for index := range count {
 		entry := &log.entries[index]
