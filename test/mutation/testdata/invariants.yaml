@@ -42,8 +42,8 @@
   simulation: caught
 - name: i1_read_committed_only
   file: replica/reads.go
-  text: 'r.lookUpKey(request.Key, r.committed,'
-  replacement: 'r.lookUpKey(request.Key, r.log.getLast().Decree,'
+  text: 'r.findCommittedEntry(key); entry != nil'
+  replacement: 'r.findNewestEntry(key); entry != nil'
   package: replica
   test: TestReadSeesNoUncommittedWrite
   simulation: caught
@@ -209,29 +209,29 @@
   test: TestIncident31ApprovalResetsFloor
   simulation: caught
 - name: i5_new_generation
-  file: meta/state.go
-  text: 'node.Generation++'
-  replacement: ''
+  file: meta/generations.go
+  text: 'max(n.Generation, n.HighestGeneration) + 1'
+  replacement: 'max(n.Generation, 1)'
   package: incident
   test: TestIncident04WipedCopyIsNoWitness
   simulation: caught
 - name: i5_continuity
-  file: meta/state.go
-  text: 'node.Address.Run == request.LastRun'
+  file: meta/generations.go
+  text: 'n.Address.Run == request.LastRun'
   replacement: 'true'
   package: incident
   test: TestIncident16NewGenerationIsNoSecondWitness
   simulation: caught
 - name: i5_replaces
-  file: meta/state.go
-  text: 'request.Replaces != node.Address.Run'
-  replacement: 'false'
+  file: meta/generations.go
+  text: 'request.Replaces == n.Address.Run'
+  replacement: 'true'
   package: incident
   test: TestLateRegistrationOfADeadRunEndsNoLaterRun
   simulation: missed
 - name: i5_completion_starts_no_generation
-  file: meta/state.go
-  text: 'request.Stored || '
+  file: meta/generations.go
+  text: '!request.Stored && '
   replacement: ''
   package: meta
   test: TestStoredRegistrationStartsNoGeneration
@@ -244,8 +244,8 @@
   simulation: caught
 - name: i5_store_before_register
   file: node/registration.go
-  text: 'case phaseRegistering:'
-  replacement: 'case phaseRegistering, phaseStoring:'
+  text: 'n.identity.phase != phaseRegistering {'
+  replacement: 'n.identity.phase != phaseRegistering && n.identity.phase != phaseStoring {'
   package: node
   test: TestRegistrationIsStoredBeforeItIsSent
   simulation: missed

@@ -42,7 +42,7 @@
   simulation: missed
 - name: lease_drift_margin
   file: meta/lease.go
-  text: ' + period*maxClockDriftPercent/100'
+  text: ' + period*proto.MaxClockDriftPercent/100'
   replacement: ''
   package: meta
   test: TestNewLeaderWaitsOutEachHolderWithDrift
@@ -70,14 +70,14 @@
   simulation: missed
 - name: lease_from_send_time
   file: node/heartbeat.go
-  text: 'sequence, lease.sentAt[sequence%uint64(len(lease.sentAt))]'
-  replacement: 'sequence, n.driver.Now()'
+  text: 'lease.sentAt[sequence%uint64(len(lease.sentAt))]'
+  replacement: 'n.driver.Now()'
   package: node
   test: TestLeaseCountsFromTheSendTime
   simulation: caught
 - name: lease_expires
   file: node/heartbeat.go
-  text: 'n.driver.Now()-n.lease.renewedAt < n.options.Settings.Lease'
+  text: 'n.driver.Now() < n.lease.expiresAt'
   replacement: 'true'
   package: incident
   test: TestIncident33EveryEarlierLeaseIsWaitedOut
@@ -105,7 +105,7 @@
   simulation: caught
 - name: lease_isolation_timeout
   file: node/heartbeat.go
-  text: 'n.driver.Now()-n.lease.renewedAt >= n.options.Settings.IsolationTimeout'
+  text: 'n.driver.Now() >= n.lease.isolatedAt'
   replacement: 'false'
   package: incident
   test: TestPartitionsServeWithoutMetadataUntilIsolationTimeout
@@ -133,13 +133,13 @@
   simulation: missed
 - name: rollback_in_heartbeat
   file: meta/session.go
-  text: 'l.checkRollback(session.node, heartbeat.Applied)'
+  text: 'l.checkRollback(connection.Name, heartbeat.Applied)'
   replacement: ''
   package: incident
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_in_registration
   file: meta/registration.go
-  text: 'l.checkRollback(session.node, request.Newest)'
+  text: 'l.checkRollback(connection.Name, request.Newest)'
   replacement: ''
   package: incident
   test: TestIncident27RolledBackMetadataDecidesNothing
@@ -163,8 +163,8 @@
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_settle_timeout
   file: meta/leader.go
-  text: 'waited >= settleTimeout'
-  replacement: 'true'
+  text: 'l.bootstrapped && l.now-l.startedAt >= settleTimeout'
+  replacement: 'l.bootstrapped'
   package: meta
   test: TestNewLeaderDecidesNothingUntilEveryNodeCanHaveAnswered
 - name: rollback_revision_is_saved

@@ -188,9 +188,9 @@
   package: consensus
   test: TestTermAndVoteAreDurableOnceUsed
 - name: sync_os_file
-  file: vfs/os.go
-  text: 'unix.Fdatasync(int(descriptor))'
-  replacement: 'error(nil)'
+  file: vfs/os_file.go
+  text: 'f.useDescriptor("fdatasync", unix.Fdatasync)'
+  replacement: 'nil'
   package: vfs
   test: TestSyncReachesTheKernel
 - name: sync_os_directory
