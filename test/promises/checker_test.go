@@ -38,7 +38,8 @@ func indexWrites(operations []operation) map[string]operation {
 }
 
 func checkRecord(r *record) []violation {
-	violations := slices.Concat(checkReplies(r), checkWindows(r), checkAbsentKeys(r))
+	violations := slices.Concat(checkReplies(r), checkWindows(r), checkAbsentKeys(r), checkSingleFaults(r), checkPauses(r),
+		checkLoggedWrites(r))
 	for key, operations := range groupOperations(r.Operations, func(op operation) string { return op.Key }) {
 		violations = append(violations, checkKey(operations, r.getApprovals(r.getPartition(key)))...)
 	}

@@ -2,9 +2,11 @@ package promises
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"strconv"
 	"strings"
@@ -75,6 +77,11 @@ func (c *connection) readReply() (reply, error) {
 
 // encodeValue pads a unique identifier, so that tables have many blocks and a mixed or truncated value is detected.
 func encodeValue(key, identifier string) string {
+	if strings.HasPrefix(key, bulkKeyPrefix) {
+		padding := make([]byte, tableBlockSize)
+		_, _ = rand.NewChaCha8(sha256.Sum256([]byte(identifier))).Read(padding) // It never fails.
+		return identifier + "\x00" + string(padding)
+	}
 	repeatCount := 16
 	if strings.HasPrefix(key, overloadKeyPrefix) {
 		repeatCount = 1024

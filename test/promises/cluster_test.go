@@ -57,10 +57,13 @@ type cluster struct {
 type statusOutput struct {
 	Leader string
 	Nodes  []struct {
-		Name            string
-		ClientAddress   string `json:"client_address"`
-		Alive, Draining bool
+		Name                            string
+		ClientAddress                   string `json:"client_address"`
+		Alive, Draining, Decommissioned bool
+		Generation                      int
+		Version                         string
 	}
+	Metas      []struct{ Name, Version string }
 	Partitions map[string]int
 	Alarms     []any
 }
@@ -78,12 +81,34 @@ type partitionOutput struct {
 
 func (c *cluster) getTime() time.Duration { return time.Since(c.record.Start) }
 
+func (c *cluster) getClusterFile() string { return filepath.Join(c.directory, "cluster.yaml") }
+
+func (c *cluster) getDataPath(process string, elements ...string) string {
+	return filepath.Join(c.directory, process, "data", filepath.Join(elements...))
+}
+
+func (c *cluster) readFile(path string) string {
+	content, err := os.ReadFile(path)
+	require.NoError(c.t, err)
+	return string(content)
+}
+
+// logStep adds an action other than a salvor command to the transcript.
+func (c *cluster) logStep(format string, arguments ...any) {
+	fmt.Fprintf(&c.transcript, "%.3f %s\n", c.getTime().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
 func (c *cluster) newCommand(arguments ...string) *exec.Cmd {
+	return c.newPlainCommand(slices.Concat(arguments, []string{"--json"})...)
+}
+
+// newPlainCommand is newCommand without --json.
+func (c *cluster) newPlainCommand(arguments ...string) *exec.Cmd {
 	if arguments[0] == "local" {
 		arguments = slices.Concat(arguments, []string{"--dir", c.directory})
 	}
-	command := exec.Command(c.binary, slices.Concat(arguments, []string{"--json"})...)
-	command.Env = append(os.Environ(), "SALVOR_CLUSTER="+filepath.Join(c.directory, "cluster.yaml"))
+	command := exec.Command(c.binary, arguments...)
+	command.Env = append(os.Environ(), "SALVOR_CLUSTER="+c.getClusterFile())
 	return command
 }
 
@@ -207,6 +232,17 @@ func (c *cluster) waitUntilHealthy() {
 	})
 }
 
+// waitForAlarm waits until one alarm of salvor status contains all of texts.
+func (c *cluster) waitForAlarm(texts ...string) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprintf("an alarm contains %q", texts), func() (bool, any) {
+		alarms := c.getStatus().Alarms
+		return slices.ContainsFunc(alarms, func(alarm any) bool {
+			return !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(fmt.Sprint(alarm), text) })
+		}), alarms
+	})
+}
+
 func (c *cluster) recordSeals() {
 	for partition := range uint64(partitionCount) {
 		var history struct {
@@ -225,7 +261,7 @@ func (c *cluster) recordSeals() {
 	}
 }
 
-func (c *cluster) chooseNode() string { return c.nodes[c.random.IntN(nodeCount)] }
+func (c *cluster) chooseNode() string { return c.chooseOne(c.nodes...) }
 
 func (c *cluster) chooseOne(options ...string) string { return options[c.random.IntN(len(options))] }
 
@@ -246,7 +282,7 @@ func (c *cluster) copyDirectory(process, source, destination string) {
 	source, destination = filepath.Join(c.directory, process, source), filepath.Join(c.directory, process, destination)
 	require.NoError(c.t, os.RemoveAll(destination))
 	require.NoError(c.t, os.CopyFS(destination, os.DirFS(source)))
-	fmt.Fprintf(&c.transcript, "%.3f copied %s to %s\n", c.getTime().Seconds(), source, destination)
+	c.logStep("copied %s to %s", source, destination)
 }
 
 func (c *cluster) saveImage(process string)    { c.copyDirectory(process, "data", "image") }

@@ -41,11 +41,22 @@ func newValidRecord() *record {
 	}}}
 	r.Seals = []seal{{Epoch: 1, Time: 28, Point: position{1, 2}}, {Epoch: 1, Time: 28, Point: position{1, 2}}}
 	r.Windows = []refusalWindow{{From: 50, To: 57}}
+	r.SingleFaults = []nodeFault{{"n0", 80, 90}}
+	r.LoggedWrites = []loggedWrite{{receipt{0, 2, 101}, "n0", "key", "e"}, {receipt{0, 2, 101}, "n1", "key", "e"}}
 	return r
 }
 
 func TestCheckerAcceptsValidRecord(t *testing.T) {
 	require.Empty(t, checkRecord(newValidRecord()))
+}
+
+func TestCheckerAcceptsLateWriteWithoutReply(t *testing.T) {
+	for _, index := range []int{8, 11} { // A SET and a DEL.
+		r := newValidRecord()
+		op := &r.Operations[index]
+		op.Call, op.Return, op.Outcome, op.Error = 66, 69, unknown, connectionError
+		require.Empty(t, checkRecord(r), op.Command)
+	}
 }
 
 func TestCheckerRejectsDoctoredRecords(t *testing.T) {
@@ -77,6 +88,25 @@ func TestCheckerRejectsDoctoredRecords(t *testing.T) {
 		{"key of an approved block returns", "approved_key_returned", func(r *record, _ []operation) {
 			r.AbsentKeys = map[string]time.Duration{"key": 59}
 		}},
+		{"unknown write overwrites a later write", "unknown_write_applied_late", func(_ *record, o []operation) {
+			o[8].Call, o[8].Return = 66, 69
+		}},
+		{"unknown write overwrites a later write that was read", "unknown_write_applied_late", func(_ *record, o []operation) {
+			o[8].Call, o[8].Return, o[7].Outcome, o[7].Receipt = 66, 69, unknown, nil
+		}},
+		{"unknown write overwrites the rest of its pipeline", "unknown_write_applied_late", func(_ *record, o []operation) {
+			o[8].Pipeline, o[8].Call, o[7].Index, o[7].Return = o[7].Pipeline, o[7].Call, 1, o[8].Return
+		}},
+		{"unknown deletion overwrites a later write", "not_linearizable", func(_ *record, o []operation) {
+			o[11].Call, o[11].Return, o[11].Outcome, o[11].Error = 66, 69, unknown, "UNKNOWN timeout"
+		}},
+		{"UNKNOWN through a healthy node", "unknown_with_one_faulty_node", func(r *record, _ []operation) { r.SingleFaults[0].Node = "n1" }},
+		{"paused node runs an abandoned write", "buffered_write_applied", func(r *record, o []operation) {
+			r.Pauses, o[8].Error = []nodeFault{{"n0", 80, 90}}, connectionError
+		}},
+		{"retry gets a second decree", "write_logged_twice", func(r *record, _ []operation) { r.LoggedWrites[1].Decree = 102 }},
+		{"retry returns another receipt", "receipt_differs_from_log", func(_ *record, o []operation) { o[7].Receipt.Ballot = 3 }},
+		{"refused write is in the history", "refused_write_logged", func(r *record, _ []operation) { r.LoggedWrites[0].Value = "d" }},
 		{"read overtakes its pipeline", "pipeline_order", func(_ *record, o []operation) {
 			o[2].Pipeline, o[2].Index, o[2].Call, o[2].Value = o[1].Pipeline, 1, o[1].Call, "a"
 		}},

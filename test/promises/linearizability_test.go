@@ -39,7 +39,8 @@ func checkKey(operations []operation, approvals []approval) []violation {
 		}
 		operations = removeApprovedLoss(operations, approved, approvals)
 	}
-	return slices.Concat(violations, checkRegister(operations), checkPipelines(operations), checkDecreeOrder(operations))
+	return slices.Concat(violations, checkRegister(operations), checkPipelines(operations), checkDecreeOrder(operations),
+		checkUnknownWrites(operations))
 }
 
 func removeApprovedLoss(operations []operation, approved approval, approvals []approval) []operation {
@@ -117,11 +118,21 @@ func checkZones(operations []operation) []violation {
 }
 
 func checkWithPorcupine(operations []operation) []violation {
+	type register struct {
+		value      string
+		latestCall time.Duration // Of the writes that have taken effect.
+	}
 	model := porcupine.Model{
-		Init: func() any { return "" },
+		Init: func() any { return register{} },
 		Step: func(state, input, _ any) (bool, any) {
-			op := input.(operation)
-			return !op.isRead() || op.Value == state, op.Value
+			current, op := state.(register), input.(operation)
+			switch {
+			case op.isRead():
+				return op.Value == current.value, current
+			case op.hasUnknownReply() && op.Return < current.latestCall:
+				return true, current // It can no longer take effect.
+			}
+			return true, register{op.Value, max(current.latestCall, op.Call)}
 		},
 	}
 	readValues := map[string]bool{}

@@ -47,6 +47,13 @@ func (c *cluster) executePipeline(socket *connection, node string, timeout time.
 	return err == nil
 }
 
+func newOperations(command string, keys []string) (operations []operation) {
+	for _, key := range keys {
+		operations = append(operations, operation{Command: command, Key: key})
+	}
+	return operations
+}
+
 // executeOnKeys runs one command for each key on a new connection. It returns nil if the node does not listen.
 func (c *cluster) executeOnKeys(node, command string, keys []string) (operations []operation) {
 	socket, err := dialNode(c.addresses[node])
@@ -54,9 +61,7 @@ func (c *cluster) executeOnKeys(node, command string, keys []string) (operations
 		return nil
 	}
 	defer socket.Close()
-	for _, key := range keys {
-		operations = append(operations, operation{Command: command, Key: key})
-	}
+	operations = newOperations(command, keys)
 	c.executePipeline(socket, node, 30*time.Second, operations)
 	return operations
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 var (
@@ -23,6 +24,8 @@ var (
 	seed            = flag.Uint64("seed", 0, "seed of the faults and the load; 0 selects a random seed")
 	outputDirectory = flag.String("output-directory",
 		filepath.Join(os.TempDir(), "promise-findings"), "receives the evidence of failed scenarios")
+	clusterCount   = flag.Int("clusters", 2, "number of scenarios that run at once; each needs about 2 cores")
+	testedBinary   = flag.String("binary", "", "absolute path of the salvor binary to check; empty builds this source tree")
 	previousBinary = flag.String("previous-binary", "", "absolute path of an earlier salvor binary; empty skips the upgrade scenarios")
 )
 
@@ -36,17 +39,21 @@ type scenario struct {
 	partitionCount int
 	// isUpgrade creates the cluster with -previous-binary.
 	isUpgrade bool
+	// keepsLogs prevents every flush, so that the logs hold all writes.
+	keepsLogs bool
+	// isShort selects the scenario for -short.
+	isShort bool
 }
 
 var scenarios = []scenario{
 	{name: "overlapping_crashes", run: runOverlappingCrashes, replacesCopies: true},
 	{name: "random_destruction", run: runRandomDestruction, receiptsOnly: true},
 	{name: "random_destruction_with_replacement", run: runRandomDestruction, receiptsOnly: true, replacesCopies: true},
-	{name: "approved_loss", run: runApprovedLoss, receiptsOnly: true},
+	{name: "approved_loss", run: runApprovedLoss, receiptsOnly: true, isShort: true},
 	{name: "lost_blocks", run: runLostBlocks, receiptsOnly: true},
 	{name: "metadata_loss", run: runMetadataLoss},
 	{name: "destroyed_write_set", run: runDestroyedWriteSet, receiptsOnly: true},
-	{name: "power_cut_with_lying_disk", run: runPowerCutWithLyingDisk},
+	{name: "power_cut_with_lying_disk", run: runPowerCutWithLyingDisk, isShort: true},
 	{name: "bad_sectors", run: runBadSectors},
 	{name: "interrupted_recovery", run: runInterruptedRecovery},
 	{name: "failed_and_full_disks", run: runFailedAndFullDisks},
@@ -56,7 +63,7 @@ var scenarios = []scenario{
 	{name: "paused_primary", run: runPausedPrimary, replacesCopies: true},
 	{name: "full_disks_serve_reads", run: runFullDisksServeReads},
 	{name: "metadata_loss_with_gone_node", run: runMetadataLossWithGoneNode, receiptsOnly: true},
-	{name: "stale_copy", run: runStaleCopy},
+	{name: "stale_copy", run: runStaleCopy, isShort: true},
 	{name: "false_witnesses", run: runFalseWitnesses},
 	{name: "lone_reader", run: runLoneReader},
 	{name: "isolation_timeout", run: runIsolationTimeout},
@@ -77,33 +84,75 @@ var scenarios = []scenario{
 	{name: "missed_approval_of_replaced_copy", run: newReplacedCopyReturn(0), receiptsOnly: true, replacesCopies: true},
 	{name: "late_return_of_replaced_copy", run: newReplacedCopyReturn(2 * lease), receiptsOnly: true, replacesCopies: true},
 	{name: "missed_approval_with_slow_link", run: runMissedApprovalWithSlowLink, receiptsOnly: true},
+	{name: "approval_outlives_its_copies", run: runApprovalOutlivesItsCopies, receiptsOnly: true},
+	{name: "former_copy_of_unread_block", run: runFormerCopyOfUnreadBlock, replacesCopies: true},
+	{name: "single_node_faults", run: newSingleNodeFaults("kill", "pause", "isolate", "power-cut --torn"), isShort: true},
+	{name: "partial_cuts_of_one_node", run: newSingleNodeFaults("isolate --one-way", "isolate --from nodes", "isolate --from metas")},
+	{name: "writes_are_logged_once", run: runWritesAreLoggedOnce, receiptsOnly: true, keepsLogs: true},
+	{name: "unknown_write_of_isolated_node", run: runUnknownWriteOfIsolatedNode},
+	{name: "buffered_write_of_paused_node", run: runBufferedWriteOfPausedNode},
+	{name: "refused_transaction", run: runRefusedTransaction},
+	{name: "bad_sectors_in_one_folio", run: runBadSectorsInOneFolio},
+	{name: "failed_table_syncs", run: runFailedTableSyncs},
+	{name: "failed_log_syncs", run: runFailedLogSyncs},
+	{name: "cached_bad_sectors", run: runCachedBadSectors},
+	{name: "sync_without_space", run: runSyncWithoutSpace},
+	{name: "unreadable_tables", run: runUnreadableTables},
+	{name: "exhausted_descriptors", run: runExhaustedDescriptors},
+	{name: "identity_mistakes", run: newNodeFileMistakes(selectPath("identity"), deleteFile, truncateFile, restoreOlderFile)},
+	{name: "log_mistakes", run: newNodeFileMistakes(selectPath("log"), deleteFile, restoreOlderFile)},
+	{name: "segment_mistakes", run: newNodeFileMistakes(selectNewestSegments, deleteFile, truncateFile)},
+	{name: "table_mistakes", run: newNodeFileMistakes(selectTables, deleteFile, truncateFile)},
+	{name: "table_directory_mistakes", run: newNodeFileMistakes(selectPath("tables"), deleteFile, restoreOlderFile)},
+	{name: "raft_log_mistakes", run: newMemberFileMistakes("raft/log", deleteFile, truncateFile, restoreOlderFile)},
+	{name: "raft_state_mistakes", run: newMemberFileMistakes("raft/state", deleteFile, truncateFile, restoreOlderFile)},
+	{name: "unrelated_files", run: runUnrelatedFiles},
+	{name: "image_with_memory", run: runImageWithMemory},
+	{name: "empty_mount_points", run: runEmptyMountPoints},
+	{name: "all_mount_points_empty", run: runAllMountPointsEmpty},
+	{name: "cloned_directory", run: runClonedDirectory},
+	{name: "reordered_cluster_file", run: runReorderedClusterFile},
+	{name: "edited_cluster_file", run: runEditedClusterFile},
+	{name: "lease_changes", run: runLeaseChanges},
+	{name: "recommission", run: runRecommission},
+	{name: "export_of_decommissioned_nodes", run: runExportOfDecommissionedNodes, receiptsOnly: true},
+	{name: "rolling_upgrade", run: runRollingUpgrade},
 }
 
 func TestPromises(t *testing.T) {
 	if *duration == 0 {
 		t.Skip("the fault scenarios need -duration")
 	}
-	binary := filepath.Join(t.TempDir(), "salvor")
-	output, err := exec.Command("go", "build", "-o", binary, "../../cmd/salvor").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	binary := *testedBinary
+	if binary == "" {
+		binary = filepath.Join(t.TempDir(), "salvor")
+		output, err := exec.Command("go", "build", "-o", binary, "../../cmd/salvor").CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
 	if *seed == 0 {
 		*seed = uint64(rand.Uint32())
 	}
 	t.Logf("-seed %d", *seed)
 	deadline := time.Now().Add(*duration)
-	for modeIndex, mode := range []string{"auto", "manual"} {
-		t.Run(mode, func(t *testing.T) {
-			t.Parallel()
-			for pass := 0; pass == 0 || time.Now().Before(deadline); pass++ {
-				for index, current := range scenarios {
-					t.Run(current.name, func(t *testing.T) {
+	var running errgroup.Group
+	running.SetLimit(*clusterCount)
+	for pass := 0; pass == 0 || time.Now().Before(deadline); pass++ {
+		for index, current := range scenarios {
+			for modeIndex, mode := range []string{"auto", "manual"} {
+				if testing.Short() && !current.isShort {
+					continue
+				}
+				running.Go(func() error {
+					t.Run(mode+"/"+current.name, func(t *testing.T) {
 						random := rand.New(rand.NewPCG(*seed, uint64(pass<<16|index<<1|modeIndex)))
 						runScenario(&cluster{t: t, binary: binary, currentBinary: binary, mode: mode, random: random}, current)
 					})
-				}
+					return nil
+				})
 			}
-		})
+		}
 	}
+	require.NoError(t, running.Wait())
 }
 
 func runScenario(c *cluster, current scenario) {
@@ -115,7 +164,10 @@ func runScenario(c *cluster, current scenario) {
 	c.directory = filepath.Join(c.t.TempDir(), "cluster")
 	c.record = record{Start: time.Now(), PartitionCount: uint64(cmp.Or(current.partitionCount, partitionCount))}
 	c.keyCount = max(keyCount, 12*current.partitionCount)
-	settings := fmt.Sprint("--set memory_table_size=512KiB --set isolation_timeout=", isolationTimeout)
+	settings := fmt.Sprint("--set isolation_timeout=", isolationTimeout)
+	if !current.keepsLogs {
+		settings += " --set memory_table_size=512KiB"
+	}
 	if current.replacesCopies {
 		settings += " --set replace_lone_after=500ms --set replace_after=1s"
 	}
@@ -153,7 +205,9 @@ func finishScenario(c *cluster, name string) {
 	for _, found := range violations[:min(len(violations), 4)] {
 		c.t.Errorf("1 of %d violations: %s: %s", len(violations), found.Kind, found.Evidence)
 	}
-	counts := map[string]int{"approvals": len(c.record.Approvals), "seal_observations": len(c.record.Seals)}
+	counts := map[string]int{
+		"approvals": len(c.record.Approvals), "seal_observations": len(c.record.Seals), "logged_writes": len(c.record.LoggedWrites),
+	}
 	for _, op := range c.record.Operations {
 		if op.Outcome == succeeded {
 			counts[op.Command]++

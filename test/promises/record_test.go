@@ -31,6 +31,9 @@ type operation struct {
 
 func (o operation) isRead() bool { return o.Command == "GET" || o.Command == "MGET" }
 
+// hasUnknownReply distinguishes the reply UNKNOWN, which bounds the effect of a write, from a missing reply.
+func (o operation) hasUnknownReply() bool { return getErrorPrefix(o.Error) == "UNKNOWN" }
+
 type position struct{ Ballot, Decree uint64 }
 
 // keyRange includes both ends. An empty End means no upper bound.
@@ -79,6 +82,18 @@ type refusalWindow struct {
 	Reason     string
 }
 
+// nodeFault is an interval in which a fault of Node is in effect.
+type nodeFault struct {
+	Node     string
+	From, To time.Duration
+}
+
+// loggedWrite is an entry that "salvor inspect --export" found in the log of a node.
+type loggedWrite struct {
+	receipt
+	Node, Key, Value string
+}
+
 type record struct {
 	Start          time.Time
 	PartitionCount uint64
@@ -88,6 +103,12 @@ type record struct {
 	Windows        []refusalWindow
 	// AbsentKeys has the time of the approval for each key of a lost block that is not written again.
 	AbsentKeys map[string]time.Duration
+	// SingleFaults last from a fault of one node until the cluster is healthy. Nothing else fails meanwhile.
+	SingleFaults []nodeFault
+	// Pauses are those that last longer than a lease.
+	Pauses []nodeFault
+	// LoggedWrites come from replicas that hold the whole history of their partitions.
+	LoggedWrites []loggedWrite
 }
 
 func (r *record) getPartition(key string) uint64 {

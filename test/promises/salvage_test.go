@@ -21,6 +21,7 @@ import (
 const (
 	// The load only reads the table keys, so no later write hides a lost or stale value.
 	tableKeyCount  = 1200
+	tableKeyPrefix = "table:"
 	tableBlockSize = 4096
 	// damagedBlockIndex selects a data block that holds table keys. They sort after the keys of the load.
 	damagedBlockIndex = 3
@@ -50,13 +51,19 @@ func selectKeys(keys []string, divisor, remainder int) (selected []string) {
 	return selected
 }
 
-// startTableKeyLoad creates the names of the table keys, and reads them through every node until c.stopLoad is called.
-func (c *cluster) startTableKeyLoad(partition uint64) {
-	for index := 0; len(c.tableKeys) < tableKeyCount; index++ {
-		if key := fmt.Sprintf("table:%06d", index); c.record.getPartition(key) == partition {
-			c.tableKeys = append(c.tableKeys, key)
+// generateKeys returns count keys of one partition that start with prefix.
+func (c *cluster) generateKeys(prefix string, partition uint64, count int) (keys []string) {
+	for index := 0; len(keys) < count; index++ {
+		if key := fmt.Sprintf("%s%06d", prefix, index); c.record.getPartition(key) == partition {
+			keys = append(keys, key)
 		}
 	}
+	return keys
+}
+
+// startTableKeyLoad creates the names of the table keys, and reads them through every node until c.stopLoad is called.
+func (c *cluster) startTableKeyLoad(partition uint64) {
+	c.tableKeys = c.generateKeys(tableKeyPrefix, partition, tableKeyCount)
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
 	for _, node := range c.nodes {
@@ -122,7 +129,7 @@ func (c *cluster) damageTable(node, name string) {
 	defer file.Close()
 	_, err = file.WriteAt(make([]byte, 512), damagedBlockIndex*tableBlockSize)
 	require.NoError(c.t, err)
-	fmt.Fprintf(&c.transcript, "%.3f damaged block %d of %s on %s\n", c.getTime().Seconds(), damagedBlockIndex, name, node)
+	c.logStep("damaged block %d of %s on %s", damagedBlockIndex, name, node)
 }
 
 // createLostBlock leaves one node down, and a block of a table bad on all other copies. That block has keys from an
