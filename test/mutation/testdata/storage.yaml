@@ -71,8 +71,8 @@
   test: TestOneBadSectorDamagesOnlyItsPayloads
 - name: checksum_names_log_file
   file: wal/sector.go
-  text: 'order.Uint64(sector[16:]) != name.number'
-  replacement: 'false'
+  text: 'isOwn := id == 0 || r.id == 0 || id == r.id'
+  replacement: 'isOwn, number := id == 0 || r.id == 0 || id == r.id, name.number'
   package: wal
   test: TestPowerCutAtEveryStepLosesNoPreparedRecord
 - name: checksum_names_log_sector
@@ -106,15 +106,15 @@
   package: wal
   test: TestPowerCutAtEveryStepLosesNoPreparedRecord
 - name: sync_log_rename
-  file: wal/file_name.go
-  text: 'fs.SyncDirectory(directory)'
+  file: wal/catalog.go
+  text: 'l.fs.SyncDirectory(directory)'
   replacement: 'error(nil)'
   package: wal
   test: TestPowerCutAtEveryStepLosesNoPreparedRecord
 - name: sync_log_directory_at_open
   file: wal/open.go
-  text: 'l.fs.SyncDirectory(directory)'
-  replacement: 'error(nil)'
+  text: 'return l.fs.SyncDirectory(directory)'
+  replacement: 'return nil'
   package: wal
   test: TestRepeatedFailuresLoseNoPreparedRecord
 - name: sync_log_tail_at_open
