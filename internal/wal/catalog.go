@@ -27,6 +27,8 @@ type catalog struct {
 	accepted LSN
 	// files is the side file and the segments, spares included.
 	files []fileName
+	// frameSectorCounts holds, by file number, the sector count of a segment's prepared frames.
+	frameSectorCounts map[uint64]int
 	// retired is the files that the log no longer needs, and that may still exist, as getRetiredName names them.
 	retired []fileName
 }
@@ -36,11 +38,16 @@ func (n fileName) getRetiredName() fileName {
 	return fileName{kind: kindSegment, number: n.number, sectorCount: n.sectorCount}
 }
 
-// encode returns a sequence of unsigned varints. A file has four, and its cut is 0 if it is a segment.
+// encode returns a sequence of unsigned varints. A file has four. Those of a segment end with 0 and
+// its frame sector count.
 func (c *catalog) encode() (data []byte) {
 	values := []uint64{catalogVersion, c.id, c.lastFileNumber, uint64(c.prepared), uint64(c.accepted), uint64(len(c.files))}
 	for _, name := range slices.Concat(c.files, c.retired) {
-		values = append(values, name.number, uint64(name.sectorCount), uint64(name.cut), uint64(name.recordCount))
+		count := c.frameSectorCounts[name.number]
+		if name.kind == kindSide {
+			count = name.recordCount
+		}
+		values = append(values, name.number, uint64(name.sectorCount), uint64(name.cut), uint64(count))
 	}
 	for _, value := range values {
 		data = binary.AppendUvarint(data, value)
@@ -65,10 +72,13 @@ func decodeCatalog(data []byte) (*catalog, error) {
 		return nil, fmt.Errorf("%s has an invalid length or ID", catalogPath)
 	}
 	c := &catalog{id: values[1], lastFileNumber: values[2], prepared: LSN(values[3]), accepted: LSN(values[4])}
+	c.frameSectorCounts = map[uint64]int{}
 	for fields := range slices.Chunk(values[headerCount:], fieldCount) {
-		name := fileName{kind: kindSegment, number: fields[0], sectorCount: int(fields[1]), cut: LSN(fields[2]), recordCount: int(fields[3])}
-		if name.cut > 0 {
-			name.kind = kindSide
+		name := fileName{kind: kindSegment, number: fields[0], sectorCount: int(fields[1])}
+		if fields[2] > 0 {
+			name.kind, name.cut, name.recordCount = kindSide, LSN(fields[2]), int(fields[3])
+		} else {
+			c.frameSectorCounts[name.number] = int(fields[3])
 		}
 		if uint64(len(c.files)) < values[5] {
 			c.files = append(c.files, name)
@@ -109,7 +119,9 @@ func (l *Log) storeCatalog(added ...fileName) error {
 	} else if l.side != nil {
 		stored.files = append(stored.files, l.side.name)
 	}
+	stored.frameSectorCounts = make(map[uint64]int, len(l.segments))
 	for _, segment := range l.segments {
+		stored.frameSectorCounts[segment.name.number] = segment.gap.start
 		stored.files = append(stored.files, segment.name)
 	}
 	stored.files = slices.Concat(stored.files, l.spares, added)

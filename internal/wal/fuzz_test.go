@@ -69,7 +69,7 @@ func FuzzParseFileName(f *testing.F) {
 }
 
 func FuzzDecodeCatalog(f *testing.F) {
-	sample := catalog{id: 1, files: []fileName{{number: 3, sectorCount: 9, cut: 7}, {number: 4, sectorCount: 16}}, retired: []fileName{{number: 2}}}
+	sample := catalog{id: 1, files: []fileName{{kind: kindSide, number: 3, sectorCount: 9, cut: 7}, {number: 4, sectorCount: 16}}, retired: []fileName{{number: 2}}}
 	f.Add(sample.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeCatalog(data); err == nil {

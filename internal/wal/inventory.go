@@ -19,6 +19,8 @@ type inventory struct {
 	catalog
 	// isStored means that catalog is the stored one, and that both of its copies are valid.
 	isStored bool
+	// isUnreadable means that bad sectors have destroyed both copies of the catalog.
+	isUnreadable bool
 	// unrenamed holds the temporary name of each listed file that still has it.
 	unrenamed      map[uint64]fileName
 	free, obsolete []fileName
@@ -56,7 +58,11 @@ func takeInventory(fs vfs.FS, expected Expectation) (*inventory, error) {
 			v.addFault("%s is missing", catalogPath)
 		}
 	case errors.Is(err, vfs.ErrCorrupt):
-		v.addFault("%s is corrupt", catalogPath)
+		if v.isUnreadable, err = hasCatalogSize(fs); err != nil {
+			return nil, err
+		} else if !v.isUnreadable {
+			v.addFault("%s is truncated or replaced", catalogPath)
+		}
 	case err != nil:
 		return nil, err
 	case expected.ID != 0 && stored.id != expected.ID:
@@ -86,6 +92,16 @@ func readCatalog(fs vfs.FS) (stored *catalog, isDegraded bool, err error) {
 	return stored, isDegraded, err
 }
 
+func hasCatalogSize(fs vfs.FS) (bool, error) {
+	file, err := fs.Open(catalogPath)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	return size > 0 && size%(2*vfs.SectorSize) == 0, err
+}
+
 // findNewerFile returns a file that the log wrote after stored.
 func findNewerFile(fs vfs.FS, stored *catalog, names []fileName) (newer fileName, isFound bool, err error) {
 	reader := sectorReader{id: stored.id}
@@ -104,7 +120,7 @@ func findNewerFile(fs vfs.FS, stored *catalog, names []fileName) (newer fileName
 }
 
 func (v *inventory) applyCatalog(stored *catalog) {
-	v.lastFileNumber = stored.lastFileNumber
+	v.lastFileNumber, v.frameSectorCounts = stored.lastFileNumber, stored.frameSectorCounts
 	for _, name := range stored.files {
 		if !slices.Contains(v.names, name) {
 			if !slices.Contains(v.names, name.makeTemporary(v.id)) {
@@ -140,11 +156,11 @@ func (v *inventory) adoptAllFiles() {
 			v.files = append(v.files, name)
 		case name.kind == kindFree:
 			v.free = append(v.free, name)
-		case len(v.faults) == 0:
+		case len(v.faults) == 0 && !v.isUnreadable:
 			v.obsolete = append(v.obsolete, name)
 		}
 	}
-	if len(v.faults) > 0 {
+	if len(v.faults) > 0 || v.isUnreadable {
 		v.lastFileNumber += lostFileNumberCount
 	}
 }

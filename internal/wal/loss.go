@@ -43,26 +43,29 @@ func (r *replayer) checkFile(file *scannedFile) (isUsable bool) {
 	return false
 }
 
-// checkHole records a fault if the records from r.next to last belong at the end of one of segments, and
-// the sectors for them were never written. Such a segment is an older version, or its disk has lied.
-func (r *replayer) checkHole(segments []*scannedFile, last LSN) {
-	if last < r.next || last <= r.accepted || len(r.faults) > 0 {
+// checkSegmentEnds records a fault for a segment that lacks its last frames, and has no bad sector to explain
+// it. One missing sector is no fault, because a frame and its copy that read as zeros look the same.
+func (r *replayer) checkSegmentEnds() {
+	for _, file := range r.segments {
+		expected := r.frameSectorCounts[file.name.number]
+		if r.UnidentifiedLoss && expected > file.gap.start+1 && !file.damaged && len(file.invalid)+len(file.unreadable) == 0 {
+			r.addFault("%s is an older version, with %d sectors of frames, expected at least %d",
+				file.name.getPath(), file.gap.start, expected)
+		}
+	}
+}
+
+// checkEnd records a fault if the log ends below an LSN that the caller knows to be prepared.
+func (r *replayer) checkEnd(minLastLSN LSN) {
+	if minLastLSN < r.next || minLastLSN <= r.accepted || len(r.faults) > 0 {
 		return
 	}
-	var paths []string
-	for _, file := range getTailSegments(segments) {
-		for _, index := range []int{file.gap.start, file.gap.end - 1} {
-			if slices.Contains(file.unreadable, index) || slices.Contains(file.invalid, index) {
-				return
-			}
-		}
-		paths = append(paths, file.name.getPath())
+	paths := []string{directory}
+	for _, file := range slices.Backward(getTailSegments(r.segments)) {
+		paths = slices.Insert(paths, 0, file.name.getPath())
 	}
-	if len(paths) == 0 {
-		r.addFault("the file with the records from LSN %d to %d is missing", r.next, last)
-	} else {
-		r.addFault("%s is an older version, without the records from LSN %d to %d", strings.Join(paths, " or "), r.next, last)
-	}
+	r.addFault("the log ends at LSN %d, expected at least %d, so %s is an older version or the disk has lost writes",
+		r.next-1, minLastLSN, strings.Join(paths, " or "))
 }
 
 // decideLoss turns the faults into a LossError, unless every record that matters has been found intact.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/fault"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
@@ -202,6 +203,23 @@ func TestIncident45UnrelatedFilesAreIgnoredAndKept(t *testing.T) {
 			require.True(t, bytes.Equal(content, actual), path)
 		}
 	}
+}
+
+func TestBadSectorsAreNoLossError(t *testing.T) {
+	history := buildHistory(t, 1)
+	expected := history.getExpectations()["power_cut"]
+	fs := history.getLastImage().writeFiles(t, vfs.NewMemory())
+	require.NoError(t, vfs.WriteAtomic(fs, catalogPath, make([]byte, 2*vfs.SectorSize)))
+	_, records, _ := openLog(t, fs, Options{Expected: expected})
+	requireRecords(t, history.records, records)
+
+	// The catalog proves that the last frame, which reads as zeros like its copy, was prepared.
+	fs, _, frames, copies := buildSingleRecordFrames(t, 3)
+	log, _, _ := openLog(t, fs, Options{})
+	require.NoError(t, log.Preallocate())
+	corruptSectors(t, fs, fault.ModeZero, frames[2], copies[2])
+	_, _, replay := openLog(t, fs, Options{})
+	requireReplay(t, Replay{LastLSN: 3, UnidentifiedLoss: true, DamageFound: true}, replay)
 }
 
 func TestFileThatIsDeletedWhileOpenIsFoundAndRewritten(t *testing.T) {

@@ -103,7 +103,7 @@ func (l *Log) adoptSegments(segments []*scannedFile) (last *scannedFile) {
 
 // repairDirectory makes the catalog and the files agree, durably.
 func (l *Log) repairDirectory(replayed *replayer) error {
-	if replayed.isStored && len(replayed.faults)+len(replayed.unrenamed)+len(l.obsolete) == 0 {
+	if replayed.isStored && !replayed.UnidentifiedLoss && len(replayed.faults)+len(replayed.unrenamed)+len(l.obsolete) == 0 {
 		// The previous process may have crashed between a rename and its directory sync.
 		return l.fs.SyncDirectory(directory)
 	}

@@ -106,10 +106,10 @@ func replayFiles(fs vfs.FS, expected Expectation, visit func(Record) error) (*re
 			return nil, err
 		}
 	}
-	if err := r.replaySegments(selectFiles(r.files, kindSegment)); err != nil {
+	if err := r.replaySegments(selectFiles(r.files, kindSegment), expected.MinLastLSN); err != nil {
 		return nil, err
 	}
-	if r.ID = r.reader.id; r.ID != found.id && len(r.faults) == 0 {
+	if r.ID = r.reader.id; r.ID != found.id && len(r.faults) == 0 && !r.isUnreadable {
 		r.addFault("%s is missing", catalogPath)
 	}
 	r.decideLoss(expected)
@@ -135,7 +135,7 @@ func (r *replayer) replaySideFile(name fileName) error {
 	return nil
 }
 
-func (r *replayer) replaySegments(names []fileName) error {
+func (r *replayer) replaySegments(names []fileName, minLastLSN LSN) error {
 	// A frame stays undecided until a sector proves it prepared, or all segments are scanned.
 	var undecided []*scannedFrame
 	for _, name := range names {
@@ -150,17 +150,13 @@ func (r *replayer) replaySegments(names []fileName) error {
 		r.prepared = max(r.prepared, file.prepared)
 		undecided = append(undecided, frames...)
 		for len(undecided) > 0 && undecided[0].getLast() <= r.prepared {
-			f := undecided[0]
-			if f.dataStart == 0 {
-				r.checkHole(r.segments[:slices.Index(r.segments, f.file)], f.first-1)
-			}
-			if err := r.retainFrame(f, classifyFrame(f, true), true); err != nil {
+			if err := r.retainFrame(undecided[0], classifyFrame(undecided[0], true), true); err != nil {
 				return err
 			}
 			undecided[0], undecided = nil, undecided[1:]
 		}
 	}
-	r.checkHole(r.segments, r.prepared)
+	r.checkEnd(minLastLSN)
 	r.skipLostRecords(r.prepared)
 	for _, f := range undecided {
 		result := classifyFrame(f, false)
@@ -173,6 +169,7 @@ func (r *replayer) replaySegments(names []fileName) error {
 		r.tail = append(r.tail, f)
 	}
 	r.checkUnreadableTail()
+	r.checkSegmentEnds()
 	return nil
 }
 
