@@ -1,13 +1,16 @@
 package table
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
-const verifyBufferSize = 1 << 20
+// ErrLostWrites means that blocks which were written to a partial file are not on the device.
+var ErrLostWrites = errors.New("the device lacks blocks that were written")
 
 // Verdict is the result of checking one received block.
 type Verdict uint8
@@ -49,7 +52,7 @@ func (s *Store) ReadExtents(
 				if corruption.Block == block || !complete {
 					return nil
 				}
-				if readable, err := v.readRaw(data, block*file.BlockSize); !readable {
+				if count, badOffsets, err := v.readRaw(data, block*file.BlockSize); err != nil || count < len(data) || len(badOffsets) > 0 {
 					return err
 				}
 			}
@@ -69,7 +72,17 @@ func (s *Store) ReadExtents(
 // WriteExtent stores those blocks of extent that match their digests, and returns a verdict for each
 // block. It creates an absent file as partial. Writes to a complete file are durable on return.
 func (s *Store) WriteExtent(partition proto.PartitionID, file *proto.TableFile, extent proto.Extent) (verdicts []Verdict, err error) {
+	key := GetKey(partition, file)
+	isRepair := s.getState(key) == stateComplete
+	if isRepair {
+		s.closeCleanHandle(key)
+	}
 	err = s.useFile(partition, file, true, func(h *handle) error {
+		if isRepair {
+			// Linux reports a failed writeback to one sync only, which must be that of the lost write.
+			h.entry.repairMutex.Lock()
+			defer h.entry.repairMutex.Unlock()
+		}
 		span := Span{First: extent.First, Count: int64(len(extent.Data)) / file.BlockSize}
 		if err := h.checkSpan(span); err != nil {
 			return err
@@ -87,7 +100,7 @@ func (s *Store) WriteExtent(partition proto.PartitionID, file *proto.TableFile, 
 			}
 			start = end + 1
 		}
-		if h.unsyncedBytes.Load() < syncInterval && s.getState(GetKey(partition, file)) == statePartial {
+		if h.unsyncedBytes.Load() < syncInterval && s.getState(key) == statePartial {
 			return nil
 		}
 		if err := h.sync(); err != nil {
@@ -125,10 +138,10 @@ func (h *handle) writeBlocks(first int64, data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
+	defer h.unsyncedBytes.Add(int64(len(data)))
 	if _, err := h.file.WriteAt(data, first*h.layout.BlockSize); err != nil {
 		return err
 	}
-	h.unsyncedBytes.Add(int64(len(data)))
 	firstMirrored := max(first, h.layout.mirrorStart)
 	if skipped := (firstMirrored - first) * h.layout.BlockSize; skipped < int64(len(data)) {
 		_, err := h.file.WriteAt(data[skipped:], h.layout.getMirrorOffset(firstMirrored))
@@ -138,92 +151,31 @@ func (h *handle) writeBlocks(first int64, data []byte) error {
 }
 
 func (h *handle) sync() error {
+	h.entry.syncMutex.Lock()
+	defer h.entry.syncMutex.Unlock()
 	h.unsyncedBytes.Store(0)
-	return h.store.disk.runSync(h.file.Sync)
+	err := h.store.disk.runSync(h.file.Sync)
+	if err != nil {
+		h.entry.hasLostWrites.Store(true)
+	}
+	return err
 }
 
-// CompleteFile makes a partial file durable and complete, whatever blocks it holds.
+// CompleteFile makes a partial file durable and complete, whatever blocks it holds. If writes may have been
+// lost since the whole file was last verified, it verifies the file, and fails with ErrLostWrites at a bad block.
 func (s *Store) CompleteFile(partition proto.PartitionID, file *proto.TableFile) error {
 	return s.useFile(partition, file, true, func(h *handle) error {
 		if err := h.sync(); err != nil {
 			return err
 		}
 		key := GetKey(partition, file)
+		if h.entry.hasLostWrites.Load() {
+			bad, _, err := h.verifySpan(Span{Count: h.layout.BlockCount}, true)
+			if err != nil || len(bad) > 0 {
+				h.entry.hasLostWrites.Store(true)
+				return cmp.Or(err, fmt.Errorf("table %s: %w", key, ErrLostWrites))
+			}
+		}
 		return s.publishFile(key.GetPath(false), key)
 	})
-}
-
-// VerifyBlocks reads span from the disk. It returns the bad blocks in ascending order, with a bad page in
-// place of the blocks below it. It rewrites the bad copy of a mirrored block from the good one, and counts
-// those blocks in restoredCount.
-func (s *Store) VerifyBlocks(partition proto.PartitionID, file *proto.TableFile, span Span) (bad []int64, restoredCount int64, err error) {
-	bad, restored, err := s.verifySpan(partition, file, span, true)
-	return bad, int64(len(restored)), err
-}
-
-// FindBadBlocks is VerifyBlocks of the whole file without any write. It lists in degraded the mirrored blocks
-// that have one bad copy.
-func (s *Store) FindBadBlocks(partition proto.PartitionID, file *proto.TableFile) (bad, degraded []int64, err error) {
-	layout, err := NewLayout(file)
-	if err != nil {
-		return nil, nil, err
-	}
-	return s.verifySpan(partition, file, Span{Count: layout.BlockCount}, false)
-}
-
-func (s *Store) verifySpan(
-	partition proto.PartitionID, file *proto.TableFile, span Span, restoresMirror bool,
-) (bad, degraded []int64, err error) {
-	err = s.useFile(partition, file, false, func(h *handle) error {
-		if err := h.checkSpan(span); err != nil {
-			return err
-		}
-		v := verifier{handle: h}
-		stride := min(span.Count, verifyBufferSize/file.BlockSize)
-		buffer := make([]byte, (stride+1)*file.BlockSize)
-		scratch := buffer[stride*file.BlockSize:]
-		visit := func(block int64, data []byte, err error) error {
-			if err != nil {
-				bad = append(bad, AsCorruption(err).Block)
-				return nil
-			}
-			offset, found, err := v.findBadCopy(block, scratch)
-			if found && restoresMirror {
-				_, err = h.file.WriteAt(data, offset)
-			}
-			if found && err == nil {
-				degraded = append(degraded, block)
-			}
-			return err
-		}
-		for first := span.First; first < span.GetEnd(); first += stride {
-			if err := v.readBlocks(first, buffer[:min(stride, span.GetEnd()-first)*file.BlockSize], visit); err != nil {
-				return err
-			}
-		}
-		if restoresMirror && len(degraded) > 0 {
-			return h.sync()
-		}
-		return nil
-	})
-	if corruption := AsCorruption(err); corruption != nil {
-		return []int64{corruption.Block}, nil, nil
-	}
-	slices.Sort(bad)
-	return slices.Compact(bad), degraded, err
-}
-
-// findBadCopy returns the offset of the bad copy of a mirrored block whose other copy is valid.
-func (v *verifier) findBadCopy(block int64, scratch []byte) (offset int64, found bool, err error) {
-	if block < v.layout.mirrorStart {
-		return 0, false, nil
-	}
-	for _, offset := range v.layout.GetOffsets(block) {
-		if err := v.readCopy(block, offset, scratch); AsCorruption(err) != nil {
-			return offset, true, nil
-		} else if err != nil {
-			return 0, false, err
-		}
-	}
-	return 0, false, nil
 }

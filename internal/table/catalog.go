@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
@@ -24,6 +25,12 @@ type catalogEntry struct {
 	state fileState
 	// cacheNumber names the file in the block cache.
 	cacheNumber uint64
+	// hasLostWrites is set when a sync fails, or the file is closed with writes whose failure nobody would
+	// learn of. A verification of the whole file clears it.
+	hasLostWrites atomic.Bool
+	// repairMutex covers a write to a complete file and its sync. It precedes syncMutex, which covers a sync
+	// and its effect on hasLostWrites.
+	repairMutex, syncMutex sync.Mutex
 }
 
 func (s *Store) getState(key FileKey) fileState {
@@ -38,6 +45,11 @@ func (s *Store) getState(key FileKey) fileState {
 func (s *Store) setState(key FileKey, state fileState) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.setStateLocked(key, state)
+}
+
+// setStateLocked requires s.mutex.
+func (s *Store) setStateLocked(key FileKey, state fileState) {
 	entries := s.catalog[key.Partition]
 	if entries == nil {
 		entries = map[FileKey]*catalogEntry{}

@@ -1,9 +1,12 @@
 package table
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
@@ -15,25 +18,25 @@ const syncInterval = 8 << 20
 // disk changes the table directory, and shares its syncs among concurrent callers.
 type disk struct {
 	fs            vfs.FS
-	hasDirectory  atomic.Bool
 	changeCount   atomic.Uint64
 	syncMutex     sync.Mutex
 	syncedChanges uint64
-	// syncFailure is permanent: after a failed sync, a later one can succeed without the lost writes.
+	// syncFailure is the first failed sync whose error is EIO. It takes the store out of service.
 	syncFailure atomic.Pointer[error]
 }
 
 func (d *disk) create(path string) (vfs.File, error) {
-	if !d.hasDirectory.Load() {
-		d.syncMutex.Lock()
-		err := d.fs.MakeDirectory(directory)
-		d.syncMutex.Unlock()
-		if err != nil {
-			return nil, err
-		}
-		d.hasDirectory.Store(true)
-	}
 	defer d.changeCount.Add(1)
+	file, err := d.fs.Create(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
+	d.syncMutex.Lock()
+	err = d.fs.MakeDirectory(directory)
+	d.syncMutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
 	return d.fs.Create(path)
 }
 
@@ -45,6 +48,9 @@ func (d *disk) rename(oldPath, newPath string) error {
 func (d *disk) runSync(sync func() error) error {
 	if err := sync(); err != nil {
 		err = fmt.Errorf("sync tables: %w", err)
+		if !errors.Is(err, syscall.EIO) {
+			return err
+		}
 		d.syncFailure.CompareAndSwap(nil, &err)
 	}
 	if failure := d.syncFailure.Load(); failure != nil {
@@ -62,7 +68,11 @@ func (d *disk) syncDirectory() error {
 		if d.syncedChanges >= requiredChanges {
 			return nil
 		}
-		d.syncedChanges = d.changeCount.Load()
-		return d.fs.SyncDirectory(directory)
+		changeCount := d.changeCount.Load()
+		err := d.fs.SyncDirectory(directory)
+		if err == nil {
+			d.syncedChanges = changeCount
+		}
+		return err
 	})
 }

@@ -1,9 +1,10 @@
 package table
 
 import (
-	"errors"
+	"fmt"
 	"io/fs"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
@@ -18,7 +19,7 @@ type handle struct {
 	partition      proto.PartitionID
 	descriptor     proto.TableFile
 	layout         Layout
-	cacheNumber    uint64
+	entry          *catalogEntry
 	referenceCount atomic.Int32
 	unsyncedBytes  atomic.Int64
 	reader         atomic.Pointer[sstable.Reader]
@@ -26,7 +27,10 @@ type handle struct {
 
 func (h *handle) release() {
 	if h.referenceCount.Add(-1) == 0 {
-		_ = h.file.Close() // Durability rests on Sync.
+		if h.unsyncedBytes.Load() > 0 {
+			h.entry.hasLostWrites.Store(true)
+		}
+		h.store.closeDescriptor(h.file)
 	}
 }
 
@@ -62,7 +66,7 @@ func (s *Store) acquireHandle(partition proto.PartitionID, file *proto.TableFile
 	}
 	h := &handle{store: s, partition: partition, descriptor: *file, layout: layout}
 	h.file, err = s.openFile(key)
-	if errors.Is(err, fs.ErrNotExist) {
+	if isMissing(err) {
 		if !create {
 			return nil, h.newCorruption(layout.BlockCount - 1)
 		}
@@ -74,7 +78,7 @@ func (s *Store) acquireHandle(partition proto.PartitionID, file *proto.TableFile
 	h.referenceCount.Store(2)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	h.cacheNumber = s.catalog[partition][key].cacheNumber
+	h.entry = s.catalog[partition][key]
 	s.handles.Remove(key)
 	s.handles.Add(key, h)
 	return h, nil
@@ -91,14 +95,51 @@ func (s *Store) acquireOpenHandle(key FileKey, file *proto.TableFile) *handle {
 	return h
 }
 
+// closeCleanHandle makes the next call open the file by its name, which may now be that of another file.
+func (s *Store) closeCleanHandle(key FileKey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if h, ok := s.handles.Peek(key); ok && h.unsyncedBytes.Load() == 0 {
+		s.handles.Remove(key)
+	}
+}
+
+// openDescriptor opens a file within the store's budget. If the process has no descriptor left, it closes
+// the idle files and tries once more.
+func (s *Store) openDescriptor(open func(path string) (vfs.File, error), path string) (file vfs.File, err error) {
+	s.mutex.Lock()
+	for s.descriptorCount.Load() >= s.maxDescriptorCount && s.handles.Len() > 0 {
+		s.handles.RemoveOldest()
+	}
+	isWithinBudget := s.descriptorCount.Add(1) <= s.maxDescriptorCount
+	s.mutex.Unlock()
+	if !isWithinBudget {
+		err = fmt.Errorf("open %s: all %d descriptors for tables are in use: %w", path, s.maxDescriptorCount, syscall.EMFILE)
+	} else if file, err = open(path); vfs.IsExhausted(err) {
+		s.mutex.Lock()
+		s.handles.Purge()
+		s.mutex.Unlock()
+		file, err = open(path)
+	}
+	if err != nil {
+		s.descriptorCount.Add(-1)
+	}
+	return file, err
+}
+
+func (s *Store) closeDescriptor(file vfs.File) {
+	_ = file.Close() // Durability rests on Sync.
+	s.descriptorCount.Add(-1)
+}
+
 // openFile requires the key's name lock.
 func (s *Store) openFile(key FileKey) (vfs.File, error) {
 	state := s.getState(key)
 	if state == stateAbsent || state == stateDetached {
 		return nil, fs.ErrNotExist
 	}
-	file, err := s.disk.fs.Open(key.GetPath(state != statePartial))
-	if errors.Is(err, fs.ErrNotExist) {
+	file, err := s.openDescriptor(s.disk.fs.Open, key.GetPath(state != statePartial))
+	if isMissing(err) {
 		s.setState(key, stateAbsent)
 	}
 	return file, err
@@ -109,7 +150,7 @@ func (s *Store) createFile(key FileKey) (vfs.File, error) {
 	if err := s.removeDetached(key); err != nil {
 		return nil, err
 	}
-	file, err := s.disk.create(key.GetPath(false))
+	file, err := s.openDescriptor(s.disk.create, key.GetPath(false))
 	if err == nil {
 		s.setState(key, statePartial)
 	}

@@ -35,7 +35,7 @@ func (h *handle) getReader() (*sstable.Reader, error) {
 		return reader, nil
 	}
 	options := h.store.readerOptions
-	assignNumber(&options.CacheOpts.FileNum, h.cacheNumber)
+	assignNumber(&options.CacheOpts.FileNum, h.entry.cacheNumber)
 	reader, err := sstable.NewReader(context.Background(), payload{h}, options)
 	if err == nil {
 		h.reader.Store(reader)

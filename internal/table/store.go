@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,10 +19,12 @@ import (
 )
 
 const (
-	defaultCacheSize = 64 << 20
-	// maxIdleFileCount bounds the files that stay open between calls.
-	maxIdleFileCount = 1024
-	minPageCount     = 64
+	defaultCacheSize        = 64 << 20
+	defaultMaxOpenFileCount = 1024
+	// maxTransientFileCount is the part of that budget for the descriptors that exist during one call to the
+	// file system, such as a read of the device.
+	maxTransientFileCount = 32
+	minPageCount          = 64
 	// targetFileSize is the payload size at which a merge starts another file. It bounds the memory of a
 	// writer, the size of a filter, and the work to resume a copy or to rewrite a damaged file.
 	targetFileSize = 128 << 20
@@ -44,6 +47,12 @@ type Store struct {
 	targetFileSize uint64
 	readerOptions  sstable.ReaderOptions
 	pages          *lru.Cache[pageKey, []byte]
+
+	// descriptorCount counts the files of handles and writers. It rises only under mutex.
+	descriptorCount    atomic.Int64
+	maxDescriptorCount int64
+	// uncheckedKeys is the rest of the rotation of CheckNextFiles.
+	uncheckedKeys []FileKey
 
 	// gate is held for reading during every call that performs I/O, and for writing by Close.
 	gate   sync.RWMutex
@@ -72,17 +81,19 @@ func Open(fileSystem vfs.FS, options Options) (*Store, error) {
 	if err := checkBlockSize(s.blockSize); err != nil {
 		return nil, err
 	}
-	if options.CacheSize < 0 {
-		return nil, fmt.Errorf("cache size %d is negative", options.CacheSize)
+	if options.CacheSize < 0 || options.MaxOpenFileCount < 0 {
+		return nil, fmt.Errorf("cache size %d or open file count %d is negative", options.CacheSize, options.MaxOpenFileCount)
 	}
 	if err := s.loadCatalog(); err != nil {
 		return nil, fmt.Errorf("list tables: %w", err)
 	}
+	fileCount := cmp.Or(options.MaxOpenFileCount, defaultMaxOpenFileCount)
+	s.maxDescriptorCount = int64(fileCount - min(fileCount/4, maxTransientFileCount))
 	cacheSize := cmp.Or(options.CacheSize, defaultCacheSize)
 	pageBytes := cacheSize / 8
 	// Both constructors fail only for a capacity below 1.
 	s.pages, _ = lru.New[pageKey, []byte](int(max(pageBytes/s.blockSize, minPageCount)))
-	s.handles, _ = simplelru.NewLRU(cmp.Or(options.MaxOpenFileCount, maxIdleFileCount), func(_ FileKey, evicted *handle) { evicted.release() })
+	s.handles, _ = simplelru.NewLRU(fileCount, func(_ FileKey, evicted *handle) { evicted.release() })
 	cache := pebble.NewCache(cacheSize - pageBytes)
 	defer cache.Unref()
 	s.readerOptions = sstable.ReaderOptions{
@@ -111,6 +122,7 @@ func (s *Store) loadCatalog() error {
 			s.setState(key, stateComplete)
 		} else if ok {
 			s.setState(key, statePartial)
+			s.catalog[key.Partition][key].hasLostWrites.Store(true)
 		}
 	}
 	return nil

@@ -89,7 +89,7 @@ func TestReadOnlyStoreOpensFilesLazilyAndBoundsThem(t *testing.T) {
 	require.Empty(t, openStore(t, vfs.NewReadOnly(memory), Options{}).ListFiles(testPartition))
 	writable := openStore(t, memory, Options{})
 	writable.targetFileSize = 1
-	entries := generateEntries(0, maxIdleFileCount+50, 10, 1)
+	entries := generateEntries(0, defaultMaxOpenFileCount+50, 10, 1)
 	manifest := flushEntries(t, writable, &proto.Manifest{}, entries, 1)
 	require.Len(t, manifest.Files, len(entries))
 
@@ -98,7 +98,7 @@ func TestReadOnlyStoreOpensFilesLazilyAndBoundsThem(t *testing.T) {
 	require.Zero(t, counting.openCount)
 	require.Equal(t, writable.GetCompleteBytes(), store.GetCompleteBytes())
 	requireEntries(t, store, manifest, entries)
-	require.Equal(t, maxIdleFileCount, counting.openCount-counting.closeCount)
+	require.Equal(t, defaultMaxOpenFileCount, counting.openCount-counting.closeCount)
 	require.NoError(t, store.Close())
 	require.Equal(t, counting.openCount, counting.closeCount)
 	_, _, err := store.Get(testPartition, manifest, entries[0].Key)

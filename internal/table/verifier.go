@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"syscall"
+	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
 type pageKey struct {
@@ -18,6 +19,8 @@ type pageKey struct {
 // concurrent use.
 type verifier struct {
 	*handle
+	// readsDevice bypasses the page cache.
+	readsDevice bool
 	// lastPage, or lastError, is the result of the last lookup of a page, at lastPageIndex. No page has
 	// index 0.
 	lastPageIndex int64
@@ -63,34 +66,45 @@ func (v *verifier) checkBlock(block int64, data []byte) error {
 	return err
 }
 
-// readRaw fills buffer from offset. It reports false for a bad sector or a short file.
-func (v *verifier) readRaw(buffer []byte, offset int64) (bool, error) {
-	count, err := v.file.ReadAt(buffer, offset)
-	switch {
-	case count == len(buffer):
-		return true, nil
-	case errors.Is(err, io.EOF):
-		return false, nil
-	case errors.Is(err, syscall.EIO):
+// readRaw fills buffer from offset. It returns the count of bytes before the end of the file, and the
+// offsets of the bad sectors among them.
+func (v *verifier) readRaw(buffer []byte, offset int64) (count int, badOffsets []int64, err error) {
+	read := v.file.ReadAt
+	if v.readsDevice {
+		read = v.file.ReadDeviceAt
+	}
+	if count, badOffsets, err = vfs.ReadAroundBadSectors(read, buffer, offset); errors.Is(err, io.EOF) {
+		err = nil
+	}
+	if err == nil && len(badOffsets) > 0 {
 		// The failure of a whole disk is no evidence about one block.
 		_, err = v.file.Size()
 	}
-	return false, err
+	return count, badOffsets, err
+}
+
+// readCopies fills buffer with the copies of consecutive blocks from first that are stored at offset, and
+// calls visit for each with the result of its check. It stops at the first error that visit returns.
+func (v *verifier) readCopies(first, offset int64, buffer []byte, visit func(block int64, data []byte, err error) error) error {
+	// The bytes that cannot be read become zeros, which can match the digest of a padded block.
+	count, badOffsets, err := v.readRaw(buffer, offset)
+	size := v.layout.BlockSize
+	for start := int64(0); err == nil && start < int64(len(buffer)); start += size {
+		block, data := first+start/size, buffer[start:start+size]
+		index, _ := slices.BinarySearch(badOffsets, offset+start-vfs.SectorSize+1)
+		if start+size <= int64(count) && (index == len(badOffsets) || badOffsets[index] >= offset+start+size) {
+			err = v.checkBlock(block, data)
+		} else if _, err = v.getDigest(block); err == nil {
+			err = v.newCorruption(block)
+		}
+		err = visit(block, data, err)
+	}
+	return err
 }
 
 // readCopy reads and verifies the copy of block that is stored at offset.
 func (v *verifier) readCopy(block, offset int64, buffer []byte) error {
-	if _, err := v.getDigest(block); err != nil {
-		return err
-	}
-	readable, err := v.readRaw(buffer, offset)
-	if err != nil {
-		return err
-	}
-	if !readable {
-		return v.newCorruption(block)
-	}
-	return v.checkBlock(block, buffer)
+	return v.readCopies(block, offset, buffer, func(_ int64, _ []byte, err error) error { return err })
 }
 
 // readBlock reads and verifies one block, from the mirror if necessary.
@@ -108,18 +122,18 @@ func (v *verifier) readBlock(block int64, buffer []byte) error {
 // readBlocks fills buffer with consecutive blocks from first, and calls visit for each with nil or the
 // reason why it is bad. It stops at the first error that visit returns.
 func (v *verifier) readBlocks(first int64, buffer []byte, visit func(block int64, data []byte, err error) error) error {
-	readable, err := v.readRaw(buffer, first*v.layout.BlockSize)
-	for block := first; err == nil && len(buffer) > 0; block++ {
-		data := buffer[:v.layout.BlockSize]
-		buffer = buffer[len(data):]
-		if !readable || v.checkBlock(block, data) != nil {
-			err = v.readBlock(block, data)
+	return v.readCopies(first, first*v.layout.BlockSize, buffer, func(block int64, data []byte, err error) error {
+		if err == nil {
+			return visit(block, data, nil)
 		}
-		if err == nil || AsCorruption(err) != nil {
-			err = visit(block, data, err)
+		if AsCorruption(err) != nil && block >= v.layout.mirrorStart {
+			err = v.readCopy(block, v.layout.getMirrorOffset(block), data)
 		}
-	}
-	return err
+		if err != nil && AsCorruption(err) == nil {
+			return err
+		}
+		return visit(block, data, err)
+	})
 }
 
 // rememberPage makes a verified page available before it is written.

@@ -42,7 +42,7 @@ func (s *Store) newWriter(partition proto.PartitionID, id proto.FileID, withFilt
 		path:       FileKey{Partition: partition, ID: id}.GetPath(false),
 	}
 	var err error
-	if w.file, err = s.disk.create(w.path); err != nil {
+	if w.file, err = s.openDescriptor(s.disk.create, w.path); err != nil {
 		return nil, err
 	}
 	options := sstable.WriterOptions{
@@ -154,7 +154,7 @@ func (w *writer) close() {
 	delete(w.store.writers, w)
 	w.store.mutex.Unlock()
 	if open {
-		_ = w.file.Close() // Durability rests on Sync.
+		w.store.closeDescriptor(w.file)
 	}
 }
 

@@ -45,6 +45,10 @@ func (f faultyFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return f.File.ReadAt(buffer, offset)
 }
 
+func (f faultyFile) ReadDeviceAt(buffer []byte, offset int64) (int, error) {
+	return f.ReadAt(buffer, offset)
+}
+
 func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
 	if f.fs.writeError != nil {
 		return 0, f.fs.writeError

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -221,6 +222,10 @@ func (m *Manager) completeFile(f *fileFetch) {
 	m.getTransferPool(f.urgency == Recovery).submit(func() error {
 		return m.store.CompleteFile(f.key.Partition, &f.file)
 	}, func(err error) {
+		if errors.Is(err, table.ErrLostWrites) {
+			m.startPass(f)
+			return
+		}
 		if err != nil {
 			m.finishFileFetch(f, err)
 			return

@@ -77,8 +77,8 @@ type Manager struct {
 	lostFiles     map[table.FileKey]*lostFile
 	timers        []timer
 	// scrubTime is when the throttled scrubs have used up the bandwidth granted so far.
-	scrubTime  time.Duration
-	localError error
+	scrubTime time.Duration
+	access    accessState
 }
 
 type timer struct {
@@ -88,16 +88,10 @@ type timer struct {
 
 // NewManager returns the Manager of store.
 func NewManager(host Host, store *table.Store) *Manager {
-	return &Manager{
+	m := &Manager{
 		host: host, store: store,
 		partitions: map[proto.PartitionID]*partitionState{},
 
-		readPool:        newWorkerPool(host, 32),
-		urgentPool:      newWorkerPool(host, 8),
-		bulkPool:        newWorkerPool(host, 8),
-		buildPool:       newWorkerPool(host, 8),
-		compactionPool:  newWorkerPool(host, maxCompactionCount),
-		maintenancePool: newWorkerPool(host, 4),
 		compactionSlots: semaphore{available: maxCompactionCount},
 
 		pullsByID:     map[uint64]*pull{},
@@ -106,6 +100,9 @@ func NewManager(host Host, store *table.Store) *Manager {
 		repairWaiters: map[blockKey][]func(error){},
 		lostFiles:     map[table.FileKey]*lostFile{},
 	}
+	m.readPool, m.urgentPool, m.bulkPool = m.newWorkerPool(32), m.newWorkerPool(8), m.newWorkerPool(8)
+	m.buildPool, m.compactionPool, m.maintenancePool = m.newWorkerPool(8), m.newWorkerPool(maxCompactionCount), m.newWorkerPool(4)
+	return m
 }
 
 // HandleMessage handles a *proto.BlockRequest or a *proto.BlockReply.
@@ -120,10 +117,11 @@ func (m *Manager) HandleMessage(from proto.NodeID, message proto.Message) {
 
 // Tick drives timeouts and retries. The host calls it every 100 ms.
 func (m *Manager) Tick() {
+	now := m.host.Now()
+	m.checkAccess(now)
 	if len(m.pulls) == 0 && len(m.timers) == 0 {
 		return
 	}
-	now := m.host.Now()
 	for _, p := range m.pulls {
 		m.expireRequests(p, now)
 	}
@@ -151,9 +149,6 @@ func (m *Manager) GetStats() Stats {
 	}
 	return stats
 }
-
-// GetLocalError returns an error that names a table, or their directory, that the node cannot use, or nil.
-func (m *Manager) GetLocalError() error { return m.localError }
 
 // runAfter runs callback at the first tick after delay.
 func (m *Manager) runAfter(delay time.Duration, callback func()) {

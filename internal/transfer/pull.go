@@ -216,6 +216,7 @@ func (m *Manager) handleUnavailableSpan(p *pull, span *pendingSpan, now time.Dur
 	if mustWait {
 		if now >= p.nextRetryTime {
 			p.nextRetryTime = now + retryInterval
+			m.findRestoredFile(table.GetKey(p.partition, &p.file))
 			for index := range p.pending {
 				if !p.pending[index].reportedDamaged {
 					p.pending[index].triedNodes = nil

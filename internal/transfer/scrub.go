@@ -85,7 +85,7 @@ func (m *Manager) scrubFile(partition proto.PartitionID, file proto.TableFile) {
 	}, []proto.PartitionID{partition}, false, func() {})
 }
 
-// GetCounts returns the progress so far. Checked equals Total at the end.
+// GetCounts returns the progress so far. Checked equals Total at the end, unless GetError is not nil.
 func (s *Scrub) GetCounts() proto.ScrubCounts { return s.counts }
 
 // GetError returns the first local error that kept a block from being checked or repaired.
@@ -169,13 +169,15 @@ func (w *scrubWorker) checkChunk() {
 			next()
 			return
 		}
-		w.counts.Checked += span.Count
+		if err == nil {
+			w.counts.Checked += span.Count
+		}
 		w.nextBlock, w.passCount = span.GetEnd(), 0
 		if w.nextBlock < layout.BlockCount {
 			next()
 			return
 		}
-		isWhole := len(w.unrepairable) == 0
+		isWhole := len(w.unrepairable) == 0 && w.err == nil
 		w.finishFile()
 		if !isWhole || m.getPresence(w.partition, &file) != proto.FilePartial {
 			next()
@@ -183,6 +185,7 @@ func (w *scrubWorker) checkChunk() {
 		}
 		m.maintenancePool.submit(func() error { return m.store.CompleteFile(w.partition, &file) }, func(err error) {
 			logRepairFailure(table.GetKey(w.partition, &file), err)
+			w.err = cmp.Or(w.err, err)
 			next()
 		})
 	})
@@ -193,16 +196,12 @@ func (w *scrubWorker) checkChunk() {
 func (w *scrubWorker) countResult(layout table.Layout, span table.Span, result verification, err error) (repeat bool) {
 	key := table.GetKey(w.partition, &w.files[0])
 	logRepairFailure(key, err)
-	w.err = cmp.Or(w.err, err)
-	if err != nil && len(result.bad) == 0 {
-		// The local disk failed, so no block of the chunk is known to be good.
-		for block := span.First; block < span.GetEnd(); block++ {
-			result.bad = append(result.bad, block)
-		}
+	if w.err = cmp.Or(w.err, err); err != nil {
+		return false
 	}
 	w.counts.Repaired += result.restoredCount
 	for _, block := range result.bad {
-		if err == nil && !w.manager.isLost(blockKey{key, block}) {
+		if !w.manager.isLost(blockKey{key, block}) {
 			w.counts.Repaired++
 			repeat = repeat || layout.IsPage(block)
 		} else if !w.unrepairable[block] {

@@ -27,6 +27,9 @@ func (m *Manager) newReply(request *proto.BlockRequest) *proto.BlockReply {
 // the queue's bound or that meets a disk failure, because no answer would be evidence about the blocks.
 func (m *Manager) serveRequest(from proto.NodeID, request *proto.BlockRequest) {
 	partition, file, reply := request.Partition, &request.File, m.newReply(request)
+	if key := table.GetKey(partition, file); reply.Presence != proto.FileComplete && m.fileFetches[key] == nil {
+		m.findRestoredFile(key)
+	}
 	if request.Count == 0 || reply.Presence == proto.FileAbsent {
 		m.host.SendBulk(from, reply)
 		return

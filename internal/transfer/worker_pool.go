@@ -29,14 +29,14 @@ func (s *semaphore) release() {
 // workerPool bounds the concurrent calls to Host.Go for one kind of work. Callers bound its queue: reads and
 // block requests by isFull, and the others by having few tasks per partition or per admitted request.
 type workerPool struct {
-	host  Host
-	slots semaphore
+	manager *Manager
+	slots   semaphore
 }
 
 const maxQueuedTaskCount = 1 << 15
 
-func newWorkerPool(host Host, workerCount int) workerPool {
-	return workerPool{host: host, slots: semaphore{available: workerCount}}
+func (m *Manager) newWorkerPool(workerCount int) workerPool {
+	return workerPool{manager: m, slots: semaphore{available: workerCount}}
 }
 
 func (p *workerPool) isFull() bool { return len(p.slots.waiting) >= maxQueuedTaskCount }
@@ -44,8 +44,9 @@ func (p *workerPool) isFull() bool { return len(p.slots.waiting) >= maxQueuedTas
 func (p *workerPool) submit(work func() error, done func(error)) {
 	p.slots.acquire(func() {
 		var err error
-		p.host.Go(func() { err = work() }, func() {
+		p.manager.host.Go(func() { err = work() }, func() {
 			p.slots.release()
+			p.manager.noteResult(err)
 			done(err)
 		})
 	})

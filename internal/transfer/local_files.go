@@ -1,0 +1,80 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/table"
+)
+
+const (
+	accessCheckInterval = time.Second
+	// accessCheckFileCount is the number of files that a check opens while no operation has failed.
+	accessCheckFileCount = 8
+)
+
+// accessState tracks whether the node can use its tables.
+type accessState struct {
+	// failure is the local error of the last check.
+	failure error
+	// isSuspect means that an operation has met a local error since the last full check began.
+	isSuspect     bool
+	isChecking    bool
+	nextCheckTime time.Duration
+	// searches holds the files that findRestoredFile is looking for.
+	searches []table.FileKey
+}
+
+// GetLocalError returns an error that names a table, or their directory, that the node cannot use, or nil.
+// The error ends by itself once its cause is removed.
+func (m *Manager) GetLocalError() error { return m.access.failure }
+
+// noteResult takes the result of each call to the store.
+func (m *Manager) noteResult(err error) {
+	if err != nil && m.access.failure == nil && table.IsLocalError(err) {
+		m.access.isSuspect = true
+	}
+}
+
+// checkAccess confirms a suspected local error, retries a known one, or else opens a few files, so that an
+// idle node finds the error too. It uses no pool, because a failing disk may fill every queue.
+func (m *Manager) checkAccess(now time.Duration) {
+	state := &m.access
+	if state.isChecking || now < state.nextCheckTime && !state.isSuspect {
+		return
+	}
+	isFull := state.isSuspect || state.failure != nil
+	state.isSuspect, state.isChecking, state.nextCheckTime = false, true, now+accessCheckInterval
+	var err error
+	m.host.Go(func() {
+		if isFull {
+			err = m.store.CheckAccess()
+		} else {
+			err = m.store.CheckNextFiles(accessCheckFileCount)
+		}
+	}, func() {
+		state.isChecking = false
+		if err == nil || table.IsLocalError(err) {
+			state.failure = err
+		}
+	})
+}
+
+// findRestoredFile looks for a file that the node lacks and that an operator may have put back.
+func (m *Manager) findRestoredFile(key table.FileKey) {
+	if slices.Contains(m.access.searches, key) || len(m.access.searches) >= maxRunningFetchCount {
+		return
+	}
+	m.access.searches = append(m.access.searches, key)
+	var isFound bool
+	m.maintenancePool.submit(func() (err error) {
+		isFound, err = m.store.FindRestoredFile(key)
+		return err
+	}, func(error) {
+		m.access.searches = slices.DeleteFunc(m.access.searches, func(other table.FileKey) bool { return other == key })
+		// The fetch's next pass verifies the file.
+		if f := m.fileFetches[key]; isFound && f != nil && f.pull != nil {
+			m.stopPull(f.pull, nil)
+		}
+	})
+}
