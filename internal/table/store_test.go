@@ -98,7 +98,7 @@ func TestReadOnlyStoreOpensFilesLazilyAndBoundsThem(t *testing.T) {
 	require.Zero(t, counting.openCount)
 	require.Equal(t, writable.GetCompleteBytes(), store.GetCompleteBytes())
 	requireEntries(t, store, manifest, entries)
-	require.Equal(t, defaultMaxOpenFileCount, counting.openCount-counting.closeCount)
+	require.Equal(t, defaultMaxOpenFileCount-maxTransientFileCount, counting.openCount-counting.closeCount)
 	require.NoError(t, store.Close())
 	require.Equal(t, counting.openCount, counting.closeCount)
 	_, _, err := store.Get(testPartition, manifest, entries[0].Key)
