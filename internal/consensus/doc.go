@@ -10,10 +10,11 @@
 //	| header | header | frame 1 | frame 1 | frame 2 | frame 2 | ...
 //	+--------+--------+---------+---------+---------+---------+--
 //
-//	header  | checksum | version | salt | base term | base index | frame count | last term | last index |
+//	header  | checksum | version | salt | base term | base index | frame count | last term | last index | disk |
 //	frame   | checksum | sequence | last term | last index | length | payload checksum | payload ... |
 //
-// Every field except the payload has 8 bytes. Checksums are XXH3, seeded with the item's offset and
+// Every field except the payload has 8 bytes. Version 1 has no disk field.
+// Checksums are XXH3, seeded with the item's offset and
 // with the file name (header) or the salt (frame). A snapshot's payloads are consecutive chunks of the
 // state. A log's payload is one append batch, which replaces any entries from its first index on:
 //

@@ -15,6 +15,8 @@ const (
 	// deferralTimeout is how long a member suspends its own campaign in favour of another's.
 	deferralTimeout = 200 * time.Millisecond
 	handoverTimeout = 100 * time.Millisecond
+	// writeFailureTimeout is how long a member whose log could not be written leaves elections to the others.
+	writeFailureTimeout = 3 * time.Second
 )
 
 var errNoPreVote = errors.New("the pre-vote was not granted")
@@ -46,12 +48,20 @@ func (i *instance) mayVoteFor(last position) bool {
 	return !i.isBelowFloor() || !state.IsCatchingUp && comparePositions(last, state.Floor) >= 0
 }
 
+// isEligible reports whether this member should campaign. After its start it gives way to a peer with a more recent
+// log, whose entries a majority of undetectably restored disks would otherwise overwrite.
+func (i *instance) isEligible() bool {
+	failedAt := i.log.failedAt.Load()
+	return !i.isBelowFloor() && (failedAt == nil || time.Since(*failedAt) > writeFailureTimeout) &&
+		(time.Since(i.joinedAt) > electionTimeout || comparePositions(i.log.getLast(), i.latestLog) >= 0)
+}
+
 // admitPreVote reports whether the library may grant a pre-vote. It prevents split votes: of two
 // candidates with equal logs the one with the lower name proceeds, and the other suspends its campaign.
 func (i *instance) admitPreVote(request *raft.RequestPreVoteRequest) bool {
 	last := position{Term: request.LastLogTerm, Index: request.LastLogIndex}
 	order := comparePositions(last, i.log.getLast())
-	isCampaigning := i.raft.State() == raft.Candidate && !i.isBelowFloor()
+	isCampaigning := i.raft.State() == raft.Candidate && i.isEligible()
 	if !i.mayVoteFor(last) || isCampaigning && order == 0 && i.config.Name < string(request.ID) && request.Term >= i.state.term.Load() {
 		return false
 	}
@@ -70,7 +80,7 @@ func (t transport) RequestPreVote(
 	<-i.started
 	ctx, cancel := context.WithTimeout(i.ctx, 2*electionTimeout)
 	defer cancel()
-	mayCampaign := func() bool { return !i.isBelowFloor() && time.Since(*i.lastDeferral.Load()) > deferralTimeout }
+	mayCampaign := func() bool { return i.isEligible() && time.Since(*i.lastDeferral.Load()) > deferralTimeout }
 	err := errNoPreVote
 	retryUntil(ctx, urgentRetryDelay, func() bool {
 		if i.raft.State() != raft.Candidate || i.raft.CurrentTerm() >= request.Term {

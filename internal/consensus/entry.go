@@ -41,6 +41,18 @@ func getLaterPosition(a, b position) position {
 	return a
 }
 
+// countEntriesWithin returns the length of the longest prefix whose commands have at most maxSize bytes, or 1 if the
+// first command has more.
+func countEntriesWithin(entries []*raft.Log, maxSize int) int {
+	size := 0
+	for index, entry := range entries {
+		if size += len(entry.Data); size > maxSize {
+			return max(index, 1)
+		}
+	}
+	return len(entries)
+}
+
 func encodeEntries(entries []*raft.Log) []byte {
 	var payload []byte
 	for _, entry := range entries {

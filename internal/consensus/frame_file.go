@@ -3,9 +3,8 @@ package consensus
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
 	"math/rand/v2"
+	"path"
 
 	"github.com/zeebo/xxh3"
 
@@ -13,16 +12,17 @@ import (
 )
 
 const (
-	formatVersion    = 1
+	formatVersion    = 2
 	checksumSize     = 8
 	frameHeaderSize  = 48
 	copyCount        = 2
 	firstFrameOffset = copyCount * vfs.SectorSize
+	// maxUnsyncedSize bounds what a new file leaves to one sync, during which the log's syncs may wait.
+	maxUnsyncedSize = 16 << 20
 )
 
-var errNoHeader = errors.New("no valid file header")
-
-type fileHeader struct {
+// commonHeader is the whole file header of format version 1.
+type commonHeader struct {
 	Version uint64
 	// Salt keeps the frames of another file, and bytes inside a payload, from being valid frames.
 	Salt uint64
@@ -31,6 +31,12 @@ type fileHeader struct {
 	// FrameCount frames were durable before this header was written, and the log then ended at Last.
 	FrameCount uint64
 	Last       position
+}
+
+type fileHeader struct {
+	commonHeader
+	// DiskID is that of the state file that this file belongs to. It is 0 in format version 1.
+	DiskID uint64
 }
 
 type frameHeader struct {
@@ -48,34 +54,57 @@ type frameFile struct {
 	size int64
 }
 
-// scanResult describes a frame file on disk. Its header covers the newest frame known to have existed.
-type scanResult struct {
+// frameWriter atomically replaces a frame file. It holds one frame in memory.
+type frameWriter struct {
 	frameFile
-	// payloads holds the frames from the first up to the first that has no valid copy.
-	payloads [][]byte
-	// isEndUncertain is set if the file ends with invalid data that an invalid header may have counted.
-	isEndUncertain bool
+	fileSystem vfs.FS
+	file       vfs.File
+	buffer     []byte
+	syncedSize int64
 }
 
-func (r scanResult) isDamaged() bool { return uint64(len(r.payloads)) < r.header.FrameCount }
+// createFrameFile starts a replacement of the file name. The caller ends it with commit or abort.
+func createFrameFile(fileSystem vfs.FS, name string, diskID uint64, base, last position) (*frameWriter, error) {
+	w := &frameWriter{fileSystem: fileSystem, frameFile: frameFile{name: name, size: firstFrameOffset, header: fileHeader{
+		commonHeader{Version: formatVersion, Salt: rand.Uint64(), Base: base, Last: last}, diskID,
+	}}}
+	var err error
+	w.file, err = fileSystem.Create(w.getTemporaryName())
+	return w, err
+}
 
-// writeFrameFile atomically replaces a file with one frame for each payload.
-func writeFrameFile(fileSystem vfs.FS, name string, base, last position, payloads [][]byte) (frameFile, error) {
-	f := frameFile{
-		name: name, header: fileHeader{Version: formatVersion, Salt: rand.Uint64(), Base: base, Last: last}, size: firstFrameOffset,
+func (w *frameWriter) getTemporaryName() string { return w.name + ".tmp" }
+
+func (w *frameWriter) writeFrame(payload []byte) error {
+	offset := w.size
+	w.buffer = w.encodeFrame(w.buffer[:0], w.header.Last, payload)
+	if _, err := w.file.WriteAt(w.buffer, offset); err != nil || w.size-w.syncedSize < maxUnsyncedSize {
+		return err
 	}
-	capacity := f.size
-	for _, payload := range payloads {
-		capacity += copyCount * getFrameSize(uint64(len(payload)))
+	w.syncedSize = w.size
+	return w.file.Sync()
+}
+
+// commit makes the new file durable under its name.
+func (w *frameWriter) commit() error {
+	_, err := w.file.WriteAt(append(w.encodeHeader(0), w.encodeHeader(vfs.SectorSize)...), 0)
+	if err == nil {
+		err = w.file.Sync()
 	}
-	content := make([]byte, firstFrameOffset, capacity)
-	for _, payload := range payloads {
-		content = f.encodeFrame(content, last, payload)
+	if err == nil {
+		err = w.fileSystem.Rename(w.getTemporaryName(), w.name)
 	}
-	for offset := int64(0); offset < firstFrameOffset; offset += vfs.SectorSize {
-		copy(content[offset:], f.encodeHeader(offset))
+	if err != nil {
+		w.abort()
+		return err
 	}
-	return f, vfs.WriteAtomic(fileSystem, name, content)
+	return errors.Join(w.file.Close(), w.fileSystem.SyncDirectory(path.Dir(w.name)))
+}
+
+// abort frees the new file's disk space. The next replacement truncates a file that it cannot remove.
+func (w *frameWriter) abort() {
+	_ = w.file.Close()
+	_ = w.fileSystem.Remove(w.getTemporaryName())
 }
 
 // appendFrame makes payload durable with one sync.
@@ -100,9 +129,11 @@ func (f *frameFile) syncAndRecordEnd(file vfs.File) error {
 
 func (f *frameFile) encodeHeader(offset int64) []byte {
 	sector := make([]byte, vfs.SectorSize)
-	encodeChecked(sector, xxh3.HashString(f.name)+uint64(offset), f.header)
+	encodeChecked(sector, getHeaderSeed(f.name, offset), f.header)
 	return sector
 }
+
+func getHeaderSeed(name string, offset int64) uint64 { return xxh3.HashString(name) + uint64(offset) }
 
 // encodeFrame appends both copies of the next frame to buffer.
 func (f *frameFile) encodeFrame(buffer []byte, last position, payload []byte) []byte {
@@ -124,84 +155,14 @@ func getFrameSize(payloadLength uint64) int64 {
 	return int64(frameHeaderSize+payloadLength+vfs.SectorSize-1) / vfs.SectorSize * vfs.SectorSize
 }
 
-// scanFrameFile reads a frame file. A sector that cannot be read counts as invalid. The error matches
-// fs.ErrNotExist or errNoHeader if the file's extent is unknown.
-func scanFrameFile(fileSystem vfs.FS, name string) (scanResult, error) {
-	file, err := fileSystem.Open(name)
-	if err != nil {
-		return scanResult{}, err
-	}
-	defer file.Close()
-	fileSize, err := file.Size()
-	if err != nil {
-		return scanResult{}, err
-	}
-	result := scanResult{frameFile: frameFile{name: name, size: firstFrameOffset}}
-	var hasInvalidHeader bool
-	if result.header, hasInvalidHeader, err = readFileHeader(file, name); err != nil {
-		return scanResult{}, fmt.Errorf("read %s: %w", name, err)
-	}
-	countedEnd := result.size
-	for offset := result.size; offset < fileSize; {
-		var frame frameHeader
-		if !readChecked(file, offset, result.header.Salt+uint64(offset), &frame) || frame.Length > uint64(fileSize-offset) {
-			offset += vfs.SectorSize
-			continue
-		}
-		expectedSequence := uint64(len(result.payloads)) + 1
-		if frame.Sequence >= expectedSequence {
-			payload := make([]byte, frame.Length)
-			_, err := io.ReadFull(io.NewSectionReader(file, offset+frameHeaderSize, fileSize), payload)
-			isValid := err == nil && xxh3.Hash(payload) == frame.PayloadChecksum
-			if isValid && frame.Sequence == expectedSequence {
-				result.payloads = append(result.payloads, payload)
-			}
-			if isValid && frame.Sequence > result.header.FrameCount {
-				result.header.FrameCount, result.header.Last = frame.Sequence, frame.Last
-			}
-		}
-		offset += getFrameSize(frame.Length)
-		if frame.Sequence <= uint64(len(result.payloads)) {
-			result.size = offset
-		}
-		if frame.Sequence <= result.header.FrameCount {
-			countedEnd = offset
-		}
-	}
-	result.isEndUncertain = hasInvalidHeader && countedEnd < fileSize
-	return result, nil
-}
-
-func readFileHeader(file io.ReaderAt, name string) (newest fileHeader, hasInvalid bool, err error) {
-	for offset := int64(0); offset < firstFrameOffset; offset += vfs.SectorSize {
-		var header fileHeader
-		if !readChecked(file, offset, xxh3.HashString(name)+uint64(offset), &header) {
-			hasInvalid = true
-		} else if header.FrameCount >= newest.FrameCount {
-			newest = header
-		}
-	}
-	switch newest.Version {
-	case 0:
-		return fileHeader{}, true, errNoHeader
-	case formatVersion:
-		return newest, hasInvalid, nil
-	}
-	return fileHeader{}, hasInvalid, fmt.Errorf("format version is %d, expected %d", newest.Version, formatVersion)
-}
-
 // encodeChecked stores a checksum and the fixed-size struct value at the start of target.
 func encodeChecked(target []byte, seed uint64, value any) {
 	length, _ := binary.Encode(target[checksumSize:], binary.LittleEndian, value) // target has at least one sector
 	binary.LittleEndian.PutUint64(target, xxh3.HashSeed(target[checksumSize:][:length], seed))
 }
 
-// readChecked reports whether it could read into value what encodeChecked stored.
-func readChecked(file io.ReaderAt, offset int64, seed uint64, value any) bool {
-	encoded := make([]byte, checksumSize+binary.Size(value))
-	if length, _ := file.ReadAt(encoded, offset); length < len(encoded) {
-		return false
-	}
-	_, err := binary.Decode(encoded[checksumSize:], binary.LittleEndian, value)
-	return err == nil && binary.LittleEndian.Uint64(encoded) == xxh3.HashSeed(encoded[checksumSize:], seed)
+// decodeChecked reports whether sector starts with what encodeChecked stored for a value of this type.
+func decodeChecked(sector []byte, seed uint64, value any) bool {
+	length, err := binary.Decode(sector[checksumSize:], binary.LittleEndian, value)
+	return err == nil && binary.LittleEndian.Uint64(sector) == xxh3.HashSeed(sector[checksumSize:][:length], seed)
 }

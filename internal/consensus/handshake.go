@@ -12,7 +12,10 @@ import (
 	"time"
 )
 
-const protocolVersion = 1
+const protocolVersion = 2
+
+// errRefused marks a handshake that fails until an operator acts.
+var errRefused = errors.New("refused")
 
 // greeting is the first message in each direction of a stream.
 type greeting struct {
@@ -23,6 +26,10 @@ type greeting struct {
 	Members []string
 	// RecordedRun is the receiver's latest run that the sender knows, or zero.
 	RecordedRun run
+	// GroupID must be equal on both sides, unless one is 0.
+	GroupID uint64
+	// IsCallback marks a stream that only checks which run answers at the receiver's address.
+	IsCallback bool
 }
 
 // peerStatus is the second message in each direction. Raft RPCs follow if both members have joined.
@@ -33,7 +40,15 @@ type peerStatus struct {
 	HasJoined bool
 	Term      uint64
 	// Last bounds every entry that the member has acknowledged.
-	Last position
+	Last            position
+	DiskID, GroupID uint64
+	// Refusal, if not empty, is why the answering member ignores the run that dialed.
+	Refusal string
+}
+
+// sharesGroupWith reports whether both members have joined the same group.
+func (s peerStatus) sharesGroupWith(other peerStatus) bool {
+	return s.HasJoined && other.HasJoined && s.GroupID == other.GroupID
 }
 
 // handshake is the outcome of exchanging both messages.
@@ -44,8 +59,9 @@ type handshake struct {
 }
 
 // sendGreeting runs the handshake of a stream that was dialed to peer.
-func (m *Member) sendGreeting(stream net.Conn, peer string) (handshake, error) {
+func (m *Member) sendGreeting(stream net.Conn, peer string, isCallback bool) (handshake, error) {
 	sent := m.createGreeting(peer)
+	sent.IsCallback = isCallback
 	var received greeting
 	if err := exchangeMessages(stream, sent, &received); err != nil {
 		return handshake{}, err
@@ -61,7 +77,10 @@ func (m *Member) sendGreeting(stream net.Conn, peer string) (handshake, error) {
 	if err := exchangeMessages(stream, own, &status); err != nil {
 		return handshake{}, err
 	}
-	return handshake{status, received.RecordedRun, own.HasJoined && status.HasJoined}, m.recordRun(peer, sent.RecordedRun, status)
+	if status.Refusal != "" {
+		return handshake{}, fmt.Errorf("%w: %s", errRefused, status.Refusal)
+	}
+	return handshake{status, received.RecordedRun, own.sharesGroupWith(status)}, m.recordRun(peer, sent.RecordedRun, status)
 }
 
 // answerGreeting runs the handshake of an accepted stream, and reports whether Raft RPCs may follow.
@@ -70,25 +89,56 @@ func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
 	if err := readMessage(stream, &received); err != nil {
 		return false, err
 	}
+	// The greeting goes first, so that the peer finds any mismatch too.
+	if err := writeMessage(stream, m.createGreeting(received.Name)); err != nil {
+		return false, err
+	}
 	own, err := m.checkGreeting(received)
 	if err != nil {
 		return false, err
 	}
-	sent := m.createGreeting(received.Name)
 	var status peerStatus
-	if err := exchangeMessages(stream, sent, &status); err != nil {
+	if err := readMessage(stream, &status); err != nil {
 		return false, err
 	}
-	if err := m.recordRun(received.Name, sent.RecordedRun, status); err != nil {
-		return false, err
+	if received.IsCallback {
+		return false, writeMessage(stream, own)
 	}
-	return own.HasJoined && status.HasJoined, writeMessage(stream, own)
+	if err := m.confirmRun(received.Name, status); err != nil {
+		own.Refusal = err.Error()
+		return false, errors.Join(err, writeMessage(stream, own))
+	}
+	return own.sharesGroupWith(status), writeMessage(stream, own)
+}
+
+// confirmRun returns nil if the run that dialed is recorded. Only the run that answers at a member's address is ever
+// recorded, so a copy of its directory that runs elsewhere can neither vote nor make the original look old.
+func (m *Member) confirmRun(peer string, status peerStatus) error {
+	isRecorded := func() bool { return m.state.getSaved().PeerRuns[peer] == status.Run }
+	if !m.isRecordable(status) || isRecorded() {
+		return nil
+	}
+	stream, answer, err := m.dialPeer(m.ctx, peer, true)
+	if err == nil {
+		stream.Close()
+	}
+	switch {
+	case isRecorded():
+		return nil
+	case err != nil:
+		return fmt.Errorf("member %q cannot reach member %q at its address: %w", m.config.Name, peer, err)
+	case answer.Run != status.Run:
+		return fmt.Errorf("%w: another process answers at the address of member %q, so the one that dialed member %q "+
+			"runs on a copy of its data directory", errRefused, peer, m.config.Name)
+	}
+	return fmt.Errorf("the disk of member %q became %s during the handshake", peer, answer.Disk)
 }
 
 func (m *Member) createGreeting(peer string) greeting {
+	state := m.state.getSaved()
 	return greeting{
 		Version: protocolVersion, ClusterID: m.config.ClusterID, Name: m.config.Name,
-		Members: m.config.Members, RecordedRun: m.state.getSaved().PeerRuns[peer],
+		Members: m.config.Members, RecordedRun: state.PeerRuns[peer], GroupID: state.GroupID,
 	}
 }
 
@@ -97,28 +147,36 @@ func (m *Member) createGreeting(peer string) greeting {
 func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 	if received.Version != protocolVersion || received.ClusterID != m.config.ClusterID || !slices.Contains(m.peers, received.Name) {
 		return peerStatus{}, fmt.Errorf(
-			"member %q of cluster %q with protocol version %d is not a peer in cluster %q with protocol version %d",
-			received.Name, received.ClusterID, received.Version, m.config.ClusterID, protocolVersion)
+			"%w: member %q of cluster %q with protocol version %d is not a peer in cluster %q with protocol version %d",
+			errRefused, received.Name, received.ClusterID, received.Version, m.config.ClusterID, protocolVersion)
 	}
 	if !slices.Equal(received.Members, m.config.Members) {
-		return peerStatus{}, fmt.Errorf("member %q was started with members %q, and member %q with %q",
-			received.Name, received.Members, m.config.Name, m.config.Members)
+		return peerStatus{}, fmt.Errorf("%w: member %q was started with members %q, and member %q with %q",
+			errRefused, received.Name, received.Members, m.config.Name, m.config.Members)
 	}
 	recorded := received.RecordedRun
-	var isContradicted bool
+	var isContradicted, isOtherGroup bool
 	err := m.state.update(func(state *memberState) {
 		isKnown := slices.Contains(state.Runs, recorded)
 		switch {
+		case state.GroupID != 0 && received.GroupID != 0 && state.GroupID != received.GroupID:
+			isOtherGroup = true
 		case isKnown && state.Disk == diskEmpty:
-			state.Disk = diskValid // the peer created the group, and saw this disk empty at that time
+			state.Disk, state.GroupID = diskValid, received.GroupID // the peer created the group, and saw this disk empty at that time
 		case !isKnown && recorded.Sequence >= state.Runs[0].Sequence && state.Disk != diskStale:
 			state.Disk, isContradicted = diskStale, true
 		}
 	})
-	if err != nil {
+	switch {
+	case isOtherGroup:
+		return peerStatus{}, fmt.Errorf("%w: the disks of members %q and %q belong to different groups: one group was created on "+
+			"empty directories; start its members on their own disks", errRefused, m.config.Name, received.Name)
+	case err != nil && isContradicted:
+		m.cancel(err) // the member must not continue as if its disk were valid
 		return peerStatus{}, err
-	}
-	if isContradicted {
+	case err != nil:
+		return peerStatus{}, err
+	case isContradicted:
 		m.config.Logger.Warn("the data directory was wiped or restored: a peer knows a run that it lacks",
 			"peer", received.Name, "run", recorded.Sequence)
 	}
@@ -132,13 +190,18 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 	}
 	return peerStatus{
 		Run: state.getRun(), Disk: state.Disk, HasJoined: hasJoined,
-		Term: m.state.term.Load(), Last: getLaterPosition(m.log.getLast(), state.Floor),
+		Term: m.state.term.Load(), Last: getLaterPosition(m.log.getLast(), state.Floor), DiskID: state.DiskID, GroupID: state.GroupID,
 	}, nil
+}
+
+// isRecordable reports whether status is that of a valid disk of this member's group.
+func (m *Member) isRecordable(status peerStatus) bool {
+	return status.Disk == diskValid && status.GroupID == m.state.getSaved().GroupID
 }
 
 // recordRun replaces checked, the record that the peer has compared with its disk, with its current run.
 func (m *Member) recordRun(peer string, checked run, status peerStatus) error {
-	if status.Disk != diskValid {
+	if !m.isRecordable(status) {
 		return nil
 	}
 	var conflict error
@@ -153,7 +216,7 @@ func (m *Member) recordRun(peer string, checked run, status peerStatus) error {
 }
 
 // dialPeer returns a stream to peer after its handshake. The stream is closed when ctx ends.
-func (m *Member) dialPeer(ctx context.Context, peer string) (net.Conn, handshake, error) {
+func (m *Member) dialPeer(ctx context.Context, peer string, isCallback bool) (net.Conn, handshake, error) {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	connection, err := m.config.Dial(dialContext, peer)
@@ -163,7 +226,7 @@ func (m *Member) dialPeer(ctx context.Context, peer string) (net.Conn, handshake
 	stream := closeWithContext(ctx, connection)
 	var result handshake
 	if err = stream.SetDeadline(time.Now().Add(rpcTimeout)); err == nil {
-		result, err = m.sendGreeting(stream, peer)
+		result, err = m.sendGreeting(stream, peer, isCallback)
 	}
 	if err != nil {
 		stream.Close()

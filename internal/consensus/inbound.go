@@ -41,6 +41,9 @@ func (i *instance) filterRPC(rpc raft.RPC, snapshots chan<- receivedSnapshot) {
 	switch request := rpc.Command.(type) {
 	case *raft.AppendEntriesRequest:
 		request.Entries = joinEntries(request.Entries)
+		i.progress.recordCommitIndex(request.LeaderCommitIndex, request.PrevLogEntry > i.log.getLast().Index)
+		// The library's follower commits up to the end of its own log, which may diverge after this request.
+		request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
 		i.skipCompactedEntries(request)
 	case *raft.RequestPreVoteRequest:
 		if !i.admitPreVote(request) {
@@ -58,6 +61,7 @@ func (i *instance) filterRPC(rpc raft.RPC, snapshots chan<- receivedSnapshot) {
 			return
 		}
 	case *raft.InstallSnapshotRequest:
+		i.progress.recordCommitIndex(request.LastLogIndex, true)
 		i.Member.goroutines.Go(func() { i.receiveSnapshot(rpc, request, snapshots) })
 		return
 	}
@@ -106,13 +110,14 @@ func (m *Member) deliverHeartbeat(ctx context.Context, request *raft.AppendEntri
 	}
 }
 
+// receiveSnapshot has no size limit. It allocates memory as the data arrives.
 func (m *Member) receiveSnapshot(rpc raft.RPC, request *raft.InstallSnapshotRequest, snapshots chan<- receivedSnapshot) {
-	if request.Size < 0 || request.Size > maxSnapshotSize {
-		rpc.Respond(nil, fmt.Errorf("snapshot size is %d bytes, the limit is %d", request.Size, maxSnapshotSize))
-		return
+	value := snapshot{position: position{Term: request.LastLogTerm, Index: request.LastLogIndex}}
+	var err error
+	if value.data, err = io.ReadAll(rpc.Reader); err == nil && int64(len(value.data)) != request.Size {
+		err = fmt.Errorf("received %d bytes of a snapshot of %d bytes", len(value.data), request.Size)
 	}
-	value := snapshot{position: position{Term: request.LastLogTerm, Index: request.LastLogIndex}, data: make([]byte, request.Size)}
-	if _, err := io.ReadFull(rpc.Reader, value.data); err != nil {
+	if err != nil {
 		rpc.Respond(nil, err)
 		return
 	}
@@ -137,16 +142,19 @@ func (i *instance) installSnapshot(received receivedSnapshot) (*instance, error)
 		return i, nil
 	}
 	i.shutDown()
-	if err := i.state.saveTerm(); err != nil {
-		return nil, err
+	err := i.state.prepareLogEnd(received.position)
+	if err == nil {
+		err = i.snapshots.write(received.snapshot)
 	}
-	if err := i.snapshots.write(received.snapshot); err != nil {
-		return nil, err
+	if err != nil {
+		received.rpc.Respond(nil, err)
+		if !isResourceShortage(err) {
+			return nil, err
+		}
+		return i.startInstance() // the leader sends the snapshot again
 	}
 	i.log.reset(received.position)
-	if err := i.log.write(i.log.rewriteFile); err != nil {
-		return nil, err
-	}
+	_ = i.log.write(i.log.rewriteFile) // the next append repeats it, and the old file is obsolete until then
 	i.config.Logger.Info("installed a Raft snapshot", "index", received.position.Index, "bytes", len(received.data))
 	i.machine.startRestore(received.snapshot)
 	received.rpc.Respond(response, nil)

@@ -17,12 +17,6 @@ const (
 	// commitTimeout makes the followers of an idle leader apply its last entry 250 to 500 ms after it. A
 	// new leader applies such an entry at its election, so nothing waits for this timeout.
 	commitTimeout = 250 * time.Millisecond
-	// snapshotLogSize is the size of the log file at which a snapshot is taken: about 16 MB of commands,
-	// or 4,096 small batches.
-	snapshotLogSize = 32 << 20
-	// snapshotSizeFactor raises that size for a large state, so that snapshots write half as much as the log.
-	snapshotSizeFactor  = 4
-	maintenanceInterval = time.Second
 )
 
 // instance is one execution of the Raft library. A member replaces it to install a snapshot.
@@ -74,43 +68,4 @@ func (i *instance) shutDown() {
 	_ = i.raft.Shutdown().Error() // always nil
 	i.goroutines.Wait()
 	i.machine.endLeadership()
-}
-
-func (i *instance) maintainStorage() {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			i.checkFloor()
-			maxLogSize := max(snapshotLogSize, snapshotSizeFactor*i.snapshots.size.Load())
-			isLogLarge := i.log.getFileSize() >= maxLogSize && i.raft.AppliedIndex() > i.snapshots.getPosition().Index
-			if isLogLarge || i.snapshots.isUnreadable.Load() {
-				if err := i.raft.Snapshot().Error(); err != nil && i.ctx.Err() == nil {
-					i.warnings.Do(func() { i.config.Logger.Warn("Raft snapshot failed", "error", err) })
-				}
-			}
-		case <-i.ctx.Done():
-			return
-		}
-	}
-}
-
-// checkFloor clears a floor that the log has reached, and reports one that blocks an election.
-func (i *instance) checkFloor() {
-	floor := i.state.getSaved().Floor
-	switch {
-	case floor.Index == 0:
-	case !i.isBelowFloor():
-		i.config.Logger.Info("caught up with the metadata group", "index", floor.Index)
-		_ = i.state.update(func(state *memberState) { // a failure stops the member
-			state.Floor, state.IsCatchingUp = position{}, false
-		})
-	case i.GetLeader() == "":
-		i.warnings.Do(func() {
-			i.config.Logger.Warn(
-				"no metadata leader: this member has lost entries that may be committed, and waits for a member that holds them",
-				"last_index", i.log.getLast().Index, "required_term", floor.Term, "required_index", floor.Index)
-		})
-	}
 }

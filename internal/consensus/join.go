@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -32,6 +33,23 @@ func (p poll) countAnswers(matches func(handshake) bool) int {
 	return count
 }
 
+func (p poll) getLatestLog() (latest position) {
+	for _, answer := range p.answers {
+		latest = getLaterPosition(latest, answer.Last)
+	}
+	return latest
+}
+
+// listGroupIDs returns the distinct groups that the peers' disks belong to.
+func (p poll) listGroupIDs() (groupIDs []uint64) {
+	for _, answer := range p.answers {
+		if answer.GroupID != 0 && !slices.Contains(groupIDs, answer.GroupID) {
+			groupIDs = append(groupIDs, answer.GroupID)
+		}
+	}
+	return groupIDs
+}
+
 func isDiskValid(answer handshake) bool { return answer.Disk == diskValid }
 
 func hasJoined(answer handshake) bool { return answer.HasJoined }
@@ -47,7 +65,7 @@ func (m *Member) pollPeers(ctx context.Context, majorityTimeout time.Duration) p
 	for _, peer := range m.peers {
 		group.Go(func() {
 			retryUntil(ctx, urgentRetryDelay, func() bool {
-				stream, answer, err := m.dialPeer(ctx, peer)
+				stream, answer, err := m.dialPeer(ctx, peer, false)
 				mutex.Lock()
 				defer mutex.Unlock()
 				if err != nil {
@@ -90,6 +108,7 @@ func (m *Member) join() bool {
 			current = m.pollPeers(m.ctx, contradictionTimeout)
 			reason = "a majority of members with valid disks is not reachable"
 			if current.countAnswers(isDiskValid)+1 >= m.quorumSize && m.markJoined() {
+				m.joinedAt, m.latestLog = time.Now(), current.getLatestLog()
 				return true
 			}
 		}
@@ -115,7 +134,7 @@ func (m *Member) markJoined() bool {
 	return m.hasJoined.Load()
 }
 
-// validateDisk makes an empty or stale disk valid if two consecutive polls allow it, and otherwise
+// validateDisk makes any other disk valid if two consecutive polls allow it, and otherwise
 // returns the reason why not.
 //
 // The member may have voted for any peer, or acknowledged an entry to any peer, so every peer must
@@ -124,7 +143,11 @@ func (m *Member) markJoined() bool {
 // too had stopped before any of the current answers.
 func (m *Member) validateDisk(previous, current poll) string {
 	if len(current.answers) < len(m.peers) {
-		return "this member's disk is empty or stale, so every other member must be reachable"
+		return "this member's disk is empty, stale or incomplete, so every other member must be reachable"
+	}
+	groupIDs := current.listGroupIDs()
+	if len(groupIDs) > 1 {
+		return "the other members' disks belong to different groups"
 	}
 	isGroupEmpty := current.countAnswers(func(answer handshake) bool { return answer.Disk == diskEmpty }) == len(m.peers)
 	isRepeated := maps.EqualFunc(previous.answers, current.answers, func(a, b handshake) bool { return a.Run == b.Run })
@@ -132,12 +155,14 @@ func (m *Member) validateDisk(previous, current poll) string {
 	err := m.state.update(func(state *memberState) {
 		switch {
 		case state.Disk == diskEmpty && isGroupEmpty:
-			state.Disk = diskValid
+			// Members that create the group at the same time compute the same identifier.
+			state.Disk, state.GroupID = diskValid, state.DiskID
 			for peer, answer := range current.answers {
-				state.PeerRuns[peer] = answer.Run
+				state.PeerRuns[peer], state.GroupID = answer.Run, state.GroupID+answer.DiskID
 			}
 		case state.Disk != diskValid && isRecoverable:
 			boundLostState(state, current)
+			state.GroupID = groupIDs[0]
 			m.state.term.Store(state.Term)
 		}
 	})
@@ -154,10 +179,10 @@ func boundLostState(state *memberState, current poll) {
 	sequence := state.getRun().Sequence
 	for _, answer := range current.answers {
 		state.Term = max(state.Term, answer.Term)
-		state.Floor = getLaterPosition(state.Floor, answer.Last)
 		sequence = max(sequence, answer.recordedRun.Sequence)
 	}
 	state.VoteTerm, state.Vote = state.Term, ""
+	state.Floor, state.LogEnd = getLaterPosition(state.Floor, current.getLatestLog()), position{}
 	state.Disk, state.IsCatchingUp, state.Runs = diskValid, true, []run{newRun(sequence)}
 }
 

@@ -1,9 +1,12 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -17,17 +20,19 @@ const (
 	maxTrailingEntries = 1024
 )
 
-// logStore implements raft.LogStore. It holds every entry in memory, and reads its file only at start.
+// logStore implements raft.LogStore. It holds every entry in memory.
 type logStore struct {
 	fileSystem vfs.FS
 	state      *stateStore
 	fail       func(error)
+	// failedAt is the time of the last failed write, or nil.
+	failedAt atomic.Pointer[time.Time]
 
 	// writeMutex serializes changes. It guards base, file and frames.
 	writeMutex sync.Mutex
 	// base is the position after which the file's entries begin.
 	base position
-	// file is nil while the file on disk is damaged or obsolete. The next write replaces it, so a
+	// file is nil while the file on disk is damaged, obsolete or of an old format. The next write replaces it, so a
 	// damaged file is kept until a leader supplies entries.
 	file   vfs.File
 	frames frameFile
@@ -39,33 +44,34 @@ type logStore struct {
 	entries []*raft.Log
 }
 
-// load reads the entries of a scanned file, up to any damage.
-func (s *logStore) load(scan scanResult) error {
-	s.reset(scan.header.Base)
-	for index, payload := range scan.payloads {
-		batch, err := decodeEntries(payload)
+// load reads the entries of a file, up to any damage.
+func (s *logStore) load(scanner *frameScanner) error {
+	s.reset(scanner.header.Base)
+	return scanner.scanFrames(func(payload []byte) error {
+		batch, err := decodeEntries(slices.Clone(payload))
 		if err == nil {
 			err = s.checkBatch(batch)
 		}
-		if err != nil {
-			return fmt.Errorf("read frame %d of %s: %w", index+1, logFileName, err)
+		if err == nil {
+			s.insertBatch(batch)
 		}
-		s.insertBatch(batch)
-	}
-	return nil
+		return err
+	})
 }
 
-// resume prepares a loaded, undamaged file for appends. It removes a torn tail, and syncs the frames
-// that a killed process may have left only in the page cache.
+// resume prepares a loaded, undamaged file for appends. It removes a torn tail.
 func (s *logStore) resume(scan scanResult) (err error) {
 	s.frames = scan.frameFile
 	if s.file, err = s.fileSystem.Open(logFileName); err != nil {
 		return err
 	}
-	if err := s.file.Truncate(s.frames.size); err != nil {
-		return err
+	if err = s.file.Truncate(s.frames.size); err == nil {
+		err = s.frames.syncAndRecordEnd(s.file)
 	}
-	return s.frames.syncAndRecordEnd(s.file)
+	if err != nil {
+		s.closeFile()
+	}
+	return err
 }
 
 // reset discards every entry and continues the log after base, which is durable elsewhere.
@@ -89,17 +95,46 @@ func (s *logStore) closeFile() {
 }
 
 // rewriteFile replaces the file with the entries after s.base.
-func (s *logStore) rewriteFile() (err error) {
+func (s *logStore) rewriteFile() error {
 	s.closeFile()
-	var payloads [][]byte
-	if entries := s.entries[s.base.Index+1-s.entries[0].Index:]; len(entries) > 0 {
-		payloads = append(payloads, encodeEntries(entries))
-	}
-	if s.frames, err = writeFrameFile(s.fileSystem, logFileName, s.base, s.getLast(), payloads); err != nil {
+	writer, err := createFrameFile(s.fileSystem, logFileName, s.state.getSaved().DiskID, s.base, s.getLast())
+	if err != nil {
 		return err
 	}
-	s.file, err = s.fileSystem.Open(logFileName)
+	for entries := s.entries[s.base.Index+1-s.entries[0].Index:]; len(entries) > 0; {
+		count := countEntriesWithin(entries, maxAppendBytes)
+		if err := writer.writeFrame(encodeEntries(entries[:count])); err != nil {
+			writer.abort()
+			return err
+		}
+		entries = entries[count:]
+	}
+	if err := writer.commit(); err != nil {
+		return err
+	}
+	if s.file, err = s.fileSystem.Open(logFileName); err == nil {
+		s.frames = writer.frameFile
+	}
 	return err
+}
+
+// scrubFile rewrites the file if the device lacks a copy of a frame. A scan that an append overlaps may see an
+// incomplete frame, so it is repeated without appends before the rewrite.
+func (s *logStore) scrubFile() (isRewritten bool, err error) {
+	diskID := s.state.getSaved().DiskID
+	if isIntact, err := verifyFrameFile(s.fileSystem, logFileName, diskID); isIntact || err != nil {
+		return false, err
+	}
+	var readErr error
+	err = s.write(func() error {
+		var isIntact bool
+		if isIntact, readErr = verifyFrameFile(s.fileSystem, logFileName, diskID); isIntact || readErr != nil || s.file == nil {
+			return nil
+		}
+		isRewritten = true
+		return s.rewriteFile()
+	})
+	return isRewritten && err == nil, errors.Join(readErr, err)
 }
 
 func (s *logStore) checkBatch(batch []*raft.Log) error {
@@ -177,7 +212,8 @@ func (s *logStore) StoreLogs(batch []*raft.Log) error {
 		if err := s.checkBatch(batch); err != nil {
 			return err
 		}
-		if err := s.state.saveTerm(); err != nil {
+		last := getPosition(batch[len(batch)-1])
+		if err := s.state.prepareLogEnd(last); err != nil {
 			return err
 		}
 		if s.file == nil {
@@ -185,7 +221,7 @@ func (s *logStore) StoreLogs(batch []*raft.Log) error {
 				return err
 			}
 		}
-		if err := s.frames.appendFrame(s.file, getPosition(batch[len(batch)-1]), encodeEntries(batch)); err != nil {
+		if err := s.frames.appendFrame(s.file, last, encodeEntries(batch)); err != nil {
 			return err
 		}
 		s.insertBatch(batch)
@@ -212,13 +248,14 @@ func (s *logStore) DeleteRange(first, last uint64) error {
 	})
 }
 
-// write runs change, and stops the member if it fails.
+// write runs change. After a failure the file may lack any unsynced write, so the next change replaces it.
 func (s *logStore) write(change func() error) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	err := change()
 	if err != nil {
 		s.closeFile()
+		s.failedAt.Store(new(time.Now()))
 		err = fmt.Errorf("write %s: %w", logFileName, err)
 		s.fail(err)
 	}

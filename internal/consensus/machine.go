@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -50,17 +51,31 @@ type machineAdapter struct {
 	// active is set from BecomeLeader until BecomeFollower. Changing it needs mutex.
 	active atomic.Pointer[leadership]
 
+	// applied is the last entry that the state machine reflects, or nil.
+	applied atomic.Pointer[position]
+
 	mutex      sync.Mutex
 	machine    StateMachine
 	restoreErr error
+	// isReplaying is set while a restarted library repeats entries that the state machine already reflects.
+	isReplaying bool
+}
+
+func (a *machineAdapter) getApplied() position {
+	if applied := a.applied.Load(); applied != nil {
+		return *applied
+	}
+	return position{}
 }
 
 func (a *machineAdapter) Apply(entry *raft.Log) any {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.restoreErr != nil {
+	a.isReplaying = entry.Index < a.getApplied().Index
+	if a.restoreErr != nil || entry.Index <= a.getApplied().Index {
 		return nil
 	}
+	defer a.applied.Store(new(getPosition(entry)))
 	if active := a.active.Load(); active != nil && active.term != entry.Term {
 		a.becomeFollower()
 	}
@@ -101,7 +116,9 @@ func (a *machineAdapter) startRestore(value snapshot) {
 		if err := a.machine.Restore(bytes.NewReader(value.data)); err != nil {
 			a.restoreErr = fmt.Errorf("restore the snapshot at index %d: %w", value.position.Index, err)
 			a.fail(a.restoreErr)
+			return
 		}
+		a.applied.Store(new(value.position))
 	}()
 }
 
@@ -115,6 +132,8 @@ func (a *machineAdapter) Snapshot() (raft.FSMSnapshot, error) {
 	defer a.mutex.Unlock()
 	if a.restoreErr != nil {
 		return nil, a.restoreErr
+	} else if a.isReplaying {
+		return nil, errors.New("the state machine is ahead of the entries that the Raft library has applied")
 	}
 	return snapshotWriter(a.machine.Snapshot()), nil
 }

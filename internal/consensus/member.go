@@ -51,7 +51,12 @@ type Member struct {
 	admitted  chan raft.RPC
 	instance  atomic.Pointer[instance]
 	hasJoined atomic.Bool
-	warnings  rate.Sometimes
+	progress  progress
+	// joinedAt is when the member joined, and latestLog is the most recent log of any peer at that time.
+	joinedAt  time.Time
+	latestLog position
+	// Each kind of warning has its own rate limit.
+	warnings, peerWarnings, diskWarnings rate.Sometimes
 
 	// ctx ends with the cause for which the member stops.
 	ctx        context.Context
@@ -73,21 +78,32 @@ func Start(config Config, machine StateMachine) (*Member, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	m := &Member{
-		config:     config,
-		peers:      slices.DeleteFunc(slices.Clone(config.Members), func(name string) bool { return name == config.Name }),
-		quorumSize: memberCount/2 + 1,
-		admitted:   make(chan raft.RPC, maxAdmittedRPCs),
-		warnings:   rate.Sometimes{Interval: warningInterval},
-		done:       make(chan struct{}),
+		config:       config,
+		peers:        slices.DeleteFunc(slices.Clone(config.Members), func(name string) bool { return name == config.Name }),
+		quorumSize:   memberCount/2 + 1,
+		admitted:     make(chan raft.RPC, maxAdmittedRPCs),
+		warnings:     rate.Sometimes{Interval: warningInterval},
+		peerWarnings: rate.Sometimes{Interval: warningInterval},
+		diskWarnings: rate.Sometimes{Interval: warningInterval},
+		done:         make(chan struct{}),
 	}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
 	m.machine = &machineAdapter{name: config.Name, logger: config.Logger, fail: m.cancel, machine: machine}
 	var err error
-	if m.storage, err = openStorage(config, m.cancel); err != nil {
+	if m.storage, err = openStorage(config, m.handleWriteError); err != nil {
 		return nil, err
 	}
 	go m.runUntilStopped()
 	return m, nil
+}
+
+// handleWriteError stops the member, unless a later write may succeed.
+func (m *Member) handleWriteError(err error) {
+	if !isResourceShortage(err) {
+		m.cancel(err)
+		return
+	}
+	m.diskWarnings.Do(func() { m.config.Logger.Warn("a Raft file cannot be written; retrying", "error", err) })
 }
 
 func (m *Member) runUntilStopped() {
@@ -101,10 +117,19 @@ func (m *Member) runUntilStopped() {
 	if wasLeader && m.Err() == nil {
 		m.handOver()
 	}
+	if m.hasJoined.Load() && m.Err() == nil {
+		m.state.raiseLogEnd(m.log.getLast())
+	}
 }
 
 func (m *Member) joinAndServe() (wasLeader bool, err error) {
-	value, err := m.load(m.config)
+	var value snapshot
+	retryUntil(m.ctx, maintenanceInterval, func() bool {
+		if value, err = m.load(m.config); isResourceShortage(err) {
+			m.handleWriteError(err)
+		}
+		return !isResourceShortage(err)
+	})
 	if err != nil {
 		return false, fmt.Errorf("load the Raft files: %w", err)
 	}

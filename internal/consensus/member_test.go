@@ -41,12 +41,12 @@ func TestLargeCommandsAreReplicated(t *testing.T) {
 
 func TestLargeLogTriggersASnapshot(t *testing.T) {
 	g := startGroup(t, 1)
-	for index := range snapshotLogSize / copyCount >> 20 {
+	for index := range minSnapshotLogSize / copyCount >> 20 {
 		g.commit(fmt.Sprint(index, strings.Repeat("a", 1<<20)))
 	}
 	for _, process := range g.getProcesses() {
 		waitUntil(t, "the log is compacted", func() bool {
-			return process.snapshots.position.Load() != nil && process.log.getFileSize() < snapshotLogSize
+			return process.snapshots.position.Load() != nil && process.log.getFileSize() < minSnapshotLogSize
 		})
 	}
 	g.kill(g.names...)

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -18,6 +19,8 @@ const (
 	rpcTimeout  = 5 * time.Second
 	// snapshotBytesPerTimeout extends the timeout of a snapshot transfer by rpcTimeout for each such amount.
 	snapshotBytesPerTimeout = 8 << 20
+	// progressUnitSize is the amount that a stream must send within rpcTimeout.
+	progressUnitSize = 64 << 10
 	// pooledStreamCount covers replication, heartbeats and leadership confirmation.
 	pooledStreamCount = 3
 	minRetryDelay     = 2 * time.Millisecond
@@ -65,7 +68,9 @@ func (m *Member) acceptStreams(accepted chan<- net.Conn) {
 			timer := time.AfterFunc(rpcTimeout, func() { stream.Close() })
 			haveAllJoined, err := m.answerGreeting(stream)
 			timer.Stop()
-			if err != nil {
+			if errors.Is(err, errRefused) {
+				m.peerWarnings.Do(func() { m.config.Logger.Warn("Raft handshake failed", "error", err) })
+			} else if err != nil {
 				m.config.Logger.Debug("Raft handshake failed", "error", err)
 			}
 			if err != nil || !haveAllJoined {
@@ -101,12 +106,38 @@ func (l streamLayer) Close() error { return nil }
 func (l streamLayer) Addr() net.Addr { return memberAddress(l.member.config.Name) }
 
 func (l streamLayer) Dial(peer raft.ServerAddress, _ time.Duration) (net.Conn, error) {
-	stream, result, err := l.member.dialPeer(l.ctx, string(peer))
+	stream, result, err := l.member.dialPeer(l.ctx, string(peer), false)
 	if err == nil && !result.haveAllJoined {
 		stream.Close()
 		return nil, fmt.Errorf("member %q has not joined the group", peer)
+	} else if err != nil {
+		return nil, err
 	}
-	return stream, err
+	return &progressStream{Conn: stream}, nil
+}
+
+// progressStream extends the deadline of an RPC for as long as its request is being sent, so that neither the size of
+// a snapshot or an entry nor a slow link can make every attempt time out.
+type progressStream struct {
+	net.Conn
+	deadline time.Time
+}
+
+func (s *progressStream) SetDeadline(deadline time.Time) error {
+	s.deadline = deadline
+	return s.Conn.SetDeadline(deadline)
+}
+
+func (s *progressStream) Write(data []byte) (count int, err error) {
+	for count < len(data) && err == nil {
+		var length int
+		length, err = s.Conn.Write(data[count:min(len(data), count+progressUnitSize)])
+		count += length
+		if extended := time.Now().Add(rpcTimeout); err == nil && extended.Sub(s.deadline) > rpcTimeout/10 {
+			err = s.SetDeadline(extended)
+		}
+	}
+	return count, err
 }
 
 type memberAddress string

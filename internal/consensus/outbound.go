@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxAppendBytes bounds the commands of one RPC that carries more than one entry.
+	// maxAppendBytes bounds the commands of one RPC, or one frame of a rewritten log, that carries more than one entry.
 	maxAppendBytes = 4 << 20
 	// heartbeatInterval replaces the library's random 10 to 20% of heartbeatTimeout. All heartbeats are
 	// sent at its multiples, so an idle leader wakes less often.
@@ -67,16 +67,7 @@ func (t transport) AppendEntries(
 		_ = sleep.ForDuration(t.instance.ctx, heartbeatInterval-time.Since(t.instance.startTime)%heartbeatInterval)
 		return t.Transport.AppendEntries(id, peer, request, response) // the library caps this backoff
 	}
-	size := 0
-	for index, entry := range request.Entries {
-		size += len(entry.Data)
-		if size > maxAppendBytes && index > 0 {
-			request.Entries = request.Entries[:index]
-			break
-		}
-	}
-	// The library's follower commits up to the end of its own log, which may diverge after this request.
-	request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
+	request.Entries = request.Entries[:countEntriesWithin(request.Entries, maxAppendBytes)]
 	fragmented := *request
 	fragmented.Entries = splitEntries(request.Entries)
 	return t.instance.retryInRole(raft.Leader, request.Term, func() error {

@@ -21,6 +21,8 @@ const (
 	stateFileName  = "raft/state"
 	maxRunCount    = 64
 	currentTermKey = "CurrentTerm" // the library's only other integer key is the term of its vote
+	// versionOneGroupID is the GroupID of a group that was created with format version 1.
+	versionOneGroupID = 1
 )
 
 // diskStatus says whether a disk holds every vote and acknowledgement that its member ever gave.
@@ -31,6 +33,9 @@ const (
 	diskEmpty diskStatus = "empty"
 	// diskStale is a disk that is known to have lost state.
 	diskStale diskStatus = "stale"
+	// diskIncomplete is a valid disk whose files were missing or inconsistent at this start. It has not voted or
+	// acknowledged since, so it is valid again once they are back.
+	diskIncomplete diskStatus = "incomplete"
 	// diskValid is a disk that has lost nothing, or whose Term and Floor bound what it has lost.
 	diskValid diskStatus = "valid"
 )
@@ -64,9 +69,26 @@ type memberState struct {
 	Floor position
 	// IsCatchingUp makes a member that was wiped or restored refuse every vote until it reaches Floor.
 	IsCatchingUp bool
+
+	// DiskID is random, and ties the log and the snapshot to this file.
+	DiskID uint64
+	// GroupID tells apart groups that were created with the same names. It is 0 until the disk belongs to one.
+	GroupID uint64
+	// LogEnd is a position that the log has durably reached. It exposes an older version of the log.
+	LogEnd position
 }
 
 func (s memberState) getRun() run { return s.Runs[len(s.Runs)-1] }
+
+// upgrade converts a state of format version 1.
+func (s *memberState) upgrade() {
+	s.Version = formatVersion
+	if s.Disk == diskEmpty {
+		clear(s.PeerRuns)
+	} else {
+		s.GroupID = versionOneGroupID
+	}
+}
 
 func newRun(previousSequence uint64) run {
 	return run{Sequence: previousSequence + 1, ID: rand.Uint64()}
@@ -93,7 +115,7 @@ type stateStore struct {
 func openStateStore(config Config, fail func(error)) (*stateStore, error) {
 	state := memberState{
 		Version: formatVersion, ClusterID: config.ClusterID, Name: config.Name, Members: slices.Clone(config.Members),
-		Term: initialPosition.Term, Disk: diskEmpty, PeerRuns: map[string]run{},
+		Term: initialPosition.Term, Disk: diskEmpty, PeerRuns: map[string]run{}, DiskID: rand.Uint64() | 1,
 	}
 	data, _, err := vfs.ReadMirrored(config.FS, stateFileName)
 	switch {
@@ -105,15 +127,18 @@ func openStateStore(config Config, fail func(error)) (*stateStore, error) {
 	case err == nil:
 		err = json.Unmarshal(data, &state)
 	}
+	if state.Version == 1 {
+		state.upgrade()
+	}
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("read %s: %w", stateFileName, err)
 	case state.Version != formatVersion:
-		return nil, fmt.Errorf("read %s: format version is %d, expected %d", stateFileName, state.Version, formatVersion)
+		return nil, fmt.Errorf("read %s: format version is %d, expected 1 to %d", stateFileName, state.Version, formatVersion)
 	case state.ClusterID != config.ClusterID || state.Name != config.Name:
 		return nil, fmt.Errorf("the data directory belongs to member %q of cluster %q, not to member %q of cluster %q",
 			state.Name, state.ClusterID, config.Name, config.ClusterID)
-	case !canAdoptMembers(state.Members, config.Members):
+	case state.GroupID != 0 && !canAdoptMembers(state.Members, config.Members):
 		return nil, fmt.Errorf("the data directory belongs to members %q, not %q; the only permitted change adds two members to three",
 			state.Members, config.Members)
 	}
@@ -137,7 +162,7 @@ func canAdoptMembers(stored, configured []string) bool {
 
 func (s *stateStore) getSaved() memberState { return *s.saved.Load() }
 
-// update durably applies change, and stops the member if that fails. It writes nothing if change has no effect.
+// update durably applies change. It writes nothing if change has no effect.
 func (s *stateStore) update(change func(*memberState)) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
@@ -147,6 +172,17 @@ func (s *stateStore) update(change func(*memberState)) error {
 	if reflect.DeepEqual(state, s.getSaved()) {
 		return nil
 	}
+	return s.writeState(state)
+}
+
+// rewriteFile writes both copies of the state again.
+func (s *stateStore) rewriteFile() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.writeState(s.getSaved())
+}
+
+func (s *stateStore) writeState(state memberState) error {
 	data, err := json.Marshal(state)
 	if err == nil {
 		err = vfs.WriteMirrored(s.fileSystem, stateFileName, data)
@@ -160,11 +196,23 @@ func (s *stateStore) update(change func(*memberState)) error {
 	return nil
 }
 
-func (s *stateStore) saveTerm() error {
-	if s.getSaved().Term == s.term.Load() {
+// prepareLogEnd saves what must be durable before the log changes to end at last: the term, and a LogEnd that is
+// not above last.
+func (s *stateStore) prepareLogEnd(last position) error {
+	if saved := s.saved.Load(); saved.Term == s.term.Load() && comparePositions(saved.LogEnd, last) <= 0 {
 		return nil
 	}
-	return s.update(func(state *memberState) { state.Term = s.term.Load() })
+	return s.update(func(state *memberState) {
+		state.Term = s.term.Load()
+		if comparePositions(state.LogEnd, last) > 0 {
+			state.LogEnd = position{}
+		}
+	})
+}
+
+// raiseLogEnd records that the log holds reached, which is committed or which no append can follow in this run.
+func (s *stateStore) raiseLogEnd(reached position) {
+	_ = s.update(func(state *memberState) { state.LogEnd = getLaterPosition(state.LogEnd, reached) }) // a lower LogEnd is valid too
 }
 
 func (s *stateStore) GetUint64(key []byte) (uint64, error) {

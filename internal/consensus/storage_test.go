@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -69,6 +70,7 @@ func (m *storageModel) mutate(t *rapid.T) ([]*raft.Log, error) {
 		return m.entries, m.log.DeleteRange(m.log.getFirst().Index, index)
 	}
 	m.term++
+	m.state.term.Store(m.term)
 	first := last + 1 - rapid.Uint64Range(0, last-base).Draw(t, "overwriteCount")
 	expected := slices.Clone(m.entries[:first-2])
 	for offset, size := range rapid.SliceOfN(rapid.IntRange(0, 9000), 1, 3).Draw(t, "sizes") {
@@ -156,7 +158,7 @@ func TestDamageIsNeverTakenForTheEndOfTheLog(t *testing.T) {
 		model.corrupt(t, rapid.IntRange(2, 12).Draw(t, "sectorCount"))
 		model.reload(t)
 		state := model.state.getSaved()
-		require.True(t, model.holds(model.entries) || state.Disk == diskStale || state.Floor == getLastPosition(model.entries),
+		require.True(t, model.holds(model.entries) || state.Disk != diskValid || state.Floor == getLastPosition(model.entries),
 			"log ends at %v with floor %v, expected %v", model.log.getLast(), state.Floor, getLastPosition(model.entries))
 	})
 }
@@ -183,10 +185,10 @@ func TestTermAndVoteAreDurableOnceUsed(t *testing.T) {
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	fileSystem := vfs.NewMemory()
 	require.NoError(t, fileSystem.MakeDirectory(directoryName))
-	file := frameFile{name: logFileName, header: fileHeader{Version: formatVersion + 1}}
+	file := frameFile{name: logFileName, header: fileHeader{commonHeader: commonHeader{Version: formatVersion + 1}}}
 	require.NoError(t, vfs.WriteAtomic(fileSystem, logFileName, file.encodeHeader(0)))
 	_, _, err := loadStorage(fileSystem)
-	require.ErrorContains(t, err, "format version is 2, expected 1")
+	require.ErrorContains(t, err, "format version is 3, expected 1 to 2")
 }
 
 // FuzzLoadLog puts payload behind valid checksums, and overwrites part of the file with patch.
@@ -197,8 +199,9 @@ func FuzzLoadLog(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload, patch []byte, patchOffset uint16) {
 		fileSystem := vfs.NewMemory()
 		require.NoError(t, fileSystem.MakeDirectory(directoryName))
-		_, err := writeFrameFile(fileSystem, logFileName, initialPosition, initialPosition, [][]byte{payload})
+		writer, err := createFrameFile(fileSystem, logFileName, 0, initialPosition, initialPosition)
 		require.NoError(t, err)
+		require.NoError(t, errors.Join(writer.writeFrame(payload), writer.commit()))
 		file, err := fileSystem.Open(logFileName)
 		require.NoError(t, err)
 		_, err = file.WriteAt(patch, int64(patchOffset))
