@@ -95,7 +95,7 @@ func (c *testCluster) requireIntactDisks() {
 			require.False(c.t, hasDamagedEntries(replica), "n%d: %+v", target.ID, replica.Evidence)
 		}
 		for _, sector := range c.listSectors(target) {
-			if kind := getFileKind(sector.File); sector.Offset == 0 && (kind == "identity" || kind == "quarantine") {
+			if kind := getFileKind(sector.File); sector.Offset == 0 && (kind == "identity" || kind == "log" || kind == "quarantine") {
 				_, degraded, err := vfs.ReadMirrored(target.Disk.FS(), sector.File)
 				require.NoError(c.t, err)
 				require.False(c.t, degraded, "%s of n%d", sector.File, target.ID)

@@ -24,6 +24,8 @@ type sectorCase struct {
 	node          proto.NodeID
 	sector        fault.Sector
 	mode, restart string
+	// isCached leaves the sector's former content in the page cache.
+	isCached bool
 }
 
 // startFilledCluster returns the same cluster each time. Each node has every kind of file, and each of the two
@@ -95,13 +97,16 @@ func TestEverySectorIsRepaired(t *testing.T) {
 			sectorCounts[getFileKind(sector.File)]++
 			for _, mode := range fault.Modes {
 				for _, restart := range restartKinds {
-					cases = append(cases, sectorCase{target.ID, sector, mode, restart})
+					cases = append(cases, sectorCase{target.ID, sector, mode, restart, false})
+					if restart == "running" || restart == "kill" {
+						cases = append(cases, sectorCase{target.ID, sector, mode, restart, true})
+					}
 				}
 			}
 		}
 		t.Logf("n%d has the roles %d and %d, and the sectors %v",
 			target.ID, target.GetReplica(0).GetRole(), target.GetReplica(1).GetRole(), sectorCounts)
-		for _, kind := range []string{"identity", "segment", "side with values", "table", "quarantine"} {
+		for _, kind := range []string{"identity", "log", "segment", "side with values", "table", "quarantine"} {
 			require.Positive(t, sectorCounts[kind], "%s of n%d", kind, target.ID)
 		}
 	}
@@ -119,7 +124,11 @@ func TestEverySectorIsRepaired(t *testing.T) {
 func (c *testCluster) runSectorCase(test sectorCase) (outcome string) {
 	target, t := c.Nodes[test.node], c.t
 	owners, epochs := c.listOwners(target, test.sector), c.listEpochs()
-	require.NoError(t, fault.DamageSector(target.Disk.FS(), test.sector, test.mode, uint64(test.sector.Offset)))
+	damageSector := fault.DamageSector
+	if test.isCached {
+		damageSector = fault.DamageCachedSector
+	}
+	require.NoError(t, damageSector(target.Disk.FS(), test.sector, test.mode, uint64(test.sector.Offset)))
 	if test.restart != "running" {
 		c.stopNode(target, test.restart)
 		inspection := c.inspectNode(target)
@@ -145,7 +154,7 @@ func (c *testCluster) runSectorCase(test sectorCase) (outcome string) {
 	status := c.GetLeader().GetStatus()
 	require.Empty(t, status.Alarms)
 	require.EqualValues(t, 1, status.Nodes[target.ID].Generation)
-	return fmt.Sprintf("%s, %s", getFileKind(test.sector.File), test.restart)
+	return fmt.Sprintf("%s, %s, cached=%t", getFileKind(test.sector.File), test.restart, test.isCached)
 }
 
 func (c *testCluster) stopNode(target *sim.Node, kind string) {
