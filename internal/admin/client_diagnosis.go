@@ -17,12 +17,13 @@ import (
 const streamBufferSize = 256 << 10
 
 // CopyDiagnosis writes the Diagnosis of all partitions to output as the leader encoded it, and reports whether
-// it lists none. leader is Status.Leader.
+// it lists no partition and no local error. leader is Status.Leader.
 func (c *Client) CopyDiagnosis(ctx context.Context, leader string, output io.Writer) (isEmpty bool, err error) {
 	const emptyPrefix = `{"partitions":[]`
+	const errorPrefix = emptyPrefix + `,"local_errors":["`
 	err = c.streamDiagnosis(ctx, leader, Request{}, func(document *bufio.Reader) error {
-		prefix, err := document.Peek(len(emptyPrefix))
-		isEmpty = string(prefix) == emptyPrefix
+		prefix, err := document.Peek(len(errorPrefix))
+		isEmpty = bytes.HasPrefix(prefix, []byte(emptyPrefix)) && string(prefix) != errorPrefix
 		if err == nil {
 			_, err = document.WriteTo(output)
 		}

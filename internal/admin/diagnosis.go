@@ -9,6 +9,8 @@ import (
 // Diagnosis lists the partitions that are dead or have unrepairable damage, or the one requested.
 type Diagnosis struct {
 	Partitions []PartitionDiagnosis `json:"partitions"`
+	// LocalErrors has "name: cause" for each live node that a local error keeps from holding roles.
+	LocalErrors []string `json:"local_errors"`
 	// Unresponsive names the live nodes that sent no evidence in time.
 	Unresponsive []string `json:"unresponsive"`
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
@@ -10,6 +11,10 @@ import (
 type QuarantineList struct {
 	Items       []QuarantineItem `json:"items"`
 	Unreachable []string         `json:"unreachable"`
+	// Decommissioned names the decommissioned nodes that are down. Their disks may hold discarded writes too.
+	Decommissioned []string `json:"decommissioned"`
+	// Errors describes each failure of a node to read its quarantine.
+	Errors []string `json:"errors"`
 }
 
 // QuarantineItem is the data that one seal removed from one replica.
@@ -41,4 +46,17 @@ type QuarantinedWrite struct {
 	Operation string `json:"operation"`
 	Key       Text   `json:"key"`
 	Value     Text   `json:"value"`
+}
+
+// DescribeWrite converts a set or a delete. damaged lists, in order, the decrees whose values are lost.
+func DescribeWrite(entry *proto.Entry, damaged []proto.Decree) (QuarantinedWrite, error) {
+	write := QuarantinedWrite{
+		Ballot: entry.Ballot, Decree: entry.Decree, Time: time.Unix(0, entry.Time).UTC(), Operation: "set", Key: entry.Key, Value: entry.Value,
+	}
+	if entry.Kind == proto.EntryDelete {
+		write.Operation = "delete"
+	} else if _, isDamaged := slices.BinarySearch(damaged, entry.Decree); isDamaged {
+		write.Operation = "damaged"
+	}
+	return write, entry.Validate()
 }

@@ -19,7 +19,7 @@ func newDiagnoseCommand() *cobra.Command {
 		Use:   "diagnose [--partition N | --key K]",
 		Short: "Explain why partitions are dead or damaged, and what would recover them",
 		Long: `Explain why partitions are dead or damaged, and what would recover them. Changes nothing.
-The exit code is 3 if any partition is dead or has unrepairable damage.`,
+The exit code is 3 if any partition is dead or has unrepairable damage, or a node has a local error.`,
 	}
 	partition := addParsedFlag(command, "partition", "show the timeline, the evidence and the loss report of partition `N`", parsePartition)
 	key := addParsedFlag(command, "key",
@@ -53,7 +53,9 @@ func diagnosePartition(o operation, partition proto.PartitionID) error {
 	if err != nil {
 		return err
 	}
-	return printAssessment(o.Command, diagnosis, !slices.ContainsFunc(diagnosis.Partitions, needsAttention), func(output io.Writer) {
+	isAllWell := len(diagnosis.LocalErrors) == 0 && !slices.ContainsFunc(diagnosis.Partitions, needsAttention)
+	return printAssessment(o.Command, diagnosis, isAllWell, func(output io.Writer) {
+		printLocalErrors(output, diagnosis.LocalErrors)
 		printUnresponsive(output, diagnosis.Unresponsive)
 		for _, partition := range diagnosis.Partitions {
 			printPartitionDiagnosis(output, partition, o.suggester)
@@ -82,7 +84,8 @@ func diagnoseCluster(o operation) error {
 	if err != nil {
 		return err
 	}
-	return printAssessment(o.Command, nil, len(state.Diagnosis.Partitions) == 0, func(output io.Writer) {
+	return printAssessment(o.Command, nil, len(state.Diagnosis.Partitions)+len(state.Diagnosis.LocalErrors) == 0, func(output io.Writer) {
+		printLocalErrors(output, state.Diagnosis.LocalErrors)
 		printTriage(output, state.Summary, o.suggester)
 	})
 }
@@ -91,4 +94,8 @@ func printUnresponsive(output io.Writer, nodes []string) {
 	if len(nodes) > 0 {
 		fmt.Fprintf(output, "Alive, but sent no evidence in time: %s\n", formatList(nodes, maxListedRows))
 	}
+}
+
+func printLocalErrors(output io.Writer, localErrors []string) {
+	printRows(output, localErrors, maxListedRows, func(cause string) string { return "Local error: " + cause })
 }

@@ -32,15 +32,20 @@ The decisions are provisional, because the metadata service may have a newer rec
 	flags := command.Flags()
 	partition := addParsedFlag(command, "partition", "show only partition `N`, with its survivors and loss report", parsePartition)
 	verifyTables := flags.Bool("verify-tables", false, "read every table, and list its bad blocks")
+	export := flags.Bool("export", false, "print the writes in the tables, the log and the quarantine as JSON Lines, and no report")
 	markDirectories := flags.StringArray("shared-memory-dir", nil,
 		"the node's shared memory `DIR`, once for each DATA_DIR (default /dev/shm/salvor-CLUSTER_ID/NAME)")
-	clusterFile := flags.String(clusterFlag, "", "optional cluster `FILE`, for the names of the other nodes")
+	clusterFile := flags.String(clusterFlag, "", "optional cluster `FILE`, for the names of the nodes on disks of format version 1")
+	command.MarkFlagsMutuallyExclusive("export", "verify-tables")
 	command.RunE = func(command *cobra.Command, paths []string) (err error) {
 		if len(*markDirectories) == 0 {
 			*markDirectories = make([]string, len(paths))
 		} else if len(*markDirectories) != len(paths) {
 			return newUsageError("expected one --shared-memory-dir for each of %d data directories, found %d",
 				len(paths), len(*markDirectories))
+		}
+		if *export {
+			return exportDirectories(command, paths, *markDirectories, partition.value)
 		}
 		var cluster *config.Cluster
 		if *clusterFile != "" {
@@ -51,7 +56,7 @@ The decisions are provisional, because the metadata service may have a newer rec
 		var inputs []inspect.Input
 		var readErr error
 		for index, path := range paths {
-			if inspection, err := inspectDirectory(path, (*markDirectories)[index], *verifyTables); err != nil {
+			if inspection, err := inspectDirectory(path, (*markDirectories)[index], node.InspectOptions{VerifyTables: *verifyTables}); err != nil {
 				readErr = errors.Join(readErr, fmt.Errorf("%s: %w", path, err))
 			} else {
 				inputs = append(inputs, inspect.Input{Path: path, Inspection: inspection})
@@ -76,7 +81,7 @@ The decisions are provisional, because the metadata service may have a newer rec
 }
 
 // inspectDirectory holds the directory's lock, because the log of a running node would read as torn or damaged.
-func inspectDirectory(path, markDirectory string, verifyTables bool) (*node.Inspection, error) {
+func inspectDirectory(path, markDirectory string, options node.InspectOptions) (*node.Inspection, error) {
 	fileSystem, err := vfs.OpenOSReadOnly(path)
 	if err != nil {
 		return nil, err
@@ -86,13 +91,11 @@ func inspectDirectory(path, markDirectory string, verifyTables bool) (*node.Insp
 		return nil, err
 	}
 	defer lock.Close()
-	return node.Inspect(fileSystem, node.InspectOptions{
-		VerifyTables: verifyTables,
-		OpenMark: func(identity proto.Identity) (node.Mark, error) {
-			defaultDirectory := filepath.Join(config.GetSharedMemoryDirectory(identity.ClusterID), identity.Name)
-			return server.OpenMark(cmp.Or(markDirectory, defaultDirectory), true)
-		},
-	})
+	options.OpenMark = func(identity proto.Identity) (node.Mark, error) {
+		defaultDirectory := filepath.Join(config.GetSharedMemoryDirectory(identity.ClusterID), identity.Name)
+		return server.OpenMark(cmp.Or(markDirectory, defaultDirectory), true)
+	}
+	return node.Inspect(fileSystem, options)
 }
 
 func selectPartition(report *inspect.Report, id proto.PartitionID) {
@@ -121,7 +124,9 @@ func printDirectories(output io.Writer, directories []inspect.Directory, tablesV
 			}
 		}
 		logState := "intact"
-		if directory.UnidentifiedLoss {
+		if len(directory.LostFiles) > 0 {
+			logState = "lost files"
+		} else if directory.UnidentifiedLoss {
 			logState = "lost unidentified records"
 		} else if directory.LogDamaged {
 			logState = "bad sectors"
@@ -131,6 +136,9 @@ func printDirectories(output io.Writer, directories []inspect.Directory, tablesV
 	}
 	table.Flush()
 	for _, directory := range directories {
+		for _, cause := range directory.LostFiles {
+			fmt.Fprintf(output, "%s is no witness: %s.\n", directory.Path, cause)
+		}
 		if directory.Node == "" {
 			fmt.Fprintf(output, "No decision uses %s: its identity is missing or corrupt.\n", directory.Path)
 		} else if directory.NodeIndex == nil {

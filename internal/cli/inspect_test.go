@@ -37,14 +37,20 @@ func exportDisks(t *testing.T) (cluster *sim.Cluster, directories []string) {
 	require.NoError(t, err)
 	for _, node := range cluster.Nodes {
 		node.CutPower(fault.PowerCut{})
-		sectors, err := fault.ListSectors(node.Disk.FS())
-		require.NoError(t, err)
 		directory := t.TempDir()
-		for _, sector := range sectors {
-			content, err := vfs.ReadFile(node.Disk.FS(), sector.File)
+		names := []string{"identity"}
+		for _, parent := range []string{"log", "tables"} {
+			require.NoError(t, os.Mkdir(filepath.Join(directory, parent), 0o700))
+			children, err := node.Disk.FS().List(parent)
 			require.NoError(t, err)
-			require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, sector.File)), 0o700))
-			require.NoError(t, os.WriteFile(filepath.Join(directory, sector.File), content, 0o600))
+			for _, child := range children {
+				names = append(names, parent+"/"+child)
+			}
+		}
+		for _, name := range names {
+			content, err := vfs.ReadFile(node.Disk.FS(), name)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
 		}
 		directories = append(directories, directory)
 	}
@@ -88,7 +94,7 @@ func TestInspectDecidesAndChangesNothing(t *testing.T) {
 	requireOutput(t, runInspect(t, marks, "--json --verify-tables", directories...), exitDone,
 		`"provisional":true`, `"verdict":"proven"`, `"bad_blocks":[3]`, `"bad_tables":[]`, `"loss":null`)
 	requireOutput(t, runInspect(t, marks, "--partition 0", directories[0]), exitDone,
-		"unproven none", "#1 #2", "Provisional loss report", "decrees 15 to 1024")
+		"unproven none", "n1 n2", "Provisional loss report", "decrees 15 to 1024")
 	requireOutput(t, runInspect(t, marks, "--partition 1", directories[0]), exitDone, "no matching record")
 	require.Equal(t, before, readTrees(t, append(directories, marks)...))
 }
@@ -134,7 +140,8 @@ func TestInspectNeverCountsOneDiskAsTwoWitnesses(t *testing.T) {
 	require.Equal(t, exitFailed, result.exitCode)
 	require.Contains(t, result.stderr, "both belong to node n1")
 
+	// The log names its node too.
 	require.NoError(t, os.Remove(filepath.Join(image, "identity")))
-	requireOutput(t, runInspect(t, t.TempDir(), "", directories[1], image), exitDone, "its identity is missing or corrupt", "unproven none")
+	require.Contains(t, runInspect(t, t.TempDir(), "", directories[1], image).stderr, "both belong to node n1")
 	require.Equal(t, exitUsage, runInspect(t, t.TempDir(), image, directories[1]).exitCode)
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -10,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
 func newQuarantineCommand() *cobra.Command {
@@ -39,44 +37,28 @@ func newQuarantineSubcommand(name, description string, printItems func(operation
 		})
 		o.PrintErrf("%s in quarantine.\n", formatCount(len(list.Items), "item"))
 		printUnreachable(o.ErrOrStderr(), list.Unreachable)
+		if len(list.Decommissioned) > 0 {
+			o.PrintErrf("Not included, because they are decommissioned and down: %s. Start them, or run 'salvor inspect --export' on their disks.\n",
+				formatList(list.Decommissioned, maxListedNames))
+		}
 		return printItems(o, list)
 	})
 }
 
 func printQuarantineList(o operation, list *admin.QuarantineList) error {
-	return printResult(o.Command, list, func(output io.Writer) {
+	return errors.Join(joinMessages(list.Errors), printResult(o.Command, list, func(output io.Writer) {
 		for _, item := range list.Items {
 			_ = writeJSON(output, item) // printResult reports a write error.
 		}
-	})
-}
-
-// exportedWrite is a discarded write with its origin.
-type exportedWrite struct {
-	Partition proto.PartitionID `json:"partition"`
-	Node      string            `json:"node"`
-	Item      string            `json:"item"`
-	admin.QuarantinedWrite
+	}))
 }
 
 // exportQuarantine streams the writes, since an item can be a whole partition. An item that cannot be read does
 // not stop the export of the others.
 func exportQuarantine(o operation, list *admin.QuarantineList) error {
-	output := bufio.NewWriter(o.OutOrStdout())
-	separator := ""
-	writeOne := func(write exportedWrite) error {
-		if isJSON(o.Command) {
-			fmt.Fprint(output, separator)
-			separator = ","
-		}
-		return writeJSON(output, write)
-	}
-	if isJSON(o.Command) {
-		fmt.Fprint(output, `{"writes":[`)
-	}
-	var failure error
+	stream, failure := newWriteStream(o.Command), joinMessages(list.Errors)
 	for _, item := range list.Items {
-		err := exportItem(o, item, writeOne)
+		err := exportItem(o, item, stream)
 		if err == nil {
 			continue
 		}
@@ -85,20 +67,10 @@ func exportQuarantine(o operation, list *admin.QuarantineList) error {
 			break
 		}
 	}
-	if isJSON(o.Command) {
-		// Flush reports a write error.
-		fmt.Fprint(output, `],"unreachable":`)
-		_ = writeJSON(output, list.Unreachable)
-		if failure != nil {
-			fmt.Fprint(output, `,"error":`)
-			_ = writeJSON(output, failure.Error())
-		}
-		fmt.Fprintln(output, "}")
-	}
-	return errors.Join(failure, output.Flush())
+	return stream.close(list.Unreachable, failure)
 }
 
-func exportItem(o operation, item admin.QuarantineItem, writeOne func(exportedWrite) error) error {
+func exportItem(o operation, item admin.QuarantineItem, stream *writeStream) error {
 	var cursor []byte
 	for {
 		page, err := o.client.GetQuarantinePage(o.Context(), item.Node, item.Name, cursor)
@@ -106,7 +78,7 @@ func exportItem(o operation, item admin.QuarantineItem, writeOne func(exportedWr
 			return err
 		}
 		for _, write := range page.Writes {
-			if err := writeOne(exportedWrite{item.Partition, item.Node, item.Name, write}); err != nil {
+			if err := stream.print(exportedWrite{Partition: item.Partition, Node: item.Node, Item: item.Name, QuarantinedWrite: write}); err != nil {
 				return err
 			}
 		}

@@ -28,8 +28,8 @@ func newCheckpointCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if len(state.Errors) > 0 {
-			return errors.New(strings.Join(state.Errors, "\n"))
+		if err := joinMessages(state.Errors); err != nil {
+			return err
 		}
 		return printResult(o.Command, state, func(output io.Writer) {
 			fmt.Fprintln(output, "The checkpoint is installed.")
@@ -83,4 +83,12 @@ func printUnreachable(output io.Writer, nodes []string) {
 	if len(nodes) > 0 {
 		fmt.Fprintf(output, "Not included, because they are unreachable: %s\n", formatList(nodes, maxListedNames))
 	}
+}
+
+// joinMessages returns an error with one line for each of messages, or nil if there is none.
+func joinMessages(messages []string) error {
+	if len(messages) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(messages, "\n"))
 }

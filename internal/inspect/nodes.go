@@ -30,31 +30,59 @@ func validateIdentities(inputs []Input, cluster *config.Cluster) error {
 	return nil
 }
 
-// resolveNodes returns each input's node index, or nil where it is unknown, and the known names by index.
-// An identity holds only the name. Without cluster, the index comes from a record that grants a role to one of
-// the identity's two runs.
+// resolveNodes returns each input's node ID, or nil where it is unknown, and the known names by ID. They come from the
+// newest definition on the disks. Disks of format version 1 have none: there a record that grants a role to one of an
+// identity's two runs tells its ID, and the order of cluster, which may be nil, supplies the rest.
 func resolveNodes(inputs []Input, cluster *config.Cluster) (indexes []*proto.NodeID, names map[proto.NodeID]string) {
 	indexes, names = make([]*proto.NodeID, len(inputs)), make(map[proto.NodeID]string)
-	if cluster != nil {
-		for index, node := range cluster.Nodes {
-			names[proto.NodeID(index)] = node.Name
+	if definition := findNewestDefinition(inputs); definition != nil {
+		for id, name := range definition.NodeNames {
+			names[proto.NodeID(id)] = name
 		}
-		for inputIndex, input := range inputs {
-			if id, found := cluster.FindNode(input.Identity.Name); found {
-				indexes[inputIndex] = &id
-			}
-		}
-		return indexes, names
+	} else {
+		names = inferNames(inputs, cluster)
 	}
-	nodesByRun := mapRunsToNodes(inputs)
-	for inputIndex, input := range inputs {
-		for _, run := range []proto.RunID{input.Identity.LastRun, input.Identity.Run} {
-			if id, found := nodesByRun[run]; found && run != 0 {
-				indexes[inputIndex], names[id] = &id, input.Identity.Name
+	for id, name := range names {
+		for inputIndex, input := range inputs {
+			if name != "" && input.Identity.Name == name {
+				indexes[inputIndex] = &id
 			}
 		}
 	}
 	return indexes, names
+}
+
+func findNewestDefinition(inputs []Input) (newest *proto.Definition) {
+	for _, input := range inputs {
+		if definition := input.Identity.Definition; definition != nil && (newest == nil || definition.Revision.IsAfter(newest.Revision)) {
+			newest = definition
+		}
+	}
+	return newest
+}
+
+// inferNames uses cluster only if no record contradicts its order.
+func inferNames(inputs []Input, cluster *config.Cluster) map[proto.NodeID]string {
+	names, nodesByRun := make(map[proto.NodeID]string), mapRunsToNodes(inputs)
+	for _, input := range inputs {
+		for _, run := range []proto.RunID{input.Identity.LastRun, input.Identity.Run} {
+			if id, found := nodesByRun[run]; found && run != 0 {
+				names[id] = input.Identity.Name
+			}
+		}
+	}
+	if cluster == nil {
+		return names
+	}
+	for id, name := range names {
+		if index, found := cluster.FindNode(name); !found || index != id {
+			return names
+		}
+	}
+	for index, node := range cluster.Nodes {
+		names[proto.NodeID(index)] = node.Name
+	}
+	return names
 }
 
 func mapRunsToNodes(inputs []Input) map[proto.RunID]proto.NodeID {

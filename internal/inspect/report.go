@@ -34,14 +34,16 @@ type Directory struct {
 	// ClusterID and Node are empty if the identity is missing or corrupt.
 	ClusterID string `json:"cluster_id"`
 	Node      string `json:"node"`
-	// NodeIndex is the node's index in the cluster file. If it is unknown, no decision uses the directory.
+	// NodeIndex is the node's ID. If it is unknown, no decision uses the directory.
 	NodeIndex     *proto.NodeID    `json:"node_index"`
 	Generation    proto.Generation `json:"generation"`
 	CleanShutdown bool             `json:"clean_shutdown"`
 	LogDamaged    bool             `json:"log_damaged"`
 	// UnidentifiedLoss is set if the log has lost records that it cannot identify.
-	UnidentifiedLoss bool      `json:"unidentified_loss"`
-	Replicas         []Replica `json:"replicas"`
+	UnidentifiedLoss bool `json:"unidentified_loss"`
+	// LostFiles describes the log's files that are missing, truncated or replaced.
+	LostFiles []string  `json:"lost_files"`
+	Replicas  []Replica `json:"replicas"`
 }
 
 // Replica is one copy's evidence before any seal clips it.
@@ -115,6 +117,9 @@ func describeDirectory(input Input, nodeIndex *proto.NodeID) Directory {
 	directory := Directory{
 		Path: input.Path, ClusterID: identity.ClusterID, Node: identity.Name, NodeIndex: nodeIndex, Generation: identity.Generation,
 		CleanShutdown: identity.Stopped, LogDamaged: input.Log.DamageFound, UnidentifiedLoss: input.Log.UnidentifiedLoss,
+	}
+	if input.Log.Loss != nil {
+		directory.LostFiles = input.Log.Loss.Causes
 	}
 	for _, replica := range input.Replicas {
 		evidence := recovery.Survivor{Evidence: replica.Evidence}

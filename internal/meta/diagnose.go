@@ -105,7 +105,9 @@ func (l *Leader) DiagnoseBriefly(partition *proto.PartitionID, done func(admin.D
 		}
 	}
 	l.surveyPartitions(partitions, func(findings []finding, silent []proto.NodeID, err error) {
-		diagnosis := admin.Diagnosis{Partitions: make([]admin.PartitionDiagnosis, 0, len(findings)), Unresponsive: l.getNodeNames(silent)}
+		diagnosis := admin.Diagnosis{
+			Partitions: make([]admin.PartitionDiagnosis, 0, len(findings)), LocalErrors: l.listLocalErrors(), Unresponsive: l.getNodeNames(silent),
+		}
 		for index := range findings {
 			found := &findings[index]
 			if partition != nil || found.decision.Loss != nil || l.getActiveServer(found.record.Partition) == nil {
@@ -131,6 +133,11 @@ func (l *Leader) describeFinding(found *finding) admin.PartitionDiagnosis {
 	}
 	diagnosis := DescribeDecision(record, decision, l.GetNodeName)
 	diagnosis.State, diagnosis.Reason = l.GetPartitionState(record.Partition).String(), l.explainDecision(record, decision)
+	for _, holder := range record.Copies {
+		if session := l.getSession(holder.Node); session.live && session.stats.LocalError != "" {
+			diagnosis.Reason += fmt.Sprintf("; %s has a local error: %s", l.GetNodeName(holder.Node), session.stats.LocalError)
+		}
+	}
 	diagnosis.WaitingFor = l.getNodeNames(waitingFor)
 	diagnosis.Loss = describeLoss(l.completeLoss(record, decision.Loss), decision.Point)
 	return diagnosis

@@ -55,7 +55,7 @@ func (l *Leader) CheckStop(names []string, done func(admin.StopCheck, error)) {
 	id := l.newReplyID()
 	l.askNodes(id, asked, func(node proto.NodeID) proto.Message { return &proto.Fence{Run: l.getRun(node), Survey: id} },
 		surveyTimeout, func(proto.NodeID, proto.Message) {}, func(silent []proto.NodeID, err error) {
-			check := admin.StopCheck{AtRisk: []proto.PartitionID{}}
+			check := admin.StopCheck{AtRisk: []proto.PartitionID{}, LocalErrors: l.listLocalErrors()}
 			var waitingFor []proto.NodeID
 			for _, partition := range l.listPartitionsOf(nodes) {
 				record := l.getRecord(partition)

@@ -64,12 +64,15 @@ func (l *Leader) PollTask(kind proto.TaskKind, id uint64, done func(admin.TaskSt
 
 // ListQuarantine lists the quarantine of every live node.
 func (l *Leader) ListQuarantine(done func(admin.QuarantineList, error)) {
-	list := admin.QuarantineList{Items: []admin.QuarantineItem{}}
-	var unreadable []string
+	list := admin.QuarantineList{Items: []admin.QuarantineItem{}, Decommissioned: []string{}, Errors: []string{}}
+	for _, session := range l.sessions {
+		if !session.live && l.state.GetNode(session.node).Decommissioned {
+			list.Decommissioned = append(list.Decommissioned, l.GetNodeName(session.node))
+		}
+	}
 	l.askLiveNodes(&proto.Task{ID: l.newReplyID(), Kind: proto.TaskListQuarantine}, func(name string, reply *proto.TaskReply) {
 		if reply.Error != "" {
-			unreadable = append(unreadable, name)
-			l.logger.Error("a node cannot read its quarantine", "node", name, "error", reply.Error)
+			list.Errors = append(list.Errors, name+": "+reply.Error)
 		}
 		for _, item := range reply.Items {
 			list.Items = append(list.Items, admin.QuarantineItem{
@@ -79,7 +82,7 @@ func (l *Leader) ListQuarantine(done func(admin.QuarantineList, error)) {
 			})
 		}
 	}, func(down, silent []string, err error) {
-		list.Unreachable = append(append(down, silent...), unreadable...)
+		list.Unreachable = append(down, silent...)
 		slices.SortFunc(list.Items, func(a, b admin.QuarantineItem) int {
 			return cmp.Or(cmp.Compare(a.Partition, b.Partition), a.Time.Compare(b.Time), cmp.Compare(a.Node, b.Node))
 		})
@@ -103,15 +106,20 @@ func (l *Leader) ExportQuarantine(nodeName, name string, cursor []byte, done fun
 			nodeErr = errors.New(nodeName + ": " + reply.Error)
 		}
 		for _, entry := range reply.Entries {
-			write := admin.QuarantinedWrite{
-				Ballot: entry.Ballot, Decree: entry.Decree, Time: toTime(entry.Time), Operation: "set", Key: entry.Key, Value: entry.Value,
-			}
-			if entry.Kind == proto.EntryDelete {
-				write.Operation = "delete"
-			} else if _, isDamaged := slices.BinarySearch(reply.Damaged, entry.Decree); isDamaged {
-				write.Operation = "damaged"
-			}
+			write, err := admin.DescribeWrite(&entry, reply.Damaged)
+			nodeErr = errors.Join(nodeErr, err)
 			page.Writes = append(page.Writes, write)
 		}
 	}, func(_ []proto.NodeID, err error) { done(page, cmp.Or(err, nodeErr)) })
+}
+
+// listLocalErrors returns "name: cause" for each live node that a local error keeps from holding roles.
+func (l *Leader) listLocalErrors() []string {
+	localErrors := []string{}
+	for _, session := range l.sessions {
+		if session.live && session.stats.LocalError != "" {
+			localErrors = append(localErrors, l.GetNodeName(session.node)+": "+session.stats.LocalError)
+		}
+	}
+	return localErrors
 }

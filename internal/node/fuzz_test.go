@@ -159,7 +159,7 @@ func FuzzReplayHeaders(f *testing.F) {
 	f.Add(encodeSeedHeaders(), uint64(0))
 	f.Add(encodeSeedHeaders(), uint64(0b10100))
 	f.Fuzz(func(t *testing.T, headers []byte, damagedMask uint64) {
-		n, err := loadNode(&queueDriver{}, newTestOptions(), func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error) {
+		n, err := loadNode(&queueDriver{}, newTestOptions(), proto.Identity{}, func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error) {
 			var replay wal.Replay
 			for len(headers) > 0 {
 				rest, err := msgp.Skip(headers)

@@ -133,21 +133,21 @@ func TestTailIsVerifiedOnlyByAMatchingMarkOrMarker(t *testing.T) {
 	for name, test := range map[string]struct {
 		mark storedMark
 		// stoppedAt is the LSN of the shutdown marker, or 0.
-		stoppedAt  uint64
-		isVerified bool
+		stoppedAt uint64
+		expected  proto.Tail
 	}{
 		"no mark":               {},
-		"mark of the run":       {mark: storedMark{3, lastLSN}, isVerified: true},
-		"mark of the last run":  {mark: storedMark{2, lastLSN}, isVerified: true},
+		"mark of the run":       {mark: storedMark{3, lastLSN}, expected: proto.TailVerified},
+		"mark of the last run":  {mark: storedMark{2, lastLSN}, expected: proto.TailVerified},
 		"mark of another run":   {mark: storedMark{1, lastLSN}},
-		"mark beyond the log":   {mark: storedMark{3, lastLSN + 1}},
-		"marker":                {stoppedAt: lastLSN, isVerified: true},
-		"marker beyond the log": {stoppedAt: lastLSN + 1},
+		"mark beyond the log":   {mark: storedMark{3, lastLSN + 1}, expected: proto.TailUnbounded},
+		"marker":                {stoppedAt: lastLSN, expected: proto.TailVerified},
+		"marker beyond the log": {stoppedAt: lastLSN + 1, expected: proto.TailUnbounded},
 	} {
 		stored := proto.Identity{
 			Version: formatVersion, LastRun: 2, Run: 3, TailEpoch: 1, Stopped: test.stoppedAt != 0, LastLSN: test.stoppedAt,
 		}
-		derived := deriveIdentity(stored, &Options{Mark: &test.mark}, wal.Replay{LastLSN: lastLSN}, stored.TailEpoch)
-		require.Equal(t, test.isVerified, derived.GetTail(stored.TailEpoch) == proto.TailVerified, name)
+		derived := deriveIdentity(&stored, &proto.Identity{}, &Options{Mark: &test.mark}, wal.Replay{LastLSN: lastLSN}, stored.TailEpoch)
+		require.Equal(t, test.expected, derived.GetTail(stored.TailEpoch), name)
 	}
 }

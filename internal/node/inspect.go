@@ -17,11 +17,13 @@ type InspectOptions struct {
 	OpenMark func(identity proto.Identity) (Mark, error)
 	// VerifyTables reads every block of every replica's checkpoint.
 	VerifyTables bool
+	// Exporter, if not nil, receives the directory's writes, and Inspection.Replicas stays empty.
+	Exporter *Exporter
 }
 
 // Inspection is the content of a data directory.
 type Inspection struct {
-	// Identity is the stored identity, or the zero Identity if it is missing or corrupt.
+	// Identity is the stored identity, or the zero Identity if neither its file nor the log has it.
 	Identity proto.Identity
 	Log      wal.Replay
 	// Replicas is sorted by partition.
@@ -56,7 +58,7 @@ func (offlineDriver) GetWallTime() int64 { return 0 }
 // Inspect loads a data directory as Start does, and writes nothing to it.
 func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 	fileSystem, logger := vfs.NewReadOnly(fileSystem), slog.New(slog.DiscardHandler)
-	identity, err := readIdentity(fileSystem, logger)
+	identity, _, err := findIdentity(fileSystem, logger)
 	if err != nil {
 		return nil, err
 	}
@@ -68,8 +70,8 @@ func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 	nodeOptions := Options{
 		ClusterID: identity.ClusterID, Address: proto.NodeAddress{Name: identity.Name}, FS: fileSystem, Mark: mark, Logger: logger,
 	}
-	n, err := loadNode(offlineDriver{}, nodeOptions, func(visit func(wal.Record) error) (_ *wal.Log, _ wal.Replay, err error) {
-		inspection.Log, err = wal.Read(fileSystem, visit)
+	n, err := loadNode(offlineDriver{}, nodeOptions, identity, func(visit func(wal.Record) error) (_ *wal.Log, _ wal.Replay, err error) {
+		inspection.Log, err = wal.ReadExpecting(fileSystem, expectLog(&identity, mark), visit)
 		return &wal.Log{}, inspection.Log, err // A Log that is never synced only buffers its appends.
 	})
 	if err != nil {
@@ -79,11 +81,15 @@ func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 	if identity.Version == 0 && len(n.replicas) == 0 {
 		return nil, errors.New("the directory has neither a node's identity nor its log")
 	}
+	inspection.Identity = n.identity.stored
+	if options.Exporter != nil {
+		return inspection, options.Exporter.exportNode(n)
+	}
 	for _, r := range n.replicas {
 		if inspection.Log.UnidentifiedLoss {
 			r.DiscardUnchainedEntries()
 		}
-		inspected := InspectedReplica{Record: r.GetRecord(), Evidence: r.GetEvidence(0, proto.Member{Generation: identity.Generation})}
+		inspected := InspectedReplica{Record: r.GetRecord(), Evidence: r.GetEvidence(0, proto.Member{Generation: inspection.Identity.Generation})}
 		if options.VerifyTables {
 			if inspected.BadTables, err = findBadTables(n.store, r.GetPartition(), r.GetManifest()); err != nil {
 				return nil, err

@@ -35,8 +35,8 @@ type logState struct {
 	awaiting []*replica.Replica
 	// waiters is in LSN order.
 	waiters []syncWaiter
-	// identityWaiters awaits the next write of the identity.
-	identityWaiters []func()
+	// identity is the newest LogHeader.Run, or the zero Identity.
+	identity proto.Identity
 	// damaged is set while the log's files have a bad sector. Rewriting them from memory repairs it.
 	damaged bool
 	// isOutOfSpace is set while group commits find no disk space. Each tick repeats them.
@@ -71,9 +71,9 @@ func (n *Node) HasSpace() bool {
 	return n.log.tablesFullUntil == 0 && n.log.HasSpace()
 }
 
-// isDiskUnusable reports whether the disk is full or stalled.
+// isDiskUnusable reports whether the disk is full or stalled, or has a local error.
 func (n *Node) isDiskUnusable() bool {
-	return !n.HasSpace() || n.log.isOutOfSpace || n.isDiskStalled()
+	return !n.HasSpace() || n.log.isOutOfSpace || n.isDiskStalled() || n.getLocalError() != nil
 }
 
 // isDiskStalled reports whether the disk has finished no group commit for two stall timeouts.
@@ -165,6 +165,9 @@ func (n *Node) reclaimLog(cut wal.LSN, isRepair bool) {
 	log := &n.log
 	log.reclaiming = true
 	live := []wal.Record{{Header: proto.Append(nil, &proto.LogHeader{Revision: &n.identity.newest})}}
+	if log.identity.Version != 0 {
+		live = append(live, wal.Record{Header: proto.Append(nil, &proto.LogHeader{Run: &log.identity})})
+	}
 	captures := make([]func([]wal.Record) []wal.Record, len(n.replicas))
 	for index, r := range n.replicas {
 		live, captures[index] = r.AppendStateRecords(live), r.CaptureEntries(cut)
@@ -187,6 +190,7 @@ func (n *Node) delayAfterFailure(retryAt *time.Duration, description string, err
 	if err != nil {
 		*retryAt = n.driver.Now() + logRetryInterval
 		n.options.Logger.Warn("failed to "+description, "error", err)
+		n.noteWriteError(fmt.Errorf("%s: %w", description, err))
 	}
 }
 

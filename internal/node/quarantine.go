@@ -9,6 +9,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/quarantine"
 	"github.com/pinecrest-freight/salvor/internal/table"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
 	"github.com/pinecrest-freight/salvor/internal/wal"
 )
 
@@ -51,13 +52,28 @@ func (n *Node) loadQuarantine() (err error) {
 		if !quarantine.HasTables(name) {
 			continue
 		}
-		if data, _, err := quarantine.Read(n.options.FS, name); err != nil {
-			n.options.Logger.Error("a quarantine item is unreadable", "error", err)
-		} else {
+		switch data, _, err := quarantine.Read(n.options.FS, name); {
+		case isDamaged(err):
+			n.options.Logger.Error("a quarantine item is damaged, so its partition's present tables are kept", "error", err)
+			state.keepManifest(&proto.Truncation{Partition: quarantine.GetPartition(name), Manifest: n.listTables(quarantine.GetPartition(name))})
+		case err != nil:
+			return err // Without the item's manifest, the node would delete its tables.
+		default:
 			state.keepManifest(&data.Truncation)
 		}
 	}
 	return nil
+}
+
+// listTables returns a manifest that identifies each of partition's stored files. It does not suffice to read them.
+func (n *Node) listTables(partition proto.PartitionID) *proto.Manifest {
+	manifest := &proto.Manifest{}
+	for _, key := range n.store.ListFiles(partition) {
+		file := proto.TableFile{ID: key.ID, Size: key.Size}
+		binary.BigEndian.PutUint64(file.Digest[:], key.DigestPrefix)
+		manifest.Files = append(manifest.Files, file)
+	}
+	return manifest
 }
 
 func (s *quarantineState) keepManifest(truncation *proto.Truncation) {
@@ -107,18 +123,24 @@ func (n *Node) readQuarantineItem(queued []quarantineItem, name string) (*proto.
 	return data, err
 }
 
+// listQuarantineNames returns the sorted names of the stored and the queued items.
+func listQuarantineNames(fileSystem vfs.FS, queued []quarantineItem) ([]string, error) {
+	names, err := quarantine.List(fileSystem)
+	for _, item := range queued {
+		names = append(names, item.name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names), err
+}
+
 func (n *Node) listQuarantine(done func(proto.TaskReply, error)) {
 	queued := slices.Clone(n.quarantine.queue)
 	var reply proto.TaskReply
 	var err error
 	n.driver.Go(func() {
 		var names []string
-		names, err = quarantine.List(n.options.FS)
-		for _, item := range queued {
-			names = append(names, item.name)
-		}
-		slices.Sort(names)
-		for _, name := range slices.Compact(names) {
+		names, err = listQuarantineNames(n.options.FS, queued)
+		for _, name := range names {
 			if data, readErr := n.readQuarantineItem(queued, name); readErr != nil {
 				err = errors.Join(err, readErr)
 			} else {
@@ -155,17 +177,25 @@ func (n *Node) exportTables(truncation *proto.Truncation, start []byte, done fun
 			n.exportTables(truncation, start, done)
 			return
 		}
-		reply := proto.TaskReply{Cursor: []byte{cursorEntries}}
-		for _, pair := range pairs {
-			reply.Entries = append(reply.Entries, proto.Entry{
-				Kind: proto.EntrySet, Time: truncation.Manifest.Time, Key: pair.Key, Value: pair.Value,
-			})
-		}
+		reply := proto.TaskReply{Cursor: []byte{cursorEntries}, Entries: convertPairs(pairs, truncation.Manifest)}
 		if len(pairs) == exportPageKeyCount {
 			reply.Cursor = slices.Concat([]byte{cursorTables}, pairs[len(pairs)-1].Key, []byte{0})
 		}
 		done(reply, err)
 	})
+}
+
+// convertPairs describes keys of manifest as sets with decree 0.
+func convertPairs(pairs []table.Pair, manifest *proto.Manifest) (entries []proto.Entry) {
+	for _, pair := range pairs {
+		entries = append(entries, proto.Entry{Kind: proto.EntrySet, Time: manifest.Time, Key: pair.Key, Value: pair.Value})
+	}
+	return entries
+}
+
+// isExported reports whether entry is a client's write, or is invalid, which the export then reports.
+func isExported(entry *proto.Entry) bool {
+	return entry.Kind == proto.EntrySet || entry.Kind == proto.EntryDelete || entry.Validate() != nil
 }
 
 func exportEntries(data *proto.Quarantined, first uint64) proto.TaskReply {
@@ -175,7 +205,7 @@ func exportEntries(data *proto.Quarantined, first uint64) proto.TaskReply {
 			reply.Cursor = binary.AppendUvarint([]byte{cursorEntries}, index)
 			break
 		}
-		if entry := entries[index]; entry.Kind != proto.EntryInstall {
+		if entry := entries[index]; isExported(&entry) {
 			reply.Entries = append(reply.Entries, entry)
 			size += len(entry.Key) + len(entry.Value) + requestOverhead
 		}

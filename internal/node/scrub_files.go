@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/quarantine"
@@ -19,32 +20,46 @@ func (n *Node) scrubNodeFiles(done func(proto.ScrubCounts, error)) {
 		counts.Checked, counts.Repaired, err = n.log.Verify()
 		logDamaged = counts.Repaired > 0
 		_, degraded, identityErr := vfs.ReadMirrored(n.options.FS, identityFile)
-		counts.Checked++
-		if degraded || identityErr != nil {
-			identityDamaged = true
-			counts.Repaired++
+		if identityDamaged = degraded || isDamaged(identityErr); identityDamaged {
+			counts.Repaired, identityErr = counts.Repaired+1, nil
 		}
-		err = errors.Join(err, n.scrubQuarantine(&counts))
+		if identityErr == nil {
+			counts.Checked++
+		}
+		err = errors.Join(err, identityErr, n.scrubQuarantine(&counts))
 	}, func() {
 		counts.Total, n.log.damaged = counts.Checked, n.log.damaged || logDamaged
-		if identityDamaged && !n.identity.writing && n.isActive() {
+		if identityDamaged && n.isActive() {
 			n.writeIdentity(func() {})
 		}
 		done(counts, err)
 	})
 }
 
+// isDamaged reports whether err, from reading a mirrored file, shows that its content is lost.
+func isDamaged(err error) bool {
+	return errors.Is(err, vfs.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+}
+
 func (n *Node) scrubQuarantine(counts *proto.ScrubCounts) error {
 	names, err := quarantine.List(n.options.FS)
 	for _, name := range names {
-		counts.Checked++
-		if data, degraded, readErr := quarantine.Read(n.options.FS, name); readErr != nil {
+		data, degraded, itemErr := quarantine.Read(n.options.FS, name)
+		switch {
+		case isDamaged(itemErr):
+			counts.Checked++
 			counts.Unrepairable++
-			err = errors.Join(err, fmt.Errorf("%w; remove its file to clear this", readErr))
-		} else if degraded {
-			counts.Repaired++
-			err = errors.Join(err, quarantine.Write(n.options.FS, name, data))
+			itemErr = fmt.Errorf("%w; remove its file to clear this", itemErr)
+		case itemErr != nil:
+		case degraded:
+			if itemErr = quarantine.Write(n.options.FS, name, data); itemErr == nil {
+				counts.Repaired++
+			}
+			fallthrough
+		default:
+			counts.Checked++
 		}
+		err = errors.Join(err, itemErr)
 	}
 	return err
 }

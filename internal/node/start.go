@@ -1,27 +1,113 @@
 package node
 
 import (
-	"log/slog"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/table"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
 	"github.com/pinecrest-freight/salvor/internal/wal"
 )
 
-// Start replays the node's log and begins its registration. It blocks until the log has been read.
+// AcceptFile is the file that an operator creates in a data directory whose lost files cannot be put back. The next
+// start goes on without them, and removes it.
+const AcceptFile = "accept-lost-files"
+
+// Start replays the node's log and begins its registration. It blocks until the log has been read. If files have been
+// deleted, truncated or replaced, it fails and changes nothing, so that putting them back loses nothing.
 func Start(driver Driver, options Options) (*Node, error) {
 	started := driver.GetWallTime()
-	if stored, err := readIdentity(options.FS, slog.New(slog.DiscardHandler)); err == nil && stored.ClusterID == options.ClusterID {
-		if err := options.applyDefinition(stored.Definition); err != nil {
-			return nil, err
-		}
-	}
-	n, err := loadNode(driver, options, func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error) {
-		return wal.Open(options.FS, wal.Options{MaxSize: int64(options.Settings.LogSize)}, visit)
-	})
+	names, err := options.FS.List(".")
 	if err != nil {
 		return nil, err
+	}
+	acceptsLoss := slices.Contains(names, AcceptFile)
+	stored, isMissing, err := findIdentity(options.FS, options.Logger)
+	if err != nil {
+		return nil, err
+	}
+	if isMissing && !acceptsLoss {
+		err = checkEmpty(options.FS)
+	}
+	if err := cmp.Or(err, checkOwner(&stored, &options), options.applyDefinition(stored.Definition)); err != nil {
+		return nil, err
+	}
+	n, err := openNode(driver, options, stored, acceptsLoss)
+	if err != nil {
+		return nil, err
+	}
+	if acceptsLoss {
+		if err := errors.Join(options.FS.Remove(AcceptFile), options.FS.SyncDirectory(".")); err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
+	}
+	if identity := &n.identity; identity.current.UnboundedEpoch != identity.stored.UnboundedEpoch {
+		options.Logger.Error("the log has lost records, so the node is no witness of a partition until it has caught up",
+			"last_record", n.log.durable, "expected_record", expectLog(&identity.stored, options.Mark).MinLastLSN)
 	}
 	n.identity.startup = proto.Startup{Started: started, Replayed: driver.GetWallTime()}
 	n.beginRegistration()
 	return n, nil
+}
+
+// openNode is loadNode for a node that is to run.
+func openNode(driver Driver, options Options, stored proto.Identity, acceptsLoss bool) (*Node, error) {
+	logOptions := wal.Options{
+		MaxSize: int64(options.Settings.LogSize), NewID: uint64(options.NewRun),
+		Expected: expectLog(&stored, options.Mark), AcceptLoss: acceptsLoss,
+	}
+	openLog := func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error) {
+		return wal.Open(options.FS, logOptions, visit)
+	}
+	n, err := loadNode(driver, options, stored, openLog)
+	loss, isLoss := errors.AsType[*wal.LossError](err)
+	if !isLoss {
+		return n, err
+	}
+	// A log that is only too short may be the work of a bad disk, which no operator can undo.
+	logOptions.Expected.MinLastLSN, logOptions.Expected.IsEndKnown = 0, false
+	logged, replay, err := scanLog(options.FS, logOptions.Expected)
+	switch {
+	case err != nil:
+		return nil, err
+	case replay.Loss != nil:
+		return nil, newLostFileError(loss)
+	case isOlderLog(&stored, &logged, replay):
+		return nil, newLostFileError(fmt.Errorf("the files in log/ are older than the identity file: %w", loss))
+	default:
+		return loadNode(driver, options, stored, openLog)
+	}
+}
+
+// isOlderLog reports whether a short log was replaced by an earlier version. It has no bad sector, and yet lacks more than
+// its last frame. A disk that loses its newest writes would have lost the identity's first.
+func isOlderLog(stored, logged *proto.Identity, replay wal.Replay) bool {
+	lacksFrames := stored.Stopped && stored.Version > oldestFormatVersion || stored.LoggedRun != 0 && logged.Run != stored.LoggedRun
+	return lacksFrames && replay.LastLSN > 0 && !replay.DamageFound && !isRestored(stored, logged, replay)
+}
+
+// checkEmpty refuses a directory that has no identity, and holds data.
+func checkEmpty(fileSystem vfs.FS) error {
+	_, replay, err := scanLog(fileSystem, wal.Expectation{})
+	if err != nil {
+		return err
+	}
+	store, err := table.Open(vfs.NewReadOnly(fileSystem), table.Options{CacheSize: 1})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	if replay.LastLSN > 0 || replay.Loss != nil || store.GetCompleteBytes() > 0 {
+		return newLostFileError(fmt.Errorf("the file %q is missing, and log/ or tables/ holds data", identityFile))
+	}
+	return nil
+}
+
+func newLostFileError(cause error) error {
+	return fmt.Errorf("%w. Nothing was changed: put the files back, and start the node again. If they are gone, create the empty file "+
+		"%q in the data directory; the node then supplies what it still holds, and proves nothing until it has caught up", cause, AcceptFile)
 }

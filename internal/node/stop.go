@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
 const (
@@ -45,7 +47,14 @@ func (n *Node) advanceStop() {
 	state.phase = phaseLeft
 	n.saveRevision()
 	n.runWhenDurable(func() {
-		state.current.Stopped, state.current.LastLSN = true, uint64(n.log.durable)
-		n.writeIdentity(func() { n.exitRun(nil) })
+		lastLSN := n.log.durable
+		if n.HasSpace() {
+			// With a frame after the marker's record, the loss of the last frame and its copy is no loss of data.
+			n.appendRecord(&proto.LogHeader{Revision: &state.newest}, nil)
+		}
+		n.runWhenDurable(func() {
+			state.current.Stopped, state.current.LastLSN = true, uint64(lastLSN)
+			n.writeIdentity(func() { n.exitRun(nil) })
+		})
 	})
 }

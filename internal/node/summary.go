@@ -1,6 +1,10 @@
 package node
 
-import "github.com/pinecrest-freight/salvor/internal/proto"
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
 
 // Summary is what a node tells monitoring.
 type Summary struct {
@@ -16,8 +20,13 @@ func (n *Node) IsStopping() bool { return n.stopDeadline != 0 || n.exited }
 
 func (n *Node) getStats() proto.NodeStats {
 	tables := n.env.Tables.GetStats()
-	return proto.NodeStats{
+	stats := proto.NodeStats{
 		BytesCopied: n.entryBytesCopied + tables.BytesCopied, BytesRemaining: tables.BytesRemaining, TableBytes: tables.TableBytes,
 		DiskUnusable: n.isDiskUnusable(), Alarms: n.alarms,
 	}
+	if err := n.getLocalError(); err != nil {
+		stats.LocalError = err.Error()
+		stats.Alarms = append(slices.Clip(n.alarms), "the node holds no role until this local error ends: "+stats.LocalError)
+	}
+	return stats
 }

@@ -65,9 +65,9 @@ func (n *Node) startTask(request *proto.Task) *task {
 	}
 	switch request.Kind {
 	case proto.TaskCheckpoint:
-		n.startCheckpoint(started)
+		n.startWithUsableFiles(started, n.startCheckpoint)
 	case proto.TaskScrub:
-		n.startScrub(started)
+		n.startWithUsableFiles(started, n.startScrub)
 	case proto.TaskListQuarantine:
 		n.listQuarantine(sendResult)
 	case proto.TaskExportQuarantine:
@@ -76,6 +76,17 @@ func (n *Node) startTask(request *proto.Task) *task {
 		started.finish(fmt.Errorf("task kind %d is unknown", request.Kind))
 	}
 	return started
+}
+
+// startWithUsableFiles calls start once the node has opened each of its files. A local error fails the task.
+func (n *Node) startWithUsableFiles(started *task, start func(*task)) {
+	n.checkAllFiles(func() {
+		if err := n.getLocalError(); err != nil {
+			started.finish(fmt.Errorf("local error: %w", err))
+		} else {
+			start(started)
+		}
+	})
 }
 
 func (t *task) finish(err error) {
@@ -99,9 +110,12 @@ func (n *Node) startCheckpoint(started *task) {
 				r.RequestCheckpoint()
 			}
 		}
-		if done {
+		switch err := n.getLocalError(); {
+		case err != nil:
+			started.finish(fmt.Errorf("local error: %w", err))
+		case done:
 			started.finish(nil)
-		} else if !n.HasSpace() {
+		case !n.HasSpace():
 			started.finish(errors.New("the disk is full"))
 		}
 	}

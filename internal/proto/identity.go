@@ -18,9 +18,9 @@ type Identity struct {
 	TrustFsync bool
 	// TailEpoch counts the starts at which the end of the log could not be verified, from 1.
 	TailEpoch uint64
-	// UnboundedEpoch is the TailEpoch of the last start that found the log to have lost unknown records.
+	// UnboundedEpoch is the TailEpoch of the last start that found the log to have lost records.
 	UnboundedEpoch uint64
-	// Stopped is set by a clean shutdown, whose last log record was LastLSN.
+	// Stopped is set by a clean shutdown, which acted on no log record after LastLSN.
 	Stopped bool
 	// LastLSN is a log record that was durable when the identity was stored.
 	LastLSN uint64
@@ -35,6 +35,8 @@ type Identity struct {
 	ShortRun         RunID
 	ShortLSN         uint64
 	ShortRunRestored bool
+	// LogID is the wal.Replay.ID of the log, or 0 in format version 1.
+	LogID uint64
 }
 
 // GetRestoredRun returns the run whose lost log records have been put back, or 0.

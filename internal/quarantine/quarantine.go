@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
@@ -21,6 +23,9 @@ const (
 	tablesSuffix  = "-tables"
 	formatVersion = 1
 )
+
+// namePattern matches the names that GetName returns. Other files in the directory are ignored.
+var namePattern = regexp.MustCompile(`^p(\d+)--?\d+-\d+(` + tablesSuffix + `)?$`)
 
 // GetName returns the name of the item that the truncation record at lsn produces.
 func GetName(lsn uint64, truncation *proto.Truncation) string {
@@ -34,15 +39,21 @@ func GetName(lsn uint64, truncation *proto.Truncation) string {
 // HasTables reports whether the item name includes a checkpoint.
 func HasTables(name string) bool { return strings.HasSuffix(name, tablesSuffix) }
 
+// GetPartition returns the partition of an item that List has returned.
+func GetPartition(name string) proto.PartitionID {
+	partition, _ := strconv.ParseUint(namePattern.FindStringSubmatch(name)[1], 10, 32)
+	return proto.PartitionID(partition)
+}
+
 // List returns the sorted names of all items.
 func List(fileSystem vfs.FS) ([]string, error) {
 	files, err := fileSystem.List(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, fmt.Errorf("list the quarantine: %w", err)
 	}
 	var names []string
 	for _, file := range files {
-		if path.Ext(file) == "" {
+		if namePattern.MatchString(file) {
 			names = append(names, file)
 		}
 	}
