@@ -112,7 +112,7 @@ func TestInspectVerifiesATailByTheSharedMemoryMark(t *testing.T) {
 	for lsn, expected := range map[wal.LSN]string{
 		inspection.Log.LastLSN: " proven verified_tail decree 14", inspection.Log.LastLSN + 1: "unproven none",
 	} {
-		mark.Store(inspection.Identity.Run, lsn)
+		mark.Store(inspection.Identity.LogID, inspection.Identity.Run, lsn)
 		requireOutput(t, runInspect(t, marks, "", directories[1]), exitDone, expected)
 	}
 }

@@ -215,8 +215,14 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 		return fmt.Sprintf("at most one of the witnesses %s can have lost writes, and their longest history ends at decree %d",
 			join(witnesses), point)
 	}
+	hasEveryApproval := func(survivor recovery.Survivor) bool {
+		return survivor.Checkpoint.Decree <= decision.Point.Decree && survivor.AcceptedBlockCount >= len(record.AcceptedBlocks)
+	}
 	if decision.Point.Decree == 0 {
 		reason += "; an approval restarts the partition EMPTY"
+	} else if len(record.AcceptedBlocks) > 0 && !slices.ContainsFunc(decision.Survivors, hasEveryApproval) {
+		reason += "; the decrees at risk may include the deletion of approved lost blocks, " +
+			"whose keys would then RETURN with their values in the best copy"
 	}
 	return reason
 }

@@ -20,8 +20,8 @@ type storedMark struct {
 	lsn wal.LSN
 }
 
-func (m *storedMark) Load() (proto.RunID, wal.LSN)       { return m.run, m.lsn }
-func (m *storedMark) Store(run proto.RunID, lsn wal.LSN) { *m = storedMark{run, lsn} }
+func (m *storedMark) Load(uint64) (proto.RunID, wal.LSN)       { return m.run, m.lsn }
+func (m *storedMark) Store(_ uint64, run proto.RunID, lsn wal.LSN) { *m = storedMark{run, lsn} }
 
 // steppedDriver holds a node's disk work until finishDiskWork. A method that it lacks panics.
 type steppedDriver struct {

@@ -19,11 +19,12 @@ const (
 	oldestFormatVersion = 1
 )
 
-// Mark is the high-water mark of a node's log, in memory that survives a process crash and not a reboot.
+// Mark holds the high-water mark of a node's log, in memory that survives a process crash and not a reboot. Each log
+// has its own, so a start on another disk or an empty mount point does not erase it.
 type Mark interface {
-	// Load returns the stored mark, or run 0 when this boot has none.
-	Load() (proto.RunID, wal.LSN)
-	Store(proto.RunID, wal.LSN)
+	// Load returns the stored mark of the log logID, or run 0 when this boot has none.
+	Load(logID uint64) (proto.RunID, wal.LSN)
+	Store(logID uint64, run proto.RunID, lsn wal.LSN)
 }
 
 // readIdentity returns the content of the identity file. The error matches fs.ErrNotExist or vfs.ErrCorrupt if it has none.
@@ -72,7 +73,7 @@ func expectLog(stored *proto.Identity, mark Mark) wal.Expectation {
 	expected := wal.Expectation{
 		ID: stored.LogID, MustExist: stored.Version != 0, MinLastLSN: wal.LSN(stored.LastLSN), IsEndKnown: stored.Stopped,
 	}
-	if run, lsn := mark.Load(); !stored.Stopped && run != 0 && (run == stored.Run || run == stored.LastRun) {
+	if run, lsn := mark.Load(stored.LogID); !stored.Stopped && run != 0 && (run == stored.Run || run == stored.LastRun) {
 		// A mark below the identity's record is an older version of the mark.
 		expected.MinLastLSN, expected.IsEndKnown = max(expected.MinLastLSN, lsn), lsn >= expected.MinLastLSN
 	}
@@ -87,20 +88,18 @@ func deriveIdentity(stored, logged *proto.Identity, options *Options, replay wal
 		LastRun: stored.Run, Run: options.NewRun, Generation: stored.Generation, TrustFsync: options.TrustFsync,
 		TailEpoch: stored.TailEpoch, UnboundedEpoch: stored.UnboundedEpoch, Definition: stored.Definition,
 		RunCount: stored.RunCount + 1, LoggedRun: logged.Run, LogID: replay.ID,
-		ShortRun: stored.ShortRun, ShortLSN: stored.ShortLSN, ShortRunRestored: stored.ShortRunRestored,
+		ShortRun: stored.ShortRun, ShortLSN: stored.ShortLSN,
 	}
 	expected := expectLog(stored, options.Mark)
-	hasLostRecords := true
-	switch {
-	case isRestored(stored, logged, replay):
-		identity.ShortRunRestored = true // The records of the runs since ShortRun are lost instead.
-	case replay.LastLSN < expected.MinLastLSN:
-		identity.ShortRun, identity.ShortLSN, identity.ShortRunRestored = stored.LoggedRun, uint64(expected.MinLastLSN), false
-	case replay.UnidentifiedLoss:
-		identity.ShortRunRestored = false
-	default:
-		hasLostRecords = false
+	isShort := replay.LastLSN < expected.MinLastLSN
+	if isShort || replay.Loss != nil {
+		// The run starts a new generation, so the old one stays free for the files that an operator puts back.
+		identity.LastRun = 0
 	}
+	if isShort && expected.IsEndKnown {
+		identity.ShortRun, identity.ShortLSN = stored.LoggedRun, uint64(expected.MinLastLSN)
+	}
+	hasLostRecords := isShort || replay.UnidentifiedLoss
 	if hasLostRecords || stored.Version == 0 || !expected.IsEndKnown && !stored.TrustFsync {
 		identity.TailEpoch = max(stored.TailEpoch, highestTailEpoch) + 1
 	}
@@ -108,6 +107,21 @@ func deriveIdentity(stored, logged *proto.Identity, options *Options, replay wal
 		identity.UnboundedEpoch = identity.TailEpoch
 	}
 	return identity
+}
+
+// reconcileIdentity returns the identity that belongs to the log, in which logged is the newest.
+func reconcileIdentity(stored, logged proto.Identity, replay wal.Replay, logger *slog.Logger) proto.Identity {
+	switch {
+	case isRestored(&stored, &logged, replay):
+		logger.Info("the missing end of the log has been put back, so the node takes its identity from the log")
+		logged.Stopped, logged.LastLSN = true, stored.ShortLSN
+		return logged
+	case logged.RunCount > stored.RunCount:
+		logger.Error("the identity file is older than the log, so the node takes its identity from the log")
+		return logged
+	default:
+		return stored
+	}
 }
 
 // isRestored reports whether the log is again the one whose end an earlier start found to be missing.

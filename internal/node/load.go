@@ -75,10 +75,7 @@ func loadNode(driver Driver, options Options, stored proto.Identity, openLog log
 		}
 		n.noteReplayedCopy(r)
 	}
-	if logged.RunCount > stored.RunCount {
-		options.Logger.Error("the identity file is older than the log, so the node takes its identity from the log")
-		stored = logged
-	}
+	stored = reconcileIdentity(stored, logged, replay, options.Logger)
 	n.log = logState{
 		Log: log, appended: replay.LastLSN, requested: replay.LastLSN, durable: replay.LastLSN, damaged: replay.DamageFound, identity: logged,
 	}

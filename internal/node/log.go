@@ -106,7 +106,7 @@ func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 		return
 	}
 	// The mark precedes every acknowledgement of these records.
-	n.options.Mark.Store(n.identity.current.Run, prepared)
+	n.storeMark(n.identity.current.Run, prepared)
 	log.durable, log.stalledTickCount = prepared, 0
 	awaiting := log.awaiting
 	log.awaiting = make([]*replica.Replica, 0, len(awaiting))
@@ -124,6 +124,10 @@ func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 	if n.isActive() {
 		n.maintainLog(n.driver.Now())
 	}
+}
+
+func (n *Node) storeMark(run proto.RunID, lsn wal.LSN) {
+	n.options.Mark.Store(n.identity.current.LogID, run, lsn)
 }
 
 // runWhenDurable calls callback, at once or later, when every record appended so far is prepared.

@@ -65,10 +65,10 @@ func (n *Node) storeRegistration() {
 	n.identity.phase = phaseStoring
 	if current := &n.identity.current; current.TailEpoch == n.identity.stored.TailEpoch {
 		// A crash on either side of the write finds a mark of one of the identity's two runs.
-		n.options.Mark.Store(current.LastRun, n.log.durable)
+		n.storeMark(current.LastRun, n.log.durable)
 	}
 	n.writeIdentity(func() {
-		n.options.Mark.Store(n.identity.current.Run, n.log.durable)
+		n.storeMark(n.identity.current.Run, n.log.durable)
 		n.identity.phase = phaseRegistering
 		n.sendRegistration()
 	})

@@ -54,8 +54,8 @@ type Evidence struct {
 	LostBlocks []LostBlock
 	// Run is the run that answered, or 0 for a disk that was read offline.
 	Run RunID
-	// RestoredRun, if not 0, exempts a role that was granted to that run from TailUnbounded.
-	RestoredRun RunID
+	// AcceptedBlockCount is the length of the checkpoint's AcceptedBlocks.
+	AcceptedBlockCount int
 }
 
 // GetPrepared returns the position of the last entry, damaged or not.

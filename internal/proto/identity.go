@@ -30,21 +30,12 @@ type Identity struct {
 	RunCount uint64
 	// LoggedRun is the newest run whose LogHeader.Run record is durable, or 0.
 	LoggedRun RunID
-	// ShortRun is the last run whose log a start found to end before ShortLSN, or 0. ShortRunRestored is set once
-	// a later start has found that log whole again.
-	ShortRun         RunID
-	ShortLSN         uint64
-	ShortRunRestored bool
+	// ShortRun is the last run whose log a start found to end before ShortLSN, its known end, or 0. It identifies
+	// that log if an operator puts it back.
+	ShortRun RunID
+	ShortLSN uint64
 	// LogID is the wal.Replay.ID of the log, or 0 in format version 1.
 	LogID uint64
-}
-
-// GetRestoredRun returns the run whose lost log records have been put back, or 0.
-func (i *Identity) GetRestoredRun() RunID {
-	if i.ShortRunRestored {
-		return i.ShortRun
-	}
-	return 0
 }
 
 // GetTail returns the tail state of a replica whose ReplicaState has tailEpoch.

@@ -102,9 +102,6 @@ func Decide(record *proto.Record, savedCommitted proto.Decree, evidence []proto.
 	decision := Decision{Floor: max(savedCommitted, record.LastSeal().Position.Decree)}
 	for _, item := range evidence {
 		if item.Epoch == record.Epoch && item.Partition == record.Partition {
-			if item.Tail == proto.TailUnbounded && isGrantedTo(record, item.Member.Node, item.RestoredRun) {
-				item.Tail = proto.TailUnverified
-			}
 			survivor := clipEvidence(record, item)
 			decision.Survivors = append(decision.Survivors, survivor)
 			decision.Floor = max(decision.Floor, survivor.Committed.Decree)
@@ -142,16 +139,10 @@ func Decide(record *proto.Record, savedCommitted proto.Decree, evidence []proto.
 	return decision
 }
 
-// isGrantedTo reports whether record grants node's role to run.
-func isGrantedTo(record *proto.Record, node proto.NodeID, run proto.RunID) bool {
-	grant := record.FindCopy(node)
-	return run != 0 && grant != nil && grant.Run == run
-}
-
 // isUninterrupted reports whether survivor is a witness whose process has run since it joined the write set.
 func isUninterrupted(record *proto.Record, survivor *Survivor) bool {
-	return survivor.Witness && survivor.Tail == proto.TailVerified &&
-		(survivor.PrimaryBallot == record.Ballot || isGrantedTo(record, survivor.Member.Node, survivor.Run))
+	grant := record.FindCopy(survivor.Member.Node)
+	return survivor.Witness && survivor.Tail == proto.TailVerified && survivor.Run != 0 && grant != nil && grant.Run == survivor.Run
 }
 
 // findBound applies the decision table.

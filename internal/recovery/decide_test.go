@@ -80,9 +80,6 @@ func TestProvenDecisions(t *testing.T) {
 			newRecord(), 0, []testLog{newLog(0, 12).withCommitted(9).withPrimaryRun(openBallot), newLog(1, 12).withGrantedRun()},
 			expect(RuleVerifiedTail, 9),
 		},
-		"restored log of the granted run": {
-			newRecord(), 0, []testLog{newLog(0, 10), newLog(1, 12).withRestoredRun(grantedRun)}, expect(RuleTwoWitnesses, 12),
-		},
 		"earlier primary's prepared point": {
 			newRecord(), 0, []testLog{newLog(1, 12).withCommitted(9).withPrimaryRun(openBallot - 2)}, expect(RuleVerifiedTail, 12),
 		},
@@ -146,10 +143,6 @@ func TestUnprovenDecisions(t *testing.T) {
 		},
 		"unbounded tail only donates": {
 			newRecord(), 0, []testLog{newLog(0, 10), newLog(1, 12).withTail(unbounded)}, expectLimit(RuleNone, ProblemLoneWitness, 12, 2),
-		},
-		"restored log of another run": {
-			newRecord(), 0, []testLog{newLog(0, 10), newLog(1, 12).withRestoredRun(grantedRun + 1)},
-			expectLimit(RuleNone, ProblemLoneWitness, 12, 2),
 		},
 		"lone witness with damage": {
 			newRecord(), 0, []testLog{newLog(0, 10).withDamage(6)}, expectLimit(RuleNone, ProblemLoneWitness, 5, 1, 2),

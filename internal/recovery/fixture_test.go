@@ -80,7 +80,7 @@ type testLog struct {
 	tail                  proto.Tail
 	primaryBallot         proto.Ballot
 	lostBlocks            []proto.LostBlock
-	run, restoredRun      proto.RunID
+	run      proto.RunID
 }
 
 // newLog returns node's copy of generation 1, with an unverified tail and entries of openBallot through prepared.
@@ -119,19 +119,13 @@ func (l testLog) withCheckpoint(decree proto.Decree) testLog {
 
 // withPrimaryRun marks a run that was the primary of ballot and has never stopped.
 func (l testLog) withPrimaryRun(ballot proto.Ballot) testLog {
-	l.primaryBallot, l.tail = ballot, proto.TailVerified
-	return l
+	l.primaryBallot = ballot
+	return l.withGrantedRun()
 }
 
 // withGrantedRun marks a member that has never stopped.
 func (l testLog) withGrantedRun() testLog {
 	l.run, l.tail = grantedRun, proto.TailVerified
-	return l
-}
-
-// withRestoredRun marks a log that was found short, and that now ends with all records of run.
-func (l testLog) withRestoredRun(run proto.RunID) testLog {
-	l.restoredRun, l.tail = run, proto.TailUnbounded
 	return l
 }
 
@@ -160,7 +154,7 @@ func (l testLog) getEvidence() proto.Evidence {
 		Partition: testPartition, Epoch: testEpoch, Member: l.member,
 		Checkpoint: l.getPosition(l.checkpoint), CheckpointTime: getEntryTime(l.checkpoint),
 		Committed: l.getPosition(l.committed), Tail: l.tail, PrimaryBallot: l.primaryBallot, LostBlocks: l.lostBlocks,
-		Run: l.run, RestoredRun: l.restoredRun,
+		Run: l.run,
 	}
 	for _, entry := range l.entries[l.checkpoint:] {
 		last, damaged := len(evidence.Spans)-1, l.damaged[entry.Decree]

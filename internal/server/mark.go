@@ -25,10 +25,16 @@ const (
 	markSize   = int(unsafe.Sizeof(markLayout{}))
 )
 
-// markLayout is the content of the mark file, in native byte order.
+// markSlot is the mark of one log.
+type markSlot struct{ run, lsn, logID atomic.Uint64 }
+
+// markLayout is the content of the mark file, in native byte order. The released program wrote its first 24 bytes.
 type markLayout struct {
 	// boot is a hash of the kernel's boot ID.
-	boot, run, lsn atomic.Uint64
+	boot  atomic.Uint64
+	slots [8]markSlot
+	// lastSlot is the index of the slot that was assigned last.
+	lastSlot atomic.Uint64
 }
 
 // SharedMark is a node.Mark in a shared memory file.
@@ -117,20 +123,42 @@ func mapMark(path string) (*markLayout, error) {
 	return (*markLayout)(unsafe.Pointer(unsafe.SliceData(data))), nil
 }
 
-// Load returns the mark, or run 0 when it is from another boot.
-func (m *SharedMark) Load() (proto.RunID, wal.LSN) {
-	if m.layout.boot.Load() != m.boot {
-		return 0, 0
+// findSlot returns the slot of logID, or nil when this boot has none.
+func (m *SharedMark) findSlot(logID uint64) *markSlot {
+	for index := range m.layout.slots {
+		if slot := &m.layout.slots[index]; slot.logID.Load() == logID && slot.run.Load() != 0 && m.layout.boot.Load() == m.boot {
+			return slot
+		}
 	}
-	return proto.RunID(m.layout.run.Load()), wal.LSN(m.layout.lsn.Load())
+	return nil
 }
 
-// Store replaces the mark. A kill at any point leaves the old mark, the new one or none.
-func (m *SharedMark) Store(run proto.RunID, lsn wal.LSN) {
-	if current, _ := m.Load(); current != run {
-		m.layout.run.Store(0)
-		m.layout.boot.Store(m.boot)
+// Load returns the mark of logID, or run 0 when this boot has none.
+func (m *SharedMark) Load(logID uint64) (proto.RunID, wal.LSN) {
+	if slot := m.findSlot(logID); slot != nil {
+		return proto.RunID(slot.run.Load()), wal.LSN(slot.lsn.Load())
 	}
-	m.layout.lsn.Store(uint64(lsn))
-	m.layout.run.Store(uint64(run))
+	return 0, 0
+}
+
+// Store replaces the mark of logID. A new log takes the oldest slot. A kill at any point leaves the old mark, the new one
+// or none.
+func (m *SharedMark) Store(logID uint64, run proto.RunID, lsn wal.LSN) {
+	layout := m.layout
+	if layout.boot.Load() != m.boot {
+		for index := range layout.slots {
+			layout.slots[index].run.Store(0)
+		}
+		layout.boot.Store(m.boot)
+	}
+	slot := m.findSlot(logID)
+	if slot == nil {
+		slot = &layout.slots[layout.lastSlot.Add(1)%uint64(len(layout.slots))]
+	}
+	if slot.run.Load() != uint64(run) || slot.logID.Load() != logID {
+		slot.run.Store(0)
+		slot.logID.Store(logID)
+	}
+	slot.lsn.Store(uint64(lsn))
+	slot.run.Store(uint64(run))
 }

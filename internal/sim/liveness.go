@@ -126,9 +126,7 @@ func (s *schedule) isLossExplained(partition proto.PartitionID, source string) b
 	for _, member := range record.WriteSet {
 		truth, r := s.machines[member.Node], s.Nodes[member.Node].GetReplica(partition)
 		isNewGeneration := s.GetState().GetNode(member.Node).Generation != member.Generation
-		// A node that kept its mark can tell that its disk is an image.
-		knowsOfImage := truth.imageRun != 0 && r != nil && r.GetEvidence(0, member).Tail == proto.TailUnbounded
-		if truth.hasReplacedDisk && (isNewGeneration || truth.hasDamagedLog || knowsOfImage) || r != nil && r.CountDamagedEntries() > 0 {
+		if truth.hasReplacedDisk && (isNewGeneration || truth.hasDamagedLog) || r != nil && r.CountDamagedEntries() > 0 {
 			continue
 		}
 		witnessCount++

@@ -1,16 +1,36 @@
 package sim
 
 import (
+	"maps"
+
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/wal"
 )
 
-// memoryMark is a node.Mark in a simulated machine's memory.
-type memoryMark struct {
+type markValue struct {
 	run proto.RunID
 	lsn wal.LSN
 }
 
-func (m *memoryMark) Load() (proto.RunID, wal.LSN) { return m.run, m.lsn }
+// memoryMark is a node.Mark in a simulated machine's memory. The zero value is empty.
+type memoryMark struct{ values map[uint64]markValue }
 
-func (m *memoryMark) Store(run proto.RunID, lsn wal.LSN) { m.run, m.lsn = run, lsn }
+func (m *memoryMark) Load(logID uint64) (proto.RunID, wal.LSN) {
+	return m.values[logID].run, m.values[logID].lsn
+}
+
+func (m *memoryMark) Store(logID uint64, run proto.RunID, lsn wal.LSN) {
+	if m.values == nil {
+		m.values = make(map[uint64]markValue)
+	}
+	m.values[logID] = markValue{run, lsn}
+}
+
+// SnapshotMark copies the machine's shared memory, and returns the function that puts that copy back.
+func (n *Node) SnapshotMark() (restore func()) {
+	values := maps.Clone(n.mark.values)
+	return func() { n.mark.values = maps.Clone(values) }
+}
+
+// DeleteMark empties the shared memory of a stopped node.
+func (n *Node) DeleteMark() { n.mark = memoryMark{} }

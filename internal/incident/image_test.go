@@ -1,0 +1,80 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/recovery"
+	"github.com/pinecrest-freight/salvor/internal/sim"
+)
+
+// restoreImageWithMark acknowledges a write, cuts all power, and gives a the disk and the mark that it had before.
+func (s *scenario) restoreImageWithMark() *sim.Call {
+	s.waitForIdleDisks()
+	image, restoreMark := s.a.Disk.Snapshot(), s.a.SnapshotMark()
+	write := s.writeKey()
+	s.cutPower(s.a, s.b, s.c)
+	s.requireStaysDead()
+	s.a.Restore(image)
+	restoreMark()
+	return write
+}
+
+func TestIncident40MarkNeverBeatsALongerHistory(t *testing.T) {
+	starts := map[string]func(*scenario){
+		"together": func(s *scenario) { s.startNodes(s.a, s.b, s.c) },
+		"the image a second earlier": func(s *scenario) {
+			s.startNodes(s.a)
+			s.Run(time.Second)
+			s.startNodes(s.b)
+			s.waitForWriteSet(s.a, s.b)
+			s.startNodes(s.c)
+		},
+		"after a clean stop of the image": func(s *scenario) {
+			s.startNodes(s.a)
+			s.stopNodes(s.a)
+			s.startNodes(s.a, s.b, s.c)
+		},
+	}
+	runVariants(t, sim.Options{}, starts, func(s *scenario, start func(*scenario)) {
+		write := s.restoreImageWithMark()
+		start(s)
+		s.waitUntilHealthy()
+		seal := s.requireSealAt(recovery.RuleVerifiedTail, write)
+		image := s.findSurvivor(seal.Evidence, s.a)
+		require.True(s.t, image.TailVerified)
+		require.Equal(s.t, write.Response.Decree-1, image.Prepared)
+		s.verifyLosslessRecovery()
+	})
+}
+
+func TestIncident40MarkWaitsForEveryLiveWitness(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write := s.restoreImageWithMark()
+		for _, node := range []*sim.Node{s.b, s.c} {
+			interceptMessages(s, node.Address(), sim.Meta, sim.Drop, isRecoveryEvidence)
+		}
+		s.startNodes(s.a, s.b, s.c)
+		s.requireNever(10*time.Second, "a seal without the live witnesses", func() bool { return s.GetRecord(0).Sealed })
+		s.restoreNetwork()
+		s.waitUntilHealthy()
+		s.requireSealAt(recovery.RuleVerifiedTail, write)
+		s.verifyLosslessRecovery()
+	})
+}
+
+func TestIncident48EmptyMountPointKeepsTheMarkOfTheDisk(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write := s.writeKey()
+		s.killNodes(s.a, s.b, s.c)
+		image := s.a.Disk.Snapshot()
+		s.a.Wipe()
+		s.startNodes(s.a)
+		s.a.Restore(image)
+		s.startNodes(s.a)
+		s.waitForReader(s.a)
+		s.requireSealAt(recovery.RuleVerifiedTail, write)
+	})
+}
