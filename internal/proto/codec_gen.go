@@ -2038,7 +2038,7 @@ func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, uint64(z.Run))
-	o = msgp.AppendUint64(o, uint64(z.RestoredRun))
+	o = msgp.AppendInt(o, z.AcceptedBlockCount)
 	return
 }
 
@@ -2218,14 +2218,10 @@ func (z *Evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0011 uint64
-			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RestoredRun")
-				return
-			}
-			z.RestoredRun = RunID(zb0011)
+		z.AcceptedBlockCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptedBlockCount")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2256,7 +2252,7 @@ func (z *Evidence) Msgsize() (s int) {
 	for za0003 := range z.LostBlocks {
 		s += z.LostBlocks[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.IntSize
 	return
 }
 
@@ -3048,7 +3044,7 @@ func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.LoggedRun))
 	o = msgp.AppendUint64(o, uint64(z.ShortRun))
 	o = msgp.AppendUint64(o, z.ShortLSN)
-	o = msgp.AppendBool(o, z.ShortRunRestored)
+	o = msgp.AppendUint64(o, z.LogID)
 	return
 }
 
@@ -3228,9 +3224,9 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ShortRunRestored, bts, err = msgp.ReadBoolBytes(bts)
+		z.LogID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ShortRunRestored")
+			err = msgp.WrapError(err, "LogID")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3256,7 +3252,7 @@ func (z *Identity) Msgsize() (s int) {
 	} else {
 		s += z.Definition.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
