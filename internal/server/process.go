@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"net"
-	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/config"
 	"github.com/pinecrest-freight/salvor/internal/credentials"
@@ -57,12 +56,6 @@ func (e exitSignal) exitOnError(err error) {
 		e.Exit(err)
 	}
 }
-
-// systemClock is the real time.
-type systemClock struct{ start time.Time }
-
-func (c systemClock) Now() time.Duration { return time.Since(c.start) }
-func (systemClock) GetWallTime() int64   { return time.Now().UnixNano() }
 
 // newRandomID returns a nonzero random number.
 func newRandomID() uint64 {
