@@ -26,7 +26,7 @@ type State string
 const (
 	// StateReplaying is a process that is reading its log.
 	StateReplaying State = "replaying"
-	// StateWaiting is a node that the metadata leader has not renewed, or a member that knows no leader.
+	// StateWaiting is a node that the metadata leader has not renewed, or a member that knows no leader or has not caught up.
 	StateWaiting  State = "waiting"
 	StateReady    State = "ready"
 	StateStopping State = "stopping"

@@ -208,6 +208,8 @@ func (n *Node) Tick() {
 		n.maintainLog(now)
 		n.writeQuarantine()
 		n.tickTasks(now)
+		n.tickFiles(now)
+		n.reportFormerCopies(now)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 func (s *metaServer) getState() metrics.State {
-	if s.term == 0 && s.getOtherLeader() == "" {
+	if !s.member.IsCurrent() {
 		return metrics.StateWaiting
 	}
 	return metrics.StateReady
