@@ -122,9 +122,9 @@ func (d *device) failWrites(content []byte, errno syscall.Errno) {
 	require.NoError(d.t, os.WriteFile(d.getPath(writeFaultName), encoded, 0o600))
 }
 
-// acceptWrites waits until failWrites has failed a write, and then ends it.
-func (d *device) acceptWrites() {
+func (d *device) waitForFailedWrite() {
 	require.Eventually(d.t, func() bool { return os.Remove(d.getPath(failedWriteName)) == nil }, conditionTimeout, pollInterval,
 		"no write contained the chosen content")
-	require.NoError(d.t, os.Remove(d.getPath(writeFaultName)))
 }
+
+func (d *device) acceptWrites() { require.NoError(d.t, os.Remove(d.getPath(writeFaultName))) }

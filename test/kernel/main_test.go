@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 )
@@ -33,7 +35,22 @@ func TestMain(m *testing.M) {
 		}
 	}
 	m.Run()
+	os.RemoveAll(buildDirectory)
 }
+
+var buildDirectory string
+
+// buildExecutable returns the path of the salvor binary.
+var buildExecutable = sync.OnceValues(func() (path string, err error) {
+	if buildDirectory, err = os.MkdirTemp("", "salvor-kernel"); err != nil {
+		return "", err
+	}
+	path = filepath.Join(buildDirectory, "salvor")
+	if output, err := exec.Command("go", "build", "-o", path, "../../cmd/salvor").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build salvor: %w: %s", err, output)
+	}
+	return path, nil
+})
 
 func checkEnvironment() error {
 	if os.Geteuid() != 0 {
