@@ -184,7 +184,8 @@ func (f *faultFile) saveOldContent(start, end int64) error {
 	for r.offset = start; r.offset < end; r.offset += maxSavedBytes {
 		r.length = min(end-r.offset, maxSavedBytes)
 		r.payload = buffer[:r.length]
-		if _, err := f.base.ReadAt(r.payload, r.offset); err != nil {
+		// The real device may have a bad sector, whose rewrite must succeed.
+		if _, _, err := vfs.ReadAroundBadSectors(f.base.ReadAt, r.payload, r.offset); err != nil {
 			return err
 		}
 		if vfs.IsZero(r.payload) {
