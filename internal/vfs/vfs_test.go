@@ -52,9 +52,10 @@ func TestMemoryMatchesOS(t *testing.T) {
 			},
 			"read": func(r *rapid.T) {
 				offset, length := offsets.Draw(r, "offset"), offsets.Draw(r, "length")
+				read := []func(vfs.File, []byte, int64) (int, error){vfs.File.ReadAt, vfs.File.ReadDeviceAt}[rapid.IntRange(0, 1).Draw(r, "method")]
 				runOnFile(r, vfs.FS.Open, func(file vfs.File) (any, error) {
 					buffer := bytes.Repeat([]byte{0xff}, int(length))
-					count, err := file.ReadAt(buffer, offset)
+					count, err := read(file, buffer, offset)
 					return buffer[:count], err
 				})
 			},

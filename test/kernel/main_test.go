@@ -87,15 +87,19 @@ func runInMountNamespace() error {
 	return nil
 }
 
+func requireKernel(t *testing.T) {
+	if environmentErr != nil && os.Getenv(requireVariable) != "" {
+		t.Fatalf("%s is set, but: %v", requireVariable, environmentErr)
+	} else if environmentErr != nil {
+		t.Skip(environmentErr)
+	}
+}
+
 // runOnFileSystems runs test once for each file system type, in parallel.
 func runOnFileSystems(t *testing.T, test func(t *testing.T, fileSystemType string)) {
 	for _, fileSystemType := range []string{"ext4", "xfs"} {
 		t.Run(fileSystemType, func(t *testing.T) {
-			if environmentErr != nil && os.Getenv(requireVariable) != "" {
-				t.Fatalf("%s is set, but: %v", requireVariable, environmentErr)
-			} else if environmentErr != nil {
-				t.Skip(environmentErr)
-			}
+			requireKernel(t)
 			t.Parallel()
 			test(t, fileSystemType)
 		})

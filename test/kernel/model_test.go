@@ -152,7 +152,7 @@ func (f *fixture) requireDurableContent(expected []byte) {
 // listFailedSectors reads the file sector by sector.
 func (f *fixture) listFailedSectors(read func([]byte, int64) (int, error)) (offsets []int64) {
 	buffer := make([]byte, sectorSize)
-	for offset := int64(0); offset < int64(len(f.content)); offset += sectorSize {
+	for offset := int64(0); offset+sectorSize <= int64(len(f.content)); offset += sectorSize {
 		if _, err := read(buffer, offset); err != nil {
 			require.ErrorIs(f.t, err, syscall.EIO)
 			offsets = append(offsets, offset)
@@ -342,4 +342,24 @@ func TestIncident38SyncAndEvictKeepsAnEarlierRunsUnsyncedWrites(t *testing.T) {
 		})
 		f.requireDurableContent(expected)
 	})
+}
+
+// ramfs refuses O_DIRECT, and so does tmpfs before Linux 6.6.
+func TestFileSystemsInMemorySupportReadsOfTheDevice(t *testing.T) {
+	requireKernel(t)
+	for _, fileSystemType := range []string{"tmpfs", "ramfs"} {
+		directory := t.TempDir()
+		require.NoError(t, syscall.Mount("none", directory, fileSystemType, 0, ""))
+		t.Cleanup(func() { require.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+		fileSystem, err := vfs.NewOS(directory)
+		require.NoError(t, err)
+		require.NoError(t, fileSystem.MakeDirectory(filepath.Dir(fileName)))
+		f := &fixture{subject: subject{getFS: func() vfs.FS { return fileSystem }}, t: t, content: slices.Repeat(newContent, 3)[1:]}
+		require.NoError(t, vfs.WriteAtomic(fileSystem, fileName, f.content))
+		f.useFile(func(file vfs.File, _ vfs.KernelFile) {
+			require.NoError(t, file.SyncAndEvict())
+			f.requireContent(file.ReadDeviceAt, f.content)
+			require.Empty(t, f.listFailedSectors(file.ReadDeviceAt))
+		})
+	}
 }
