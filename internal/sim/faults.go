@@ -34,8 +34,8 @@ var faultKinds = []func(*schedule, *Node){
 	(*schedule).damageLog, (*schedule).damageTables, (*schedule).failIO, (*schedule).fillDisk, (*schedule).cutPowerOnSend,
 	(*schedule).dropMessages, (*schedule).stallDisk, (*schedule).drainNode, (*schedule).decommissionNode, (*schedule).shiftWallClock,
 	(*schedule).replaceLeader, (*schedule).pauseLeader, (*schedule).approveLoss, (*schedule).runOperatorCommand, (*schedule).changeRebuild,
-	(*schedule).changeSettings, (*schedule).startOnEmptyDisk, (*schedule).recommissionNode,
-	(*schedule).evictCache, (*schedule).denyAccess, (*schedule).exhaustDescriptors,
+	(*schedule).changeSettings, (*schedule).startOnEmptyDisk, (*schedule).recommissionNode, (*schedule).loseBlock,
+	(*schedule).failFileSync, (*schedule).evictCache, (*schedule).denyAccess, (*schedule).exhaustDescriptors,
 }
 
 func (s *schedule) restartLater(node *Node) {
