@@ -38,8 +38,6 @@ func (n fileName) getRetiredName() fileName {
 	return fileName{kind: kindSegment, number: n.number, sectorCount: n.sectorCount}
 }
 
-// encode returns a sequence of unsigned varints. A file has four. Those of a segment end with 0 and
-// its frame sector count.
 func (c *catalog) encode() (data []byte) {
 	values := []uint64{catalogVersion, c.id, c.lastFileNumber, uint64(c.prepared), uint64(c.accepted), uint64(len(c.files))}
 	for _, name := range slices.Concat(c.files, c.retired) {

@@ -35,5 +35,11 @@
 //	56  u32  frame: total payload length
 //	60       4,036 bytes of the frame or the copy, padded with zeros
 //
+// The catalog is a mirrored file (see package vfs) of unsigned varints. The listed files come first, and
+// then those that await removal or reuse:
+//
+//	version | ID | last file number | prepared LSN | accepted LSN | listed file count | file ...
+//	file:  number | sector count | cut (segment: 0) | record count (segment: sectors of prepared frames)
+//
 // The recovery decision table is classifyFrame.
 package wal
