@@ -68,6 +68,8 @@ type Environment struct {
 	// salvageCount makes the file identifiers of each salvage unique within the run.
 	salvageCount uint64
 	retries      retrySet
+	// replicatedAt is when a replica last accepted entries, or learned that a follower has prepared some.
+	replicatedAt time.Duration
 	// scratch spares an allocation for each stored entry.
 	scratch struct {
 		header proto.LogHeader

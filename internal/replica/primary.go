@@ -16,6 +16,8 @@ const (
 	nearlyCurrentSize = 256 << 10
 	// probesPerStallTimeout spaces the probes of a follower that commits wait for.
 	probesPerStallTimeout = 3
+	// silenceTimeout is the pause in a node's replication after which its primaries check their backups.
+	silenceTimeout = 200 * time.Millisecond
 )
 
 // progress is a primary's view of one backup or learner.
@@ -39,6 +41,8 @@ type progress struct {
 	suspected bool
 	// advancedAt is when the follower last advanced or had nothing to do. probedAt is the last probe.
 	advancedAt, probedAt time.Duration
+	// answeredAt is the time of the last Ack, or 0.
+	answeredAt time.Duration
 	// awaitedAt is when a learner became awaited.
 	awaitedAt time.Duration
 }
@@ -51,12 +55,14 @@ type primaryState struct {
 	writes    writeQueue
 	reads     readQueue
 	limit     limitTracker
+	// checkedAt is when the role began, or when checkAfterSilence last started a check.
+	checkedAt time.Duration
 
 	checkpoints checkpointState
 }
 
 func (r *Replica) becomePrimary() {
-	r.primary, r.primaryBallot = &primaryState{}, r.grantBallot
+	r.primary, r.primaryBallot = &primaryState{checkedAt: r.env.Now()}, r.grantBallot
 	r.primary.limit.start(r.env.Now(), r.getNextDecree()-1)
 	r.applyInstalls()
 }
@@ -160,8 +166,11 @@ func (r *Replica) HandleAck(from proto.NodeID, run proto.RunID, ack *proto.Ack) 
 		return
 	}
 	follower := r.primary.followers[index]
-	if ack.Prepared > follower.prepared || ack.Check > follower.check {
-		follower.advancedAt = r.env.Now()
+	follower.answeredAt = r.env.Now()
+	if ack.Prepared > follower.prepared {
+		follower.advancedAt, r.env.replicatedAt = follower.answeredAt, follower.answeredAt
+	} else if ack.Check > follower.check {
+		follower.advancedAt = follower.answeredAt
 	}
 	wasCurrent := follower.awaited && follower.prepared >= r.committed
 	if follower.awaited {
@@ -248,6 +257,25 @@ func (r *Replica) suspectFollower(follower *progress) {
 	}
 }
 
+// hasStalled reports whether follower has not advanced for the stall timeout. It waits one probe less if the follower
+// has not even answered and the node has replicated nothing, which points to a network cut instead of an overload.
+func (r *Replica) hasStalled(follower *progress, now time.Duration) bool {
+	timeout := r.env.StallTimeout
+	silence := now - max(follower.advancedAt, follower.answeredAt, r.env.replicatedAt)
+	return now-follower.advancedAt > timeout || follower.answeredAt != 0 && silence > timeout-timeout/probesPerStallTimeout
+}
+
+// checkAfterSilence makes the followers answer once when all replication to and from the node has stopped. A primary
+// that only the metadata service can reach receives no forwarded write, and so would never see a follower stall.
+func (r *Replica) checkAfterSilence(now time.Duration) {
+	primary := r.primary
+	if r.env.replicatedAt > primary.checkedAt && now-r.env.replicatedAt > silenceTimeout && len(primary.reads.unconfirmed) == 0 {
+		primary.checkedAt = now
+		primary.reads.check++
+		r.env.ScheduleFlush(r)
+	}
+}
+
 func (r *Replica) tickPrimary(now time.Duration) {
 	primary := r.primary
 	for _, follower := range primary.followers {
@@ -255,7 +283,7 @@ func (r *Replica) tickPrimary(now time.Duration) {
 		if !behind && follower.awaited {
 			follower.advancedAt = now
 		}
-		if now-follower.advancedAt > r.env.StallTimeout || primary.checkpoints.isBlocking(follower, now, r.env.IsolationTimeout) {
+		if r.hasStalled(follower, now) || primary.checkpoints.isBlocking(follower, now, r.env.IsolationTimeout) {
 			r.suspectFollower(follower)
 		}
 		probeInterval := retryInterval
@@ -270,6 +298,7 @@ func (r *Replica) tickPrimary(now time.Duration) {
 			r.sendPrepare(follower, proto.Prepare{}, 0)
 		}
 	}
+	r.checkAfterSilence(now)
 	primary.limit.sample(now, r.getNextDecree()-1, 2*r.env.IsolationTimeout)
 	r.expireWrites(now)
 	r.expireReads(now)

@@ -83,6 +83,9 @@ func (r *Replica) acceptEntries(entries []proto.Entry) (result acceptResult) {
 		}
 		result.size += getEntrySize(entry)
 	}
+	if result.size > 0 {
+		r.env.replicatedAt = r.env.Now()
+	}
 	if result.repaired {
 		r.log.recomputeSizes()
 	}
