@@ -17,7 +17,8 @@ per request at high load.
 - The back-off is a quarter of the time already waited, from 1 ms to 100 ms, and a route change resets it.
   A failed dial backs off per node, not per call.
 - A write in flight ends as UNKNOWN 250 ms after its partition moves. Otherwise a closed-loop caller would
-  wait the full 5 s for a frozen primary that was replaced after 1.5 s.
+  wait the full 5 s for a frozen primary that was replaced after 1.5 s. Retries have since
+  replaced this ([exactly-once-writes.md](exactly-once-writes.md)).
 - Calls that wait for dead nodes may fill only half of the pending limit. At 900,000 writes/s they would
   otherwise fill it in under a second, and exclude the healthy partitions.
 - All members are asked for routes in parallel, so a frozen member costs a new subscriber nothing. Opening a
