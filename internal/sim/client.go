@@ -193,4 +193,6 @@ func (c *Cluster) VerifyHistory() (*history.Result, error) {
 }
 
 // GetRoute returns the route that the clients know.
-func (c *Cluster) GetRoute(partition proto.PartitionID) proto.Route { return c.clients.routes[partition] }
+func (c *Cluster) GetRoute(partition proto.PartitionID) proto.Route {
+	return c.clients.routes[partition]
+}

@@ -156,8 +156,12 @@ func testUnknownFromIsolatedNode(t *testing.T, c *testCluster) {
 func TestIncident56OnRealProcesses(t *testing.T) {
 	executable := buildExecutable(t)
 	tests := map[string]func(*testing.T, *testCluster){
-		"kill":   func(t *testing.T, c *testCluster) { testFaultUnderLoad(t, c, func() error { return c.Kill(faultyNode) }) },
-		"freeze": func(t *testing.T, c *testCluster) { testFaultUnderLoad(t, c, func() error { return c.Pause(faultyNode) }) },
+		"kill": func(t *testing.T, c *testCluster) {
+			testFaultUnderLoad(t, c, func() error { return c.Kill(faultyNode) })
+		},
+		"freeze": func(t *testing.T, c *testCluster) {
+			testFaultUnderLoad(t, c, func() error { return c.Pause(faultyNode) })
+		},
 		"cut off": func(t *testing.T, c *testCluster) {
 			testFaultUnderLoad(t, c, func() error { return c.Isolate([]string{faultyNode}, nil, false) })
 		},
