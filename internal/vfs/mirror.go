@@ -15,8 +15,6 @@ import (
 // ErrCorrupt means that neither copy in a mirrored file is valid.
 var ErrCorrupt = errors.New("both copies are corrupt")
 
-var errInvalidCopy = errors.New("invalid copy")
-
 const (
 	mirrorVersion    = 1
 	mirrorHeaderSize = 24
@@ -25,6 +23,8 @@ const (
 type mirrorCopy struct {
 	sequence uint64
 	data     []byte
+	// damage is why the copy holds no value, or nil.
+	damage error
 }
 
 // WriteMirrored durably stores a small value twice in one file, so that it survives any one bad
@@ -57,8 +57,10 @@ func overwriteCopies(fileSystem FS, name string, encoded []byte) (err error) {
 	if size, err := file.Size(); err != nil || size != 2*length {
 		return errors.Join(err, syscall.ENOSPC)
 	}
-	first, _ := readMirrorCopy(file, name, 0, length)
-	second, _ := readMirrorCopy(file, name, length, length)
+	first, second, err := readMirrorCopies(file, name, length)
+	if err != nil {
+		return err
+	}
 	offsets := []int64{0, length}
 	if second.sequence < first.sequence {
 		slices.Reverse(offsets)
@@ -74,10 +76,10 @@ func overwriteCopies(fileSystem FS, name string, encoded []byte) (err error) {
 	return fileSystem.SyncDirectory(path.Dir(name))
 }
 
-// ReadMirrored returns the value that WriteMirrored stored, from the device, and writes nothing. If degraded is
-// set, only one copy holds the value and the caller should write it again. The error matches fs.ErrNotExist if no
-// value was stored, and ErrCorrupt if both copies are invalid or on bad sectors. Any other error, such as
-// EACCES or EMFILE, says nothing about the value.
+// ReadMirrored reads the value that WriteMirrored stored from the device, and writes nothing. If degraded is
+// set, only one copy holds the value and the caller should write it again. The error matches fs.ErrNotExist if
+// no value was stored, and ErrCorrupt if both copies are invalid or on bad sectors. Any other error, such as
+// EACCES, EMFILE or a newer format, says nothing about the value.
 func ReadMirrored(fileSystem FS, name string) (data []byte, degraded bool, err error) {
 	newest, degraded, err := readNewestCopy(fileSystem, name)
 	return newest.data, degraded, err
@@ -93,20 +95,16 @@ func readNewestCopy(fileSystem FS, name string) (newest mirrorCopy, degraded boo
 	if err != nil {
 		return mirrorCopy{}, false, err
 	}
-	first, firstErr := readMirrorCopy(file, name, 0, size/2)
-	second, secondErr := readMirrorCopy(file, name, size/2, size/2)
-	for _, err := range []error{firstErr, secondErr} {
-		if err != nil && !errors.Is(err, errInvalidCopy) && !IsBadSector(err) {
-			return mirrorCopy{}, false, err
-		}
-	}
+	first, second, err := readMirrorCopies(file, name, size/2)
 	switch {
-	case firstErr != nil && secondErr != nil:
-		return mirrorCopy{}, false, fmt.Errorf("read %s: %w: %w; %w", name, ErrCorrupt, firstErr, secondErr)
-	case firstErr != nil || second.sequence > first.sequence:
+	case err != nil:
+		return mirrorCopy{}, false, err
+	case first.damage != nil && second.damage != nil:
+		return mirrorCopy{}, false, fmt.Errorf("read %s: %w: %w; %w", name, ErrCorrupt, first.damage, second.damage)
+	case first.damage != nil || second.sequence > first.sequence:
 		return second, true, nil
 	}
-	return first, secondErr != nil || second.sequence < first.sequence, nil
+	return first, second.damage != nil || second.sequence < first.sequence, nil
 }
 
 func encodeMirrorCopy(name string, value mirrorCopy) []byte {
@@ -120,19 +118,29 @@ func encodeMirrorCopy(name string, value mirrorCopy) []byte {
 	return encoded
 }
 
+// readMirrorCopies reads both copies, of length bytes each. A damaged copy is no error.
+func readMirrorCopies(file File, name string, length int64) (first, second mirrorCopy, err error) {
+	if first, err = readMirrorCopy(file, name, 0, length); err == nil {
+		second, err = readMirrorCopy(file, name, length, length)
+	}
+	return first, second, err
+}
+
 func readMirrorCopy(file File, name string, offset, length int64) (mirrorCopy, error) {
 	encoded, err := readRange(file.ReadDeviceAt, offset, length)
-	if err != nil {
+	switch {
+	case IsBadSector(err):
+		return mirrorCopy{damage: err}, nil
+	case err != nil:
 		return mirrorCopy{}, err
-	}
-	if length < mirrorHeaderSize || binary.LittleEndian.Uint64(encoded) != computeMirrorChecksum(name, encoded) {
-		return mirrorCopy{}, fmt.Errorf("%w at offset %d: checksum mismatch", errInvalidCopy, offset)
+	case length < mirrorHeaderSize || binary.LittleEndian.Uint64(encoded) != computeMirrorChecksum(name, encoded):
+		return mirrorCopy{damage: fmt.Errorf("checksum mismatch in the copy at offset %d", offset)}, nil
 	}
 	version, dataLength := binary.LittleEndian.Uint32(encoded[8:]), int64(binary.LittleEndian.Uint32(encoded[12:]))
 	if version != mirrorVersion || dataLength > length-mirrorHeaderSize {
-		return mirrorCopy{}, fmt.Errorf("%w at offset %d: unsupported version %d or length %d", errInvalidCopy, offset, version, dataLength)
+		return mirrorCopy{}, fmt.Errorf("read %s: unsupported version %d or length %d at offset %d", name, version, dataLength, offset)
 	}
-	return mirrorCopy{binary.LittleEndian.Uint64(encoded[16:]), encoded[mirrorHeaderSize:][:dataLength]}, nil
+	return mirrorCopy{sequence: binary.LittleEndian.Uint64(encoded[16:]), data: encoded[mirrorHeaderSize:][:dataLength]}, nil
 }
 
 // computeMirrorChecksum is seeded with the name, so a valid sector of another file does not match.

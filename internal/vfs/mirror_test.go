@@ -1,10 +1,13 @@
 package vfs_test
 
 import (
+	"encoding/binary"
 	"io/fs"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
@@ -52,6 +55,20 @@ func TestMirroredFileDistinguishesMissingFromCorrupt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "rewritten", string(value))
 	require.False(t, degraded)
+}
+
+func TestMirroredFileOfANewerFormatIsNotCorrupt(t *testing.T) {
+	memory := vfs.NewMemory()
+	encoded := writeMirroredBytes(t, memory, "a", "value")
+	for half := range slices.Chunk(encoded, vfs.SectorSize) {
+		half[8]++
+		binary.LittleEndian.PutUint64(half, xxh3.HashSeed(half[8:], xxh3.HashString("a")))
+	}
+	require.NoError(t, vfs.WriteAtomic(memory, "a", encoded))
+	_, _, err := vfs.ReadMirrored(memory, "a")
+	require.ErrorContains(t, err, "unsupported version 2")
+	require.NotErrorIs(t, err, vfs.ErrCorrupt)
+	require.ErrorContains(t, vfs.WriteMirrored(memory, "a", nil), "unsupported version 2")
 }
 
 func FuzzReadMirrored(f *testing.F) {

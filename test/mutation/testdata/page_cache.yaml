@@ -30,7 +30,7 @@
   test: TestIncident39MirroredFileIsReadFromTheDevice
 - name: local_error_is_no_corruption
   file: vfs/mirror.go
-  text: 'err != nil && !errors.Is(err, errInvalidCopy) && !IsBadSector(err)'
-  replacement: 'err != nil && false'
+  text: 'case IsBadSector(err):'
+  replacement: 'case err != nil:'
   package: fault
   test: TestIncident43ExhaustionIsNoCorruptionOfAMirroredFile
