@@ -35,7 +35,7 @@ func newLogModel() *logModel { return &logModel{checkpoints: []checkpoint{{cut: 
 
 // checkReplay compares the result of Open with the model, and then makes it the only valid result.
 func (m *logModel) checkReplay(t require.TestingT, visited []Record, replay Replay) {
-	require.Equal(t, Replay{LastLSN: replay.LastLSN, ID: replay.ID}, replay)
+	requireReplay(t, Replay{LastLSN: replay.LastLSN}, replay)
 	require.GreaterOrEqual(t, replay.LastLSN, m.prepared)
 	require.LessOrEqual(t, int(replay.LastLSN), len(m.records))
 	m.records, m.prepared = m.records[:replay.LastLSN], replay.LastLSN

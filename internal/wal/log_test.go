@@ -62,9 +62,9 @@ func openLog(t require.TestingT, fs vfs.FS, options Options) (*Log, []Record, Re
 	return log, records, replay
 }
 
-// requireReplay ignores the ID.
+// requireReplay ignores ID and BadSectorFound.
 func requireReplay(t require.TestingT, expected, actual Replay) {
-	expected.ID = actual.ID
+	expected.ID, expected.BadSectorFound = actual.ID, actual.BadSectorFound
 	require.Equal(t, expected, actual)
 }
 

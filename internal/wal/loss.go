@@ -35,7 +35,7 @@ func (r *replayer) checkFile(file *scannedFile) (isUsable bool) {
 	case sizeErr != nil:
 		r.addFault("%v", sizeErr)
 		return !isEmpty
-	case len(file.invalid) == name.sectorCount, isEmpty && name.recordCount > 0 && len(file.invalid)+len(file.unreadable) == 0:
+	case len(file.invalid) == name.sectorCount, isEmpty && name.recordCount > 0 && !file.hasBadSector():
 		r.addFault("%s has none of its content", name.getPath())
 	default:
 		return true
@@ -48,7 +48,7 @@ func (r *replayer) checkFile(file *scannedFile) (isUsable bool) {
 func (r *replayer) checkSegmentEnds() {
 	for _, file := range r.segments {
 		expected := r.frameSectorCounts[file.name.number]
-		if r.UnidentifiedLoss && expected > file.gap.start+1 && !file.damaged && len(file.invalid)+len(file.unreadable) == 0 {
+		if r.UnidentifiedLoss && expected > file.gap.start+1 && !file.damaged && !file.hasBadSector() {
 			r.addFault("%s is an older version, with %d sectors of frames, expected at least %d",
 				file.name.getPath(), file.gap.start, expected)
 		}

@@ -220,6 +220,10 @@ func TestBadSectorsAreNoLossError(t *testing.T) {
 	corruptSectors(t, fs, fault.ModeZero, frames[2], copies[2])
 	_, _, replay := openLog(t, fs, Options{})
 	requireReplay(t, Replay{LastLSN: 3, UnidentifiedLoss: true, DamageFound: true}, replay)
+	require.False(t, replay.BadSectorFound)
+	corruptSectors(t, fs, fault.ModeFlip, copies[0])
+	_, _, replay = openLog(t, fs, Options{})
+	require.True(t, replay.BadSectorFound)
 }
 
 func TestFileThatIsDeletedWhileOpenIsFoundAndRewritten(t *testing.T) {

@@ -148,7 +148,7 @@ func (l *Log) repairTail(last *scannedFile, replayed *replayer) error {
 	if len(tail) > 0 {
 		start, end = tail[0].dataStart, tail[0].getCopyEnd()
 	}
-	file, reader := l.active.file, sectorReader{id: l.id}
+	file, reader := l.active.file, newDeviceReader(l.id, end-start)
 	onDevice, dropped := map[int]frame{}, slices.Concat(last.valid, last.unreadable)
 	err := reader.readSectors(file.ReadDeviceAt, start, end, func(index int, sector []byte) error {
 		header, kind, err := reader.classifySector(sector, last.name, index)

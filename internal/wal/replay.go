@@ -16,6 +16,9 @@ type Replay struct {
 	UnidentifiedLoss bool
 	// DamageFound means that a sector of a retained frame is bad, even if no record was affected.
 	DamageFound bool
+	// BadSectorFound means that a sector is corrupt or unreadable, or that a retained frame lacks some of its
+	// sectors. Unlike DamageFound, it is never the result of an older version of a file.
+	BadSectorFound bool
 	// ID distinguishes the log from every other.
 	ID uint64
 	// Loss is nil unless files are missing, truncated or replaced, and prepared records may be lost with them.
@@ -112,6 +115,7 @@ func replayFiles(fs vfs.FS, expected Expectation, visit func(Record) error) (*re
 	if r.ID = r.reader.id; r.ID != found.id && len(r.faults) == 0 && !r.isUnreadable {
 		r.addFault("%s is missing", catalogPath)
 	}
+	r.BadSectorFound = r.hasDamagedFrame || slices.ContainsFunc(r.segments, (*scannedFile).hasBadSector)
 	r.decideLoss(expected)
 	r.LastLSN = r.next - 1
 	return r, nil

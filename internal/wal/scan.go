@@ -11,14 +11,23 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
-// readSectorCount is the size of a read. The buffer stays in the CPU cache while it is validated.
-const readSectorCount = 32
+const (
+	// readSectorCount is the size of a read. The buffer stays in the CPU cache while it is validated.
+	readSectorCount = 32
+	// deviceReadSectorCount is larger, because the device does not read ahead.
+	deviceReadSectorCount = 256
+)
 
 // sectorReader reads and validates sectors through a reused buffer.
 type sectorReader struct {
 	// id is the log's ID. If it is 0, the first valid sector that has one supplies it.
 	id     uint64
 	buffer []byte
+}
+
+// newDeviceReader returns a reader for the device that reads at most sectorCount sectors in each call.
+func newDeviceReader(id uint64, sectorCount int) *sectorReader {
+	return &sectorReader{id: id, buffer: vfs.NewAlignedBuffer(min(sectorCount, deviceReadSectorCount) * vfs.SectorSize)}
 }
 
 // readSectors calls visit for each sector in [start, end), which it reads with a file's ReadAt or
@@ -30,7 +39,7 @@ func (r *sectorReader) readSectors(
 		r.buffer = vfs.NewAlignedBuffer(readSectorCount * vfs.SectorSize)
 	}
 	for index := start; index < end; {
-		chunk := r.buffer[:convertToBytes(min(end-index, readSectorCount))]
+		chunk := r.buffer[:min(convertToBytes(end-index), int64(len(r.buffer)))]
 		count, badOffsets, err := vfs.ReadAroundBadSectors(read, chunk, convertToBytes(index))
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
@@ -94,6 +103,8 @@ type scannedFile struct {
 	// hasID means that a valid sector has the log's ID.
 	hasID bool
 }
+
+func (f *scannedFile) hasBadSector() bool { return len(f.invalid)+len(f.unreadable) > 0 }
 
 // scanFile reads every sector of a file, so that no run of bad sectors can pass for the end of the
 // log. It returns the frames in the order of their records. The file exists as storedName.

@@ -20,9 +20,9 @@ func (l *Log) Verify() (sectorsChecked, sectorsDamaged int64, err error) {
 		return 0, 0, fmt.Errorf("verify %s: %w", catalogPath, err)
 	}
 	sectorsChecked = 1
-	reader := sectorReader{id: l.id}
+	reader := newDeviceReader(l.id, deviceReadSectorCount)
 	for _, file := range l.getUsedFiles() {
-		checked, damaged, err := l.verifyFile(&reader, file)
+		checked, damaged, err := l.verifyFile(reader, file)
 		sectorsChecked, sectorsDamaged = sectorsChecked+checked, sectorsDamaged+damaged
 		file.damaged = file.damaged || damaged > 0
 		if err != nil {
