@@ -44,8 +44,9 @@ type connection struct {
 	id       int64
 	parser   *parser
 	pipeline *pipeline
-	// readDeadline is zero between commands.
+	// readDeadline is zero between commands, and is set by the first read inside one.
 	readDeadline time.Time
+	isInCommand  bool
 	// lastArrivalTime is that of the previous command, or zero.
 	lastArrivalTime time.Duration
 	// quitting ends the connection after the current command.
@@ -65,6 +66,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	c.pipeline.setCorked(false)
 	if !c.authenticated {
 		c.readDeadline = c.authenticationDeadline
+	} else if c.isInCommand && c.readDeadline.IsZero() {
+		c.readDeadline = time.Now().Add(c.server.limits.clientTimeout)
 	}
 	_ = c.socket.SetReadDeadline(c.readDeadline)
 	// This check follows the call above, which may have replaced the deadline that Server.Close or a pause set.
@@ -102,12 +105,12 @@ func (c *connection) serveCommand() error {
 	if c.lastArrivalTime != 0 && c.server.readClock()-c.lastArrivalTime >= c.server.limits.getLateAge() {
 		c.client.waitForReset() // The pipeline was full for long enough that the client may have timed out.
 	}
-	c.readDeadline = time.Time{}
+	c.readDeadline, c.isInCommand = time.Time{}, false
 	if err := c.parser.waitForInput(); err != nil {
 		return err
 	}
 	command := &command{protocol: c.protocol}
-	c.readDeadline = time.Now().Add(c.server.limits.clientTimeout)
+	c.isInCommand = true
 	argumentCount, err := c.parser.startCommand()
 	if err != nil || argumentCount == 0 {
 		return err
@@ -145,7 +148,7 @@ func (c *connection) noteArrival(command *command) error {
 	lateAge, sinceLast := c.server.limits.getLateAge(), command.arrivalTime-c.lastArrivalTime
 	c.lastArrivalTime = command.arrivalTime
 	switch {
-	case c.server.pauses.getPeriod() != c.client.period:
+	case c.server.pauses.getPeriodAt(command.arrivalTime) != c.client.period:
 		return errPaused
 	case sinceLast >= lateAge && c.client.isAbandoned(lateAge):
 		return newRefusal(errAbandoned)

@@ -136,7 +136,7 @@ func (p *pipeline) computeDeadline(command *command, now time.Duration, followsF
 		start = max(start, p.progressTime)
 	}
 	switch isLate := now-command.arrivalTime >= limits.getLateAge(); {
-	case p.server.pauses.getPeriod() != p.client.period:
+	case p.server.pauses.getPeriodAt(now) != p.client.period:
 		return 0, newRefusal(errPaused)
 	case p.broken || isLate && command.spec.operation.IsWrite() && p.client.isAbandoned(0):
 		return 0, newRefusal(errAbandoned)

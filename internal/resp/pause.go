@@ -71,9 +71,12 @@ func (d *pauseDetector) startPeriod() {
 }
 
 // getPeriod returns the period that includes the present.
-func (d *pauseDetector) getPeriod() *period {
+func (d *pauseDetector) getPeriod() *period { return d.getPeriodAt(d.readClock()) }
+
+// getPeriodAt is getPeriod for a caller that has just read the clock.
+func (d *pauseDetector) getPeriodAt(now time.Duration) *period {
 	observedAt := d.observedAt.Load()
-	switch gap := d.readClock() - time.Duration(observedAt); {
+	switch gap := now - time.Duration(observedAt); {
 	case gap >= minPauseGap:
 		d.examineGap(observedAt)
 	case gap >= observationInterval/10:

@@ -142,6 +142,7 @@ func TestTimeoutCountsFromArrivalUnlessThePipelineAdvances(t *testing.T) {
 	p, timeout := newPipeline(f.server, nil, f.newEstablishedSocket()), defaultLimits.requestTimeout
 	spec, err := findCommand([]byte("SET"), 2)
 	require.NoError(t, err)
+	p.server.pauses.observedAt.Store(int64(1000000 * time.Hour)) // No reading below is the end of a gap.
 	waiting := &command{spec: spec, arrivalTime: time.Minute}
 	deadline, err := p.computeDeadline(waiting, time.Minute+timeout/2, false)
 	require.NoError(t, err)
