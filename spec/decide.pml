@@ -1,12 +1,17 @@
 /* recovery.Decide, without damaged entries. */
 
-hidden int longest_log, longest_witness, shortest_witness, lowest_verified, verified_log;
-hidden byte floor_decree, witness_count, has_verified;
+hidden int longest_log, longest_witness, shortest_witness, lowest_running, witness_end;
+hidden byte floor_decree, witness_count, running_count, has_verified;
 
-/* Sets decision_proven, and decision_point to the recovery point or else to the best copy. */
+/*
+ * An image that includes memory is outside the fault model if it answers alone, so no decision rests on it alone here:
+ * planRecovery waits for every live witness.
+ *
+ * Sets decision_proven, and decision_point to the recovery point or else to the best copy.
+ */
 inline decide_recovery() {
   floor_decree = get_max(saved_committed, get_last_decree(record.seal_position));
-  longest_log = 0; longest_witness = 0; witness_count = 0; has_verified = false;
+  longest_log = 0; longest_witness = 0; witness_count = 0; running_count = 0; has_verified = false;
   for_each_node(peer) {
     if
     :: has_node(round_answers, peer) ->
@@ -14,14 +19,15 @@ inline decide_recovery() {
       longest_log = get_max(longest_log, evidence[peer].log);
       if
       :: has_node(record.witnesses, peer) || !has_guard(WITNESS) ->
-        longest_witness = get_max(longest_witness, evidence[peer].log);
-        shortest_witness = (witness_count == 0 -> evidence[peer].log : get_min(shortest_witness, evidence[peer].log));
+        witness_end = (evidence[peer].was_primary -> get_prefix(evidence[peer].log, evidence[peer].committed) : evidence[peer].log);
+        longest_witness = get_max(longest_witness, witness_end);
+        shortest_witness = (witness_count == 0 -> witness_end : get_min(shortest_witness, witness_end));
         witness_count++;
-        verified_log = (evidence[peer].was_primary -> get_prefix(evidence[peer].log, evidence[peer].committed) : evidence[peer].log);
+        has_verified = has_verified || evidence[peer].tail_verified || !has_guard(VERIFIED_TAIL);
         if
-        :: evidence[peer].was_primary || evidence[peer].tail_verified || !has_guard(VERIFIED_TAIL) ->
-          lowest_verified = (has_verified -> get_min(lowest_verified, verified_log) : verified_log);
-          has_verified = true
+        :: evidence[peer].tail_verified && (!has_node(record.restarted, peer) || !has_guard(RUNNING_WITNESS)) ->
+          lowest_running = (running_count == 0 -> witness_end : get_min(lowest_running, witness_end));
+          running_count++
         :: else
         fi
       :: else
@@ -33,8 +39,8 @@ inline decide_recovery() {
   decision_proven = true;
   if
   :: record.sealed -> decision_point = record.seal_position
-  :: !record.sealed && has_verified -> decision_point = lowest_verified
-  :: !record.sealed && !has_verified && witness_count >= 2 ->
+  :: !record.sealed && running_count >= 2 -> decision_point = lowest_running
+  :: !record.sealed && running_count < 2 && (witness_count >= 2 || has_verified && (marked_images & record.witnesses & round_answers) == 0) ->
     decision_point = (has_guard(LONGEST_WITNESS) -> longest_witness : shortest_witness)
   :: else -> decision_proven = false
   fi;

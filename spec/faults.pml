@@ -25,7 +25,7 @@ inline restart_node(n, fault, stored_log) {
   fi;
   replicas[n].log = stored_log;
   replicas[n].committed = get_min(replicas[n].committed, get_last_decree(stored_log));
-  replicas[n].tail_verified = replicas[n].tail_verified && fault == CRASH;
+  replicas[n].tail_verified = replicas[n].tail_verified && (fault == CRASH || LIE_KEEPS_MARK && fault == LIE);
   replicas[n].promised = (fault >= LIE -> 0 : replicas[n].promised);
   replicas[n].primary_ballot = 0;
   replicas[n].record_pending = !has_guard(RUN_MATCH);

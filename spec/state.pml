@@ -31,6 +31,10 @@
 #ifndef MAX_PROGRESS_REPORTS
 #define MAX_PROGRESS_REPORTS 0
 #endif
+/* With 1, a lying disk is an image that includes the shared memory mark. */
+#ifndef LIE_KEEPS_MARK
+#define LIE_KEEPS_MARK 0
+#endif
 /* The fault model allows one lying disk per write set. */
 #ifndef LIARS_PER_WRITE_SET
 #define LIARS_PER_WRITE_SET 1
@@ -39,7 +43,7 @@
 mtype = {
   NO_GUARD, WAIT_FOR_ALL, TWO_MEMBERS, RECORD_BEFORE_DROP, LEARNER_CATCH_UP, LEARNER_WAIT, GRANT_MATCH,
   RUN_MATCH, BALLOT_MATCH, FENCE, PROMISE, FENCE_REPORT, REVISION_ORDER, EVIDENCE_EPOCH,
-  DECREE_LIMIT, RANGE_TO_LIMIT, GENERATION, WITNESS, VERIFIED_TAIL, LONGEST_WITNESS, EVIDENCE_CLIP, LOG_CLIP,
+  DECREE_LIMIT, RANGE_TO_LIMIT, GENERATION, WITNESS, VERIFIED_TAIL, RUNNING_WITNESS, LONGEST_WITNESS, EVIDENCE_CLIP, LOG_CLIP,
   FLOOR, FLOOR_RESET, ASSEMBLY, LEASE_WAIT, READER_LEASE_WAIT, HOLDER_LIST, RENEWAL_REVISION, RENEWAL_SEND_TIME,
   ASSUMED_RENEWAL, READ_CHECK, ISOLATION_WAIT
 };
@@ -183,6 +187,7 @@ unsigned visible_ballot : 4;
 byte approved_decrees;
 /* liars holds the nodes that lost synced entries and have not been assembled or made a learner since. */
 unsigned liars : 3;
+#define marked_images (LIE_KEEPS_MARK -> liars : 0)
 bit outside_fault_model;
 
 unsigned write_count : 3;

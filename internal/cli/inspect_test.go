@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/fault"
+	"github.com/pinecrest-freight/salvor/internal/inspect"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/server"
 	"github.com/pinecrest-freight/salvor/internal/sim"
@@ -144,4 +147,65 @@ func TestInspectNeverCountsOneDiskAsTwoWitnesses(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(image, "identity")))
 	require.Contains(t, runInspect(t, t.TempDir(), "", directories[1], image).stderr, "both belong to node n1")
 	require.Equal(t, exitUsage, runInspect(t, t.TempDir(), image, directories[1]).exitCode)
+}
+
+// listExportedKeys returns the sources of the keys that result has printed.
+func listExportedKeys(t *testing.T, result commandResult) map[string]string {
+	sources := map[string]string{}
+	for line := range strings.Lines(result.stdout) {
+		var write exportedWrite
+		require.NoError(t, json.Unmarshal([]byte(line), &write))
+		require.Len(t, write.Value, 1000)
+		sources[string(write.Key)] = write.Source
+	}
+	return sources
+}
+
+func TestIncident54InspectExportsTheWritesOfADisk(t *testing.T) {
+	_, directories := exportDisks(t)
+	before := readTrees(t, directories...)
+	result := runInspect(t, t.TempDir(), "--export", directories[1])
+	requireOutput(t, result, exitDone, `"node":"n1"`, `"decree":14`)
+	sources := listExportedKeys(t, result)
+	require.Len(t, sources, 13)
+	require.Equal(t, []string{"table", "log"}, []string{sources["key10"], sources["key11"]})
+	require.Len(t, runInspect(t, t.TempDir(), "--export --json", directories[1:]...).decodeDocument(t)["writes"], 26)
+	require.Empty(t, runInspect(t, t.TempDir(), "--export --partition 1", directories[1]).stdout)
+
+	damaged := runInspect(t, t.TempDir(), "--export", directories[0])
+	require.Equal(t, exitFailed, damaged.exitCode)
+	require.Contains(t, damaged.stderr, "the export is incomplete: partition 0 lacks the keys from")
+	require.Equal(t, map[string]string{"key11": "log", "key12": "log"}, listExportedKeys(t, damaged))
+	require.Equal(t, before, readTrees(t, directories...))
+}
+
+func TestExportOmitsOnlyTheKeysOfABadBlock(t *testing.T) {
+	_, directories := exportDisks(t)
+	tables, err := filepath.Glob(filepath.Join(directories[1], "tables", "*.table"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(tables[0])
+	require.NoError(t, err)
+	content[0] ^= 1
+	require.NoError(t, os.WriteFile(tables[0], content, 0o600))
+	result := runInspect(t, t.TempDir(), "--export", directories[1])
+	require.Equal(t, exitFailed, result.exitCode)
+	sources := listExportedKeys(t, result)
+	require.NotContains(t, sources, "key0")
+	require.Contains(t, sources, "key9")
+}
+
+func TestInspectNamesNodesFromTheDisksAndNotFromTheClusterFile(t *testing.T) {
+	cluster, _ := exportDisks(t)
+	inspection, err := cluster.Nodes[0].Inspect()
+	require.NoError(t, err)
+	slices.Reverse(cluster.Config.Nodes)
+	report, err := inspect.BuildReport([]inspect.Input{{Inspection: inspection}}, cluster.Config)
+	require.NoError(t, err)
+	require.Equal(t, new(proto.NodeID(0)), report.Directories[0].NodeIndex)
+	require.Equal(t, []string{"n1", "n2"}, report.Partitions[0].WaitingFor)
+}
+
+func TestIncident40MarkOutsideTmpfsIsRefused(t *testing.T) {
+	_, err := server.OpenMark("/proc/absent/mark", false)
+	require.ErrorContains(t, err, "absent/mark is not on tmpfs")
 }

@@ -30,22 +30,25 @@ func TestIncident40MarkNeverBeatsALongerHistory(t *testing.T) {
 			s.Run(time.Second)
 			s.startNodes(s.b)
 			s.waitForWriteSet(s.a, s.b)
+			seal := s.getLastSeal()
+			image := s.findSurvivor(seal.Evidence, s.a)
+			require.True(s.t, image.TailVerified)
+			require.Equal(s.t, seal.RecoveryPoint.Decree-1, image.Prepared)
 			s.startNodes(s.c)
 		},
 		"after a clean stop of the image": func(s *scenario) {
 			s.startNodes(s.a)
 			s.stopNodes(s.a)
-			s.startNodes(s.a, s.b, s.c)
+			s.startNodes(s.a, s.b)
+			s.waitForWriteSet(s.a, s.b)
+			s.startNodes(s.c)
 		},
 	}
 	runVariants(t, sim.Options{}, starts, func(s *scenario, start func(*scenario)) {
 		write := s.restoreImageWithMark()
 		start(s)
 		s.waitUntilHealthy()
-		seal := s.requireSealAt(recovery.RuleVerifiedTail, write)
-		image := s.findSurvivor(seal.Evidence, s.a)
-		require.True(s.t, image.TailVerified)
-		require.Equal(s.t, write.Response.Decree-1, image.Prepared)
+		require.Equal(s.t, getReceipt(write), *s.getLastSeal().RecoveryPoint)
 		s.verifyLosslessRecovery()
 	})
 }
@@ -53,14 +56,13 @@ func TestIncident40MarkNeverBeatsALongerHistory(t *testing.T) {
 func TestIncident40MarkWaitsForEveryLiveWitness(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		write := s.restoreImageWithMark()
-		for _, node := range []*sim.Node{s.b, s.c} {
-			interceptMessages(s, node.Address(), sim.Meta, sim.Drop, isRecoveryEvidence)
-		}
-		s.startNodes(s.a, s.b, s.c)
+		interceptMessages(s, s.b.Address(), sim.Meta, sim.Drop, isRecoveryEvidence)
+		s.startNodes(s.a, s.b)
 		s.requireNever(10*time.Second, "a seal without the live witnesses", func() bool { return s.GetRecord(0).Sealed })
 		s.restoreNetwork()
-		s.waitUntilHealthy()
+		s.waitForWriteSet(s.a, s.b)
 		s.requireSealAt(recovery.RuleVerifiedTail, write)
+		s.startNodes(s.c)
 		s.verifyLosslessRecovery()
 	})
 }

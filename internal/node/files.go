@@ -4,24 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"path"
-	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/table"
-
-	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/quarantine"
 	"github.com/pinecrest-freight/salvor/internal/vfs"
-	"github.com/pinecrest-freight/salvor/internal/wal"
 )
 
 const (
-	// fileCheckInterval is the period at which a node opens its files. Open descriptors and caches would otherwise hide
+	// fileCheckInterval is the period at which a node opens its files, besides the tables. Open descriptors and caches would otherwise hide
 	// a local error until the file is needed.
 	fileCheckInterval = 2 * time.Second
-	// fileCheckTableCount is the number of tables after which a periodic check leaves the rest to the next one.
-	fileCheckTableCount = 256
 	// writeErrorLifetime is how long a failed write counts as a local error. Its retries renew it.
 	writeErrorLifetime = 3 * logRetryInterval
 )
@@ -33,15 +25,14 @@ type fileState struct {
 
 	// checkErr is the result of the last check.
 	checkErr error
-	// checkWaiters awaits the next check, which then covers every table.
+	// checkWaiters awaits the next check.
 	checkWaiters []func()
 	isChecking   bool
-	// checkAt is 0 until the first check. nextReplica is the index at which the next periodic one starts.
-	checkAt     time.Duration
-	nextReplica int
+	checkAt      time.Duration
 
 	writeErr      error
 	writeErrUntil time.Duration
+	isErrorLogged bool
 
 	formerCopies formerCopyState
 }
@@ -49,7 +40,7 @@ type fileState struct {
 // isLocalError reports whether err needs an operator, and says nothing about the data. Bad sectors, a full disk and
 // exhaustion have their own handling.
 func isLocalError(err error) bool {
-	return err != nil && !vfs.IsExhausted(err) && !vfs.IsBadSector(err) && !vfs.IsFull(err) && !errors.Is(err, wal.ErrNoSpace)
+	return err != nil && !vfs.IsExhausted(err) && !vfs.IsBadSector(err) && !vfs.IsFull(err)
 }
 
 // getLocalError returns the error that keeps the node from holding roles, or nil.
@@ -64,8 +55,8 @@ func (n *Node) noteWriteError(err error) {
 	}
 }
 
-// checkAllFiles calls done once getLocalError reflects every file.
-func (n *Node) checkAllFiles(done func()) {
+// runAfterFileCheck calls done once getLocalError is up to date.
+func (n *Node) runAfterFileCheck(done func()) {
 	n.files.checkWaiters = append(n.files.checkWaiters, done)
 	n.tickFiles(n.driver.Now())
 }
@@ -76,30 +67,20 @@ func (n *Node) tickFiles(now time.Duration) {
 	if now >= state.writeErrUntil {
 		state.writeErr = nil
 	}
+	n.logLocalError()
 	waiters := state.checkWaiters
 	if state.isChecking || now < state.checkAt && len(waiters) == 0 {
 		return
 	}
-	replicas := n.selectCheckedReplicas(state.checkAt == 0 || state.checkErr != nil || len(waiters) > 0)
 	state.isChecking, state.checkWaiters = true, nil
 	var result fileCheck
-	n.driver.Go(func() { result = n.checkFiles(replicas) }, func() {
+	n.driver.Go(func() { result = n.checkFiles() }, func() {
 		state.isChecking, state.checkAt = false, n.driver.Now()+fileCheckInterval
-		n.handleFileCheck(&result)
+		n.handleFileCheck(result)
 		for _, done := range waiters {
 			done()
 		}
 	})
-}
-
-// selectCheckedReplicas returns the partitions whose tables the next check opens.
-func (n *Node) selectCheckedReplicas(all bool) (partitions []proto.PartitionID) {
-	state := &n.files
-	for tableCount := 0; len(partitions) < len(n.replicas) && (all || tableCount < fileCheckTableCount); state.nextReplica++ {
-		r := n.replicas[state.nextReplica%len(n.replicas)]
-		partitions, tableCount = append(partitions, r.GetPartition()), tableCount+len(r.GetManifest().Files)
-	}
-	return partitions
 }
 
 // fileCheck is the result of checkFiles.
@@ -107,63 +88,41 @@ type fileCheck struct {
 	// err is the first failure, and logErr that of the log.
 	err, logErr   error
 	lacksIdentity bool
-	// lackingTables lists the partitions of which a table has been deleted.
-	lackingTables []proto.PartitionID
 }
 
 // checkFiles opens the node's files for writing, and writes nothing. It runs off the event loop.
-func (n *Node) checkFiles(partitions []proto.PartitionID) (result fileCheck) {
-	fileSystem := n.options.FS
-	open := func(name string) (isMissing bool) {
-		file, err := fileSystem.Open(name)
-		if isMissing = errors.Is(err, fs.ErrNotExist); err == nil {
-			err = file.Close()
-		} else if isMissing && path.Dir(name) == "." {
-			_, err = fileSystem.List(".")
-		} else if isMissing {
-			err = nil
-		}
-		result.err = cmp.Or(result.err, err)
-		return isMissing
+func (n *Node) checkFiles() (result fileCheck) {
+	file, identityErr := n.options.FS.Open(identityFile)
+	if result.lacksIdentity = errors.Is(identityErr, fs.ErrNotExist); result.lacksIdentity {
+		_, identityErr = n.options.FS.List(".")
+	} else if identityErr == nil {
+		identityErr = file.Close()
 	}
-	result.lacksIdentity = open(identityFile)
-	_, quarantineErr := quarantine.List(fileSystem)
+	_, quarantineErr := quarantine.List(n.options.FS)
 	result.logErr = n.log.CheckFiles()
-	result.err = cmp.Or(result.err, result.logErr, quarantineErr)
-	for _, partition := range partitions {
-		keys := n.store.ListFiles(partition)
-		slices.SortFunc(keys, table.FileKey.Compare)
-		for _, key := range keys {
-			isComplete := func() bool { return n.store.GetPresence(key) == proto.FileComplete }
-			if result.err == nil && isComplete() && open(key.GetPath(true)) && isComplete() {
-				result.lackingTables = append(result.lackingTables, partition)
-			}
-		}
-	}
+	result.err = cmp.Or(identityErr, result.logErr, quarantineErr)
 	return result
 }
 
-func (n *Node) handleFileCheck(result *fileCheck) {
-	state := &n.files
+func (n *Node) handleFileCheck(result fileCheck) {
 	if result.err != nil && !isLocalError(result.err) {
 		return // The check has shown nothing.
 	}
+	n.files.checkErr = result.err
 	// The log's records are all in memory, so a rewrite replaces a file that was deleted or truncated.
 	n.log.damaged = n.log.damaged || isLocalError(result.logErr) && !errors.Is(result.logErr, fs.ErrPermission)
-	if result.err != nil && state.checkErr == nil {
-		n.options.Logger.Error("the node holds no role until this local error ends", "error", result.err)
-	} else if result.err == nil && state.checkErr != nil {
-		n.options.Logger.Info("the local error has ended", "error", state.checkErr)
-	}
-	if state.checkErr = result.err; result.err != nil || !n.isActive() {
-		return
-	}
-	if result.lacksIdentity {
+	if result.lacksIdentity && result.err == nil && n.isActive() {
 		n.writeIdentity(func() {})
 	}
-	for _, partition := range result.lackingTables {
-		if r := n.byPartition[partition]; r != nil {
-			n.scheduleScrub(r)
-		}
+}
+
+// logLocalError logs the start and the end of a local error.
+func (n *Node) logLocalError() {
+	err := n.getLocalError()
+	if err != nil && !n.files.isErrorLogged {
+		n.options.Logger.Error("the node holds no role until this local error ends", "error", err)
+	} else if err == nil && n.files.isErrorLogged {
+		n.options.Logger.Info("the local error has ended")
 	}
+	n.files.isErrorLogged = err != nil
 }

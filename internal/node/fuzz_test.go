@@ -20,7 +20,7 @@ const testRun = proto.RunID(7)
 type absentMark struct{}
 
 func (absentMark) Load(uint64) (proto.RunID, wal.LSN) { return 0, 0 }
-func (absentMark) Store(uint64, proto.RunID, wal.LSN)   {}
+func (absentMark) Store(uint64, proto.RunID, wal.LSN) {}
 
 // queueDriver runs a node that has no peers, on one goroutine and with a stopped clock.
 type queueDriver struct {

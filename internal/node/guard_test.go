@@ -20,7 +20,7 @@ type storedMark struct {
 	lsn wal.LSN
 }
 
-func (m *storedMark) Load(uint64) (proto.RunID, wal.LSN)       { return m.run, m.lsn }
+func (m *storedMark) Load(uint64) (proto.RunID, wal.LSN)           { return m.run, m.lsn }
 func (m *storedMark) Store(_ uint64, run proto.RunID, lsn wal.LSN) { *m = storedMark{run, lsn} }
 
 // steppedDriver holds a node's disk work until finishDiskWork. A method that it lacks panics.

@@ -99,7 +99,9 @@ func (n *Node) SyncLog() (prepared wal.LSN, more bool, err error) {
 func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 	log := &n.log
 	log.isOutOfSpace = errors.Is(err, wal.ErrNoSpace)
-	if err != nil && !log.isOutOfSpace {
+	if log.isOutOfSpace {
+		n.noteWriteError(err)
+	} else if err != nil {
 		n.exitRun(fmt.Errorf("the log failed, so the disk is out of service: %w", err))
 	}
 	if n.exited || prepared <= log.durable {

@@ -69,6 +69,7 @@ func openNode(driver Driver, options Options, stored proto.Identity, acceptsLoss
 		return n, err
 	}
 	// A log that is only too short may be the work of a bad disk, which no operator can undo.
+	minLastLSN := logOptions.Expected.MinLastLSN
 	logOptions.Expected.MinLastLSN, logOptions.Expected.IsEndKnown = 0, false
 	logged, replay, err := scanLog(options.FS, logOptions.Expected)
 	switch {
@@ -76,18 +77,23 @@ func openNode(driver Driver, options Options, stored proto.Identity, acceptsLoss
 		return nil, err
 	case replay.Loss != nil:
 		return nil, newLostFileError(loss)
-	case isOlderLog(&stored, &logged, replay):
+	case isOlderLog(&stored, &logged, replay, minLastLSN):
 		return nil, newLostFileError(fmt.Errorf("the files in log/ are older than the identity file: %w", loss))
 	default:
 		return loadNode(driver, options, stored, openLog)
 	}
 }
 
-// isOlderLog reports whether a short log was replaced by an earlier version. It has no bad sector, and yet lacks more than
-// its last frame. A disk that loses its newest writes would have lost the identity's first.
-func isOlderLog(stored, logged *proto.Identity, replay wal.Replay) bool {
-	lacksFrames := stored.Stopped && stored.Version > oldestFormatVersion || stored.LoggedRun != 0 && logged.Run != stored.LoggedRun
-	return lacksFrames && replay.LastLSN > 0 && !replay.DamageFound && !isRestored(stored, logged, replay)
+// isOlderLog reports whether a log that ends before minLastLSN was replaced by an earlier version. It has no bad sector,
+// and yet lacks more than its last frame. A disk that loses its newest writes would have lost the identity's first.
+func isOlderLog(stored, logged *proto.Identity, replay wal.Replay, minLastLSN wal.LSN) bool {
+	hasRecords := logged.Version != 0 || replay.LastLSN > 0 && !replay.UnidentifiedLoss
+	if !hasRecords || replay.BadSectorFound || isRestored(stored, logged, replay) {
+		return false
+	}
+	hasFrameAfterEnd := stored.Stopped && stored.Version > oldestFormatVersion
+	lacksRun := stored.LoggedRun != 0 && logged.Run != stored.LoggedRun
+	return hasFrameAfterEnd || lacksRun || replay.UnidentifiedLoss && replay.LastLSN < minLastLSN
 }
 
 // checkEmpty refuses a directory that has no identity, and holds data.

@@ -78,9 +78,9 @@ func (n *Node) startTask(request *proto.Task) *task {
 	return started
 }
 
-// startWithUsableFiles calls start once the node has opened each of its files. A local error fails the task.
+// startWithUsableFiles calls start once the node has checked its files. A local error fails the task.
 func (n *Node) startWithUsableFiles(started *task, start func(*task)) {
-	n.checkAllFiles(func() {
+	n.runAfterFileCheck(func() {
 		if err := n.getLocalError(); err != nil {
 			started.finish(fmt.Errorf("local error: %w", err))
 		} else {

@@ -21,11 +21,10 @@
   simulation: missed
 - name: rule_verified_tail
   file: recovery/decide.go
-  text: 'survivor.Tail == proto.TailVerified'
-  replacement: 'true'
+  text: 'if survivor.Tail == proto.TailVerified {'
+  replacement: 'if true {'
   package: incident
   test: TestIncident02LastReplicaWithLostTailTruncatesNobody
-  simulation: caught
 - name: rule_verified_tail_suffices
   file: recovery/decide.go
   text: 'case len(verified) > 0:'
@@ -49,25 +48,23 @@
   simulation: missed
 - name: rule_two_witnesses_suffice
   file: recovery/decide.go
-  text: 'case len(prepared) >= 2:'
+  text: 'case len(ends) >= 2:'
   replacement: 'case false:'
   package: incident
   test: TestIncident09PowerCutDuringWritesNeedsNoApproval
   simulation: caught
 - name: rule_longest_witness
   file: recovery/decide.go
-  text: 'prepared[1], prepared[len(prepared)-1]'
-  replacement: 'prepared[0], prepared[0]'
+  text: 'ends[1], ends[len(ends)-1]'
+  replacement: 'ends[0], ends[0]'
   package: incident
   test: TestIncident32LongestWitnessWins
-  simulation: caught
 - name: rule_second_lowest
   file: recovery/decide.go
-  text: 'RuleTwoWitnesses, prepared[1],'
-  replacement: 'RuleTwoWitnesses, prepared[0],'
+  text: 'RuleTwoWitnesses, ends[1],'
+  replacement: 'RuleTwoWitnesses, ends[0],'
   package: recovery
   test: TestDamagedDecisions
-  simulation: missed
 - name: rule_rebuilt_needs_all_copies
   file: recovery/decide.go
   text: 'len(survivors) < len(record.Copies)'
@@ -95,41 +92,37 @@
   test: TestEvidenceOfAnotherEpochOrPartitionIsIgnored
 - name: tail_power_cut
   file: node/identity.go
-  text: 'verified = stored.TrustFsync'
-  replacement: 'verified = true'
+  text: '&& !stored.TrustFsync'
+  replacement: '&& false'
   package: incident
   test: TestIncident02LastReplicaWithLostTailTruncatesNobody
-  simulation: caught
 - name: tail_mark_matches
   file: node/identity.go
-  text: 'markLSN <= replay.LastLSN'
-  replacement: 'markLSN >= 0'
+  text: 'max(expected.MinLastLSN, lsn)'
+  replacement: 'expected.MinLastLSN'
   package: node
   test: TestTailIsVerifiedOnlyByAMatchingMarkOrMarker
-  simulation: caught
 - name: tail_marker_matches
   file: node/identity.go
-  text: 'wal.LSN(stored.LastLSN) <= replay.LastLSN'
-  replacement: 'true'
+  text: 'MinLastLSN: wal.LSN(stored.LastLSN), '
+  replacement: ''
   package: node
   test: TestTailIsVerifiedOnlyByAMatchingMarkOrMarker
-  simulation: missed
 - name: tail_mark_names_run
   file: node/identity.go
-  text: '(markRun == stored.Run || markRun == stored.LastRun)'
+  text: '(run == stored.Run || run == stored.LastRun)'
   replacement: 'true'
   package: node
   test: TestTailIsVerifiedOnlyByAMatchingMarkOrMarker
-  simulation: missed
 - name: tail_mark_of_last_run
   file: node/identity.go
-  text: ' || markRun == stored.LastRun'
+  text: ' || run == stored.LastRun'
   replacement: ''
   package: incident
   test: TestProcessCrashAtAnyStepOfStartKeepsTailVerified
 - name: tail_mark_before_ack
   file: node/log.go
-  text: 'n.options.Mark.Store(n.identity.current.Run, prepared)'
+  text: 'n.storeMark(n.identity.current.Run, prepared)'
   replacement: ''
   package: node
   test: TestMarkCoversEveryDurableRecord
@@ -171,14 +164,14 @@
   simulation: caught
 - name: clip_donated_entries
   file: replica/assembly.go
-  text: 'r.record.IsVoid(entry.Position())'
+  text: '!isValid(entries[len(entries)-1].Position())'
   replacement: 'false'
   package: replica
   test: TestAssemblerUsesNoVoidDonation
   simulation: missed
 - name: clip_donated_checkpoint
   file: replica/assembly.go
-  text: '!r.record.IsVoid(reply.Checkpoint.Position)'
+  text: 'isValid(reply.Checkpoint.Position)'
   replacement: 'true'
   package: replica
   test: TestAssemblerUsesNoVoidDonation
@@ -308,3 +301,111 @@
   replacement: "if fence.Survey != 0 {\n\t\t\tn.appendRecord(&proto.LogHeader{Revision: &n.identity.newest}, nil)\n\t\t}\n\t\tif item.Ballot != 0 {"
   package: incident
   test: TestDiagnoseChangesNothing
+- name: rule_mark_keeps_longest
+  file: recovery/decide.go
+  text: 'slices.MaxFunc(ends, compareDecrees)'
+  replacement: 'slices.MinFunc(verified, compareDecrees)'
+  package: incident
+  test: TestIncident40MarkNeverBeatsALongerHistory
+- name: rule_two_running_members
+  file: recovery/decide.go
+  text: 'len(uninterrupted) >= 2'
+  replacement: 'len(uninterrupted) >= 1'
+  package: recovery
+  test: TestProvenDecisions
+- name: rule_lowest_running_member
+  file: recovery/decide.go
+  text: 'slices.MinFunc(uninterrupted'
+  replacement: 'slices.MaxFunc(uninterrupted'
+  package: recovery
+  test: TestProvenDecisions
+- name: mark_waits_for_live_witness
+  file: meta/plan_recovery.go
+  text: 'case isLive:'
+  replacement: 'case false:'
+  package: incident
+  test: TestIncident40MarkWaitsForEveryLiveWitness
+- name: mark_waits_for_starting_witness
+  file: meta/plan_recovery.go
+  text: 'len(witnesses) == 1 &&'
+  replacement: 'false &&'
+  package: incident
+  test: TestIncident40MarkNeverBeatsALongerHistory
+- name: mark_on_tmpfs
+  file: server/mark.go
+  text: 'kind != unix.TMPFS_MAGIC &&'
+  replacement: 'false &&'
+  package: cli
+  test: TestIncident40MarkOutsideTmpfsIsRefused
+- name: short_log_is_no_witness
+  file: node/identity.go
+  text: 'isShort := replay.LastLSN < expected.MinLastLSN'
+  replacement: 'isShort := false'
+  package: incident
+  test: TestIncident45ShortLogIsNoWitness
+- name: lost_file_is_refused
+  file: node/start.go
+  text: 'AcceptLoss: acceptsLoss'
+  replacement: 'AcceptLoss: true'
+  package: incident
+  test: TestIncident45NoMishandledFileLosesAWriteSilently
+- name: older_log_is_refused
+  file: node/start.go
+  text: 'case isOlderLog(&stored, &logged, replay, minLastLSN):'
+  replacement: 'case isOlderLog(&stored, &logged, replay, minLastLSN) && false:'
+  package: incident
+  test: TestIncident45NoMishandledFileLosesAWriteSilently
+- name: restored_log_resumes
+  file: node/identity.go
+  text: 'case isRestored(&stored, &logged, replay):'
+  replacement: 'case false:'
+  package: incident
+  test: TestIncident45NoMishandledFileLosesAWriteSilently
+- name: identity_from_log
+  file: node/identity.go
+  text: 'case logged.Version != 0:'
+  replacement: 'case false:'
+  package: incident
+  test: TestIncident45IdentityIsTakenFromTheLog
+- name: older_identity_from_log
+  file: node/identity.go
+  text: 'case logged.RunCount > stored.RunCount:'
+  replacement: 'case false:'
+  package: incident
+  test: TestIncident45IdentityIsTakenFromTheLog
+- name: tables_need_identity
+  file: node/start.go
+  text: ' || store.GetCompleteBytes() > 0'
+  replacement: ''
+  package: incident
+  test: TestIncident45TablesWithoutIdentityAndLogAreRefused
+- name: local_error_ends_roles
+  file: node/log.go
+  text: ' || n.getLocalError() != nil'
+  replacement: ''
+  package: incident
+  test: TestIncident51LocalErrorEndsRolesAndIsNamed
+- name: exhaustion_is_no_local_error
+  file: node/files.go
+  text: '!vfs.IsExhausted(err) && '
+  replacement: ''
+  package: incident
+  test: TestIncident43ExhaustionIsNoLocalErrorAndNoDamage
+- name: exhaustion_is_retried
+  file: node/identity.go
+  text: 'case vfs.IsExhausted(err):'
+  replacement: 'case false:'
+  package: incident
+  test: TestIncident43ExhaustionIsNoLocalErrorAndNoDamage
+- name: former_copy_asks_for_record
+  file: node/load.go
+  text: 'n.noteReplayedCopy(r)'
+  replacement: ''
+  package: incident
+  test: TestIncident54DecommissionedNodeQuarantinesItsLostWrites
+- name: damaged_item_keeps_tables
+  file: node/quarantine.go
+  text: 'range n.store.ListFiles(partition) {'
+  replacement: 'range n.store.ListFiles(partition)[:0] {'
+  package: incident
+  test: TestDamagedQuarantineItemKeepsItsTables
