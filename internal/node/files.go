@@ -85,9 +85,9 @@ func (n *Node) tickFiles(now time.Duration) {
 
 // fileCheck is the result of checkFiles.
 type fileCheck struct {
-	// err is the first failure, and logErr that of the log.
-	err, logErr   error
-	lacksIdentity bool
+	// err is the first failure.
+	err                         error
+	lacksIdentity, lacksLogFile bool
 }
 
 // checkFiles opens the node's files for writing, and writes nothing. It runs off the event loop.
@@ -99,8 +99,9 @@ func (n *Node) checkFiles() (result fileCheck) {
 		identityErr = file.Close()
 	}
 	_, quarantineErr := quarantine.List(n.options.FS)
-	result.logErr = n.log.CheckFiles()
-	result.err = cmp.Or(identityErr, result.logErr, quarantineErr)
+	logErr := n.log.CheckFiles()
+	result.lacksLogFile = identityErr == nil && isLocalError(logErr) && !errors.Is(logErr, fs.ErrPermission)
+	result.err = cmp.Or(identityErr, logErr, quarantineErr)
 	return result
 }
 
@@ -110,7 +111,7 @@ func (n *Node) handleFileCheck(result fileCheck) {
 	}
 	n.files.checkErr = result.err
 	// The log's records are all in memory, so a rewrite replaces a file that was deleted or truncated.
-	n.log.damaged = n.log.damaged || isLocalError(result.logErr) && !errors.Is(result.logErr, fs.ErrPermission)
+	n.log.damaged = n.log.damaged || result.lacksLogFile
 	if result.lacksIdentity && result.err == nil && n.isActive() {
 		n.writeIdentity(func() {})
 	}

@@ -31,11 +31,6 @@ func clipEvidence(record *proto.Record, evidence proto.Evidence) Survivor {
 		Witness:  evidence.Tail != proto.TailUnbounded && slices.Contains(record.WriteSet, evidence.Member),
 	}
 	survivor.Spans = nil
-	if record.IsVoid(evidence.Checkpoint) {
-		// Tables cannot be clipped, so a void checkpoint leaves nothing.
-		survivor.Checkpoint, survivor.CheckpointTime, survivor.LostBlocks = proto.Position{}, 0, nil
-		evidence.Spans = nil
-	}
 	for _, span := range evidence.Spans {
 		bound, seal := record.GetDecreeBound(span.Last.Ballot)
 		if span.Last.Decree <= bound {
@@ -79,6 +74,7 @@ func (s *Survivor) clipUnprovenEntries(record *proto.Record) {
 		}
 	}
 	if !record.IsValid(s.GetPrepared(), settled.Decree) {
+		// Tables cannot be clipped, so a void checkpoint leaves nothing.
 		s.Checkpoint, s.CheckpointTime, s.LostBlocks = proto.Position{}, 0, nil
 	}
 	s.Keys = slices.DeleteFunc(slices.Clone(s.Keys), func(known proto.KnownKey) bool { return known.Decree > s.GetPrepared().Decree })

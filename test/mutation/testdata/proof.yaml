@@ -143,8 +143,8 @@
   simulation: missed
 - name: clip_checkpoint
   file: recovery/survivor.go
-  text: 'record.IsVoid(evidence.Checkpoint)'
-  replacement: 'false'
+  text: 'if !record.IsValid(s.GetPrepared(), settled.Decree) {'
+  replacement: 'if false {'
   package: recovery
   test: TestUnprovenDecisions
   simulation: missed
