@@ -59,6 +59,8 @@ with its last acknowledged value is better than a partition that never serves. T
 the role; the promise check outlasted it with a slow link (`promise-check.md`), and it now counts from when a copy last offered
 the tables.
 
+The refusal and the retirement rule have since been replaced (`approvals-and-retirement.md`).
+
 **Wrong guess.** A test expected a compaction to turn a lost block into a gap, and the block came back instead: the primary
 still had it in its block cache.
 

@@ -92,6 +92,24 @@ func TestIncident53FormerCopyStaysUntilTheMembersHaveVerified(t *testing.T) {
 	})
 }
 
+// The members keep running, and their page caches hide the bad sector.
+func TestIncident53VerificationReadsTheDevice(t *testing.T) {
+	runScript(t, replacementOptions, func(s *scenario) {
+		s.holdTable()
+		s.waitUntilHealthy()
+		members := s.getWriteSet()
+		for _, member := range members {
+			require.NoError(s.t, fault.DamageCachedSector(member.Disk.FS(), getFirstSector(s.getManifest().Files[0]), fault.ModeZero, s.seed))
+		}
+		s.startNodes(s.c)
+		s.waitForRetirement()
+		s.cutPower(members...)
+		s.startNodes(members...)
+		s.waitUntilHealthy()
+		s.verifyRestoredKeys()
+	})
+}
+
 // The write is in no table, and its log sector is bad on every member.
 func TestIncident53VerificationCoversTheLog(t *testing.T) {
 	runScript(t, replacementOptions, func(s *scenario) {

@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/fault"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/sim"
+	"github.com/pinecrest-freight/salvor/internal/table"
 )
 
 // missApproval leaves C alone. It can read the keys of an approved block, from the same table if hasTable is set and
@@ -106,5 +108,59 @@ func TestApprovedKeyStaysAbsentWithoutTheApprovedTables(t *testing.T) {
 		s.waitUntilHealthy()
 		s.requireAbsent(lost)
 		s.requireValues(kept)
+	})
+}
+
+// The table's index is lost between the approval of a data block and its deletion, so the primary can no longer tell
+// the block's keys from the other keys of the table.
+func TestApprovalDeletesOnlyTheReportedKeys(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		writes := s.writeTable(60)
+		file := s.getManifest().Files[0]
+		s.dropReplica(s.c)
+		s.loseBlock(0)
+		s.b.Kill()
+		s.waitForReader(s.a)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.cutPower(s.a, s.b)
+		s.c.Wipe()
+		layout, err := table.NewLayout(&file)
+		require.NoError(s.t, err)
+		indexBlock := (file.PayloadSize - 1) / file.BlockSize
+		for _, node := range []*sim.Node{s.a, s.b} {
+			for _, sector := range s.listSectors(node, "tables/") {
+				if block := sector.Offset / file.BlockSize; block == indexBlock || block >= layout.BlockCount {
+					s.damageSector(node, sector, fault.ModeZero)
+				}
+			}
+		}
+		s.startNodes(s.a, s.b, s.c)
+		s.waitUntilHealthy()
+		s.Run(5 * time.Second)
+		require.Equal(s.t, proto.StatusDamaged, s.Get(writes[len(writes)-1].Key).Response.Status)
+	})
+}
+
+// An approval is a delete with a decree. The report of a loss that includes the decree says that its keys return.
+func TestLossOfAnApprovalsDecreeIsReported(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		writes := s.writeTable(60)
+		s.dropReplica(s.c)
+		s.loseBlock(0)
+		s.approveLostBlocks()
+		s.requireAbsent(writes[0])
+		deletion := s.getManifest().Position.Decree
+		s.a.Wipe()
+		s.b.Wipe()
+		s.startNodes(s.a, s.b, s.c)
+		s.requireStaysDead()
+		diagnosis := s.diagnosePartition(0)
+		require.Contains(s.t, diagnosis.Reason, "RETURN")
+		require.True(s.t, diagnosis.Loss.FirstDecree <= deletion && deletion <= diagnosis.Loss.LastDecree)
+		s.approveLoss(0, diagnosis.Loss)
+		s.waitUntilHealthy()
+		s.requireValues(writes...)
+		_, err := s.VerifyHistory()
+		require.NoError(s.t, err)
 	})
 }

@@ -6,7 +6,7 @@
   test: TestFormerCopySalvagesALostBlock
 - name: salvage_quarantines_the_rest
   file: replica/salvage.go
-  text: 'if r.needsSalvage(salvaged) {'
+  text: 'if r.needsSalvage(manifest) {'
   replacement: 'if false {'
   package: incident
   test: TestUnprovenCopyOfALostBlockIsQuarantined
@@ -54,14 +54,8 @@
   test: TestHoldingBackDoesNotUndoAnApproval
 - name: surplus_copy_follows_while_blocks_are_lost
   file: meta/plan_open.go
-  text: 'memberCount < proto.ReplicaCount || hasLostBlocks'
-  replacement: 'memberCount < proto.ReplicaCount'
-  package: incident
-  test: TestReplacedCopySalvagesALostBlock
-- name: new_leader_waits_before_retiring
-  file: meta/plan_open.go
-  text: 'event == nil && l.isKnownWhole(record)'
-  replacement: 'event == nil'
+  text: 'memberCount >= proto.ReplicaCount && !hasLostBlocks'
+  replacement: 'memberCount >= proto.ReplicaCount'
   package: incident
   test: TestReplacedCopySalvagesALostBlock
 - name: scrub_covers_offers
@@ -93,7 +87,7 @@
   text: 'DamagedFiles: r.tables.damage.files,'
   replacement: ''
   package: incident
-  test: TestReplacedCopySurvivesARestartOfTheMembers
+  test: TestRestartAroundAnApprovalQuarantinesNothing
 - name: hold_back_only_without_further_damage
   file: replica/salvage.go
   text: 'return !hasFurtherBlocks('
@@ -106,21 +100,105 @@
   replacement: ''
   package: incident
   test: TestQuarantineExportMarksDamagedEntries
-- name: no_service_behind_an_approval
-  file: replica/writes.go
-  text: 'case r.isBehindApproval():'
-  replacement: 'case false:'
-  package: incident
-  test: TestPendingInstallDoesNotUndoAnApproval
 - name: salvage_waits_for_own_damage
   file: replica/salvage.go
   text: 'case r.tables.damage.isStale:'
   replacement: 'case false:'
   package: incident
   test: TestRestartAroundAnApprovalQuarantinesNothing
-- name: no_flush_behind_an_approval
-  file: replica/checkpoint.go
-  text: ' || r.isBehindApproval()'
+- name: retirement_awaits_every_member
+  file: meta/plan_retirement.go
+  text: 'case !slices.ContainsFunc(next.Copies, isUnverified):'
+  replacement: 'case isUnverified(proto.Copy{}) || len(state.verifiedBy) > 0:'
+  package: incident
+  test: TestIncident53EarlierVerificationDoesNotCount
+- name: retirement_awaits_a_verification
+  file: meta/plan_retirement.go
+  text: 'holder.Role.IsMember() && !slices.Contains(state.verifiedBy, holder.Run)'
+  replacement: 'false'
+  package: incident
+  test: TestIncident53FormerCopyStaysUntilTheMembersHaveVerified
+- name: outdated_retirement_is_revoked
+  file: meta/plan_retirement.go
+  text: 'case !isSurplus || !l.holdsRole(&holder):'
+  replacement: 'case false:'
+  package: incident
+  test: TestIncident53OutdatedRetirementIsRevoked
+- name: deletion_of_a_copy_needs_a_lease
+  file: replica/verification.go
+  text: ' && r.env.HasLease()'
   replacement: ''
   package: incident
+  test: TestIncident53OutdatedRetirementIsRevoked
+- name: verification_reads_the_log
+  file: replica/verification.go
+  text: 'r.verification.IsLogVerified && '
+  replacement: ''
+  package: incident
+  test: TestIncident53VerificationCoversTheLog
+- name: verification_reads_the_tables
+  file: replica/verification.go
+  text: 'if !slices.Contains(r.verification.Files, file.ID) {'
+  replacement: 'if file.Size < 0 {'
+  package: incident
+  test: TestIncident53VerificationReadsTheDevice
+- name: decommissioned_copy_salvages
+  file: meta/plan.go
+  text: 'l.isAvailable(node) || l.hasLostBlocks(partition) &&'
+  replacement: 'l.isAvailable(node) &&'
+  package: incident
+  test: TestIncident53DecommissionedCopyStaysUntilTheMembersHaveVerified
+- name: fetched_tables_are_read_back
+  file: replica/salvage.go
+  text: 'case !fetch.isVerified && r.replacesData(target):'
+  replacement: 'case false:'
+  package: incident
+  test: TestIncident53ReturningCopyVerifiesWhatReplacesItsData
+- name: tables_of_earlier_role_are_read
+  file: replica/replica.go
+  text: 'r.env.Tables.MarkUnverified(r.partition, r.log.manifest)'
+  replacement: '_ = r'
+  package: incident
+  test: TestIncident53RejoiningCopyVerifiesAnOfferedTable
+- name: reads_apply_deletions
+  file: replica/approval.go
+  text: 'manifest = table.HideLostBlocks('
+  replacement: '_ = table.HideLostBlocks('
+  package: incident
   test: TestPendingInstallDoesNotUndoAnApproval
+- name: no_read_of_an_inapplicable_deletion
+  file: replica/approval.go
+  text: 'if request.Operation == proto.OperationSet {'
+  replacement: 'if true {'
+  package: incident
+  test: TestPendingInstallDoesNotUndoAnApproval
+- name: flush_awaits_the_deletions_tables
+  file: replica/approval.go
+  text: 'if len(r.tables.installs) == 0 || suppliedAt != 0 &&'
+  replacement: 'if true || suppliedAt != 0 &&'
+  package: incident
+  test: TestPendingInstallDoesNotUndoAnApproval
+- name: flush_deletes_readable_blocks
+  file: transfer/build.go
+  text: 'job.merge.AddGap(block, true)'
+  replacement: '_ = block'
+  package: incident
+  test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables
+- name: flush_hides_an_inapplicable_deletion
+  file: replica/approval.go
+  text: 'return entry.Decree <= pending.base.Position.Decree &&'
+  replacement: 'return false &&'
+  package: incident
+  test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables
+- name: last_repair_before_a_deletion
+  file: replica/approval.go
+  text: 'r.env.Tables.RetryLostBlocks(r.partition, r.log.manifest,'
+  replacement: 'r.env.Tables.RetryLostBlocks(r.partition, &proto.Manifest{},'
+  package: incident
+  test: TestApprovedBlockIsRepairedBeforeItsDeletion
+- name: deletion_needs_located_keys
+  file: replica/approval.go
+  text: 'r.env.Tables.GetLocatedBlocks('
+  replacement: 'r.env.Tables.GetLostBlocks('
+  package: incident
+  test: TestApprovalDeletesOnlyTheReportedKeys

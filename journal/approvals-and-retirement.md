@@ -1,0 +1,74 @@
+# Approvals as logged deletions, and verified retirement
+
+Two faults of the release, both about what a copy may conclude from silence.
+
+## A former copy was deleted unverified (incident 53)
+
+**Problem.** A replaced copy was deleted once no member had reported a lost block for a lease. Nobody reports a block that
+nobody has read, and a heartbeat that carries only some changes counted as "heard without a report".
+
+| Option | Verdict |
+| --- | --- |
+| Wait for the scrub that follows a recovery | It covers only damage from before a restart, and at 4 MiB/s a node of 3.6 TB needs ten days |
+| Quarantine every retired copy | Destroys nothing, but every rebuild and move would leak a copy |
+| A new role for the former copy | Every test of `Role != RoleNone` would have to exclude it |
+| **`Record.Verification`: the members read their log and tables, and each says so** | Chosen. One more record change for each retirement |
+
+A report is positive, so a lost heartbeat only delays. What makes a report stale, and what answers it:
+
+| Between the verification and the deletion | Answer |
+| --- | --- |
+| A member switches to another checkpoint | It reports only while every current table is verified, so the last report covers the current state |
+| A member restarts, or the write set changes | The record's verification ends, and a new one has a new epoch |
+| The leader changes | It counts only a verification that it has requested itself |
+| A block is reported lost, or the retired copy is paused or dies | The role is revoked. A copy deletes itself only under a lease, so a grant in its socket does nothing |
+
+Siblings: the members' log sectors (the former copy may have the entry); a dead, decommissioned copy, which was forgotten at
+once and could never salvage; and a returning copy, which switched to tables that it had fetched minutes earlier. It now reads
+them back first. Shared files of its own checkpoint need no reading: it discards nothing that holds their keys.
+
+## An approved key could return
+
+**Problem.** An approval lived only in a checkpoint, and that checkpoint could have the position of the one before it. Two
+copies at one position then disagreed. The copy without the tables refused the whole partition, and after a timeout served the
+old values.
+
+| Option | Verdict |
+| --- | --- |
+| Delete the versions at or below the table's position | Needs a decree in each record. `Through` is no substitute: salvaged files and gaps behind a merge have a later one than their content, so copies would delete different keys |
+| Keep ranges in the record | Survives even a loss of decrees, but 65,536 ranges do not fit, and the record cannot tell an approval that never took effect from one that was lost |
+| Accept an install only with its tables | A copy with every write would need a loss of decrees |
+| Log the surviving keys of the range again | Unbounded for a lost index |
+| **Log the block together with the checkpoint that it is deleted from** | Chosen |
+
+The entry is an install of the current manifest with `Deletions`. The state is again a function of the position. A copy with
+that manifest applies it at commit, without any table. Any other refuses only the range while it fetches; if nothing can be
+fetched, the range becomes a new lost block. The flush that follows has a later position, so a copy that was down cannot
+rejoin by entries alone, which was the usual way into the old state.
+
+An approval is now a delete, so an approved loss of its decree undoes it, like any delete. The report says so.
+
+**What the biased simulation found** (`sim/lost_blocks.go`), in its first 16,000 schedules:
+
+| Fault | Fix |
+| --- | --- |
+| The index was lost between an approval and its deletion. The block then had the keys of the whole file, and unreported keys became absent | Only a block with known keys is deleted or becomes a gap |
+| Copies find different blocks below a lost page, so followers rejected each checkpoint of a primary that held back. The old approval hid this by ending it | A block within the keys of another of its file is no further loss |
+
+## The single damage list
+
+Done: the logged range deletion. It removed `isBehindApproval`, approvals inside compactions and the exception for approved
+blocks in holding back; verification removed `isKnownWhole`.
+
+Not done: holding back, `ChangeWholeCopy`, `preferPrimary`, `lostBlocksUntil`, `damageState` and `unverified` remain. The design:
+
+1. Table format 2 gives each record its decree. A deletion becomes (range, decree), which every copy can apply, so the
+   refusal and the second lost block go, and so does the manifest in the entry.
+2. A replica reports (file, block, range, position), and the leader stores it in the record as *lost*, merging adjacent
+   blocks to bound the size. Only a verification or a committed deletion removes it. That replaces `lostBlocksUntil` and the
+   stored `DamagedFiles`.
+3. While the list is not empty, or a read-back finds a hole, a copy that switches moves what it displaces to quarantine. It never
+   holds back, so `ChangeWholeCopy`, `preferPrimary`, `salvagingPrimary` and the private manifests go.
+4. The primary asks quarantines and former copies for a listed range. A copy that proves the position writes a table; the
+   primary fetches it and logs an import, which fills only versions at or below that position, and none that a deletion covers.
+5. The report then carries the range, so a repair no longer looks up keys through `runWithRepair`.
