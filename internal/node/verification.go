@@ -107,7 +107,7 @@ func (n *Node) verifyTable(r *replica.Replica, file proto.TableFile) {
 		counts := scrub.GetCounts()
 		hasPassed := scrub.GetError() == nil && counts.Repaired+counts.Unrepairable == 0
 		if hasPassed && manifest != nil {
-			verification.Files = append(verification.Files, file.ID)
+			verification.Files[file.ID] = true
 		}
 		finish(hasPassed)
 	})

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
@@ -194,8 +193,6 @@ func (r *Replica) applyDeletions(request *transfer.BuildRequest) {
 			request.Accepted = append(request.Accepted, pending.blocks...)
 			continue
 		}
-		r.env.ReportError(r.partition, fmt.Errorf("no copy supplies the tables from which decree %d deletes %d approved blocks; "+
-			"their key ranges are lost blocks again", pending.decree, len(pending.blocks)))
 		request.Base = table.LoseRanges(request.Base, pending.blocks, request.GetUnusedID())
 		request.Entries = slices.DeleteFunc(slices.Clone(request.Entries), func(entry proto.Entry) bool {
 			return entry.Decree <= pending.base.Position.Decree &&

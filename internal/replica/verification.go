@@ -11,8 +11,8 @@ import (
 type Verification struct {
 	// IsLogVerified is set once a pass over the node's log has found no bad sector.
 	IsLogVerified bool
-	// Files lists the tables in which a pass has found no bad block.
-	Files []proto.FileID
+	// Files holds the tables in which a pass has found no bad block.
+	Files map[proto.FileID]bool
 
 	// epoch is the Record.Verification that this one answers.
 	epoch proto.Epoch
@@ -23,7 +23,7 @@ func (r *Replica) updateVerification() {
 	if epoch := r.record.Verification; epoch == 0 || !r.grant.Role.IsMember() {
 		r.verification = nil
 	} else if r.verification == nil || r.verification.epoch != epoch {
-		r.verification = &Verification{epoch: epoch}
+		r.verification = &Verification{Files: map[proto.FileID]bool{}, epoch: epoch}
 	}
 }
 
@@ -40,7 +40,7 @@ func (r *Replica) GetPendingVerification() *Verification {
 // oldest comes first, because a merge replaces it last.
 func (r *Replica) FindUnverifiedFile() *proto.TableFile {
 	for index, file := range slices.Backward(r.log.manifest.Files) {
-		if !slices.Contains(r.verification.Files, file.ID) {
+		if !r.verification.Files[file.ID] {
 			return &r.log.manifest.Files[index]
 		}
 	}

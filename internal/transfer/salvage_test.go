@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -83,4 +84,17 @@ func TestSalvageKeepsAGapThatTheOlderCopyHasToo(t *testing.T) {
 	base.Gaps = []proto.Gap{gap}
 	target := &proto.Manifest{Position: base.Position, Gaps: base.Gaps}
 	require.Same(t, target, n.salvageManifest(target, base, nil))
+}
+
+// A copy that missed an approval can read the block, and an approval of cluster version 1 does not name the block's keys.
+func TestBuildDeletesAReadableBlockWithoutItsKeys(t *testing.T) {
+	n := newSalvageNode(t)
+	entries := numberEntries(0, generateEntries(100, 256, 1))
+	manifest := n.buildRuns(entries)
+	ranges, err := n.store.FindKeyRanges(testPartition, &manifest.Files[0], []int64{2})
+	require.NoError(t, err)
+	content := computeContent(entries)
+	maps.DeleteFunc(content, func(key, _ string) bool { return ranges[0].Contains([]byte(key)) })
+	require.Less(t, len(content), len(entries))
+	n.requireContent(n.buildManifest(manifest, nil, proto.LostBlock{File: manifest.Files[0].ID, Block: 2}), content)
 }

@@ -138,7 +138,7 @@
   test: TestIncident53VerificationCoversTheLog
 - name: verification_reads_the_tables
   file: replica/verification.go
-  text: 'if !slices.Contains(r.verification.Files, file.ID) {'
+  text: 'if !r.verification.Files[file.ID] {'
   replacement: 'if file.Size < 0 {'
   package: incident
   test: TestIncident53VerificationReadsTheDevice
