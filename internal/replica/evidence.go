@@ -16,11 +16,12 @@ func (r *Replica) GetEvidence(epoch proto.Epoch, member proto.Member) proto.Evid
 		Partition: r.partition, Epoch: epoch, Member: member,
 		Promised:   r.promised,
 		Checkpoint: log.manifest.Position, CheckpointTime: log.manifest.Time,
-		Committed:     log.getPrefixPosition(min(count, log.countThrough(r.committed))),
-		Tail:          r.env.Identity.GetTail(r.tailEpoch),
-		PrimaryBallot: r.primaryBallot,
-		LostBlocks:    r.getLostBlocks(),
-		Run:           r.env.Identity.Run,
+		Committed:          log.getPrefixPosition(min(count, log.countThrough(r.committed))),
+		Tail:               r.env.Identity.GetTail(r.tailEpoch),
+		PrimaryBallot:      r.primaryBallot,
+		LostBlocks:         r.getLostBlocks(),
+		AcceptedBlockCount: len(log.manifest.AcceptedBlocks),
+		Run:                r.env.Identity.Run,
 	}
 	for index := range count {
 		entry := &log.entries[index]
