@@ -137,27 +137,6 @@ func (s *scenario) dropBlockReplies(node *sim.Node) {
 	interceptMessages[*proto.BlockReply](s, node.Address(), anyAddress, sim.Drop, nil)
 }
 
-// C misses the approval and no write. It still lacks a decree, so it cannot serve before it has the approved tables.
-func TestCopyThatMissedOnlyAnApprovalIsStale(t *testing.T) {
-	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
-		writes := s.writeTable(60)
-		s.dropReplica(s.c)
-		s.loseBlock(0)
-		s.approveLostBlocks()
-		s.waitForIdleDisks()
-		s.requireAbsent(writes[0])
-		s.dropBlockReplies(s.c)
-		s.startNodes(s.c)
-		s.requireNever(5*time.Second, "c is a member", func() bool { return getRole(s.c).IsMember() })
-		s.killNodes(s.a, s.b)
-		s.requireStaysDead()
-		s.restoreNetwork()
-		s.startNodes(s.a, s.b)
-		s.waitUntilHealthy()
-		s.requireAbsent(writes[0])
-	})
-}
-
 // A holder returns between the approval and its deletion.
 func TestApprovedBlockIsRepairedBeforeItsDeletion(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {

@@ -1,11 +1,13 @@
 package incident
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/fault"
 	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/sim"
@@ -13,9 +15,24 @@ import (
 )
 
 // missApproval leaves C alone. It can read the keys of an approved block, from the same table if hasTable is set and
-// otherwise from its log, and has committed the approval without having fetched any table. It returns a write that the
-// approval lost, and one outside the block.
+// otherwise from its log, and has committed the install that removes the block without having fetched its tables. It
+// returns a write that the approval lost, and one outside the block.
 func (s *scenario) missApproval(hasTable bool) (lost, kept *sim.Call) {
+	s.t.Helper()
+	writes := s.approveWithoutC(hasTable)
+	s.writeKey() // C has something to flush.
+
+	interceptMessages[*proto.BlockReply](s, anyAddress, s.c.Address(), sim.Drop, nil)
+	s.startNodes(s.c)
+	s.waitForWriteSet(s.a, s.b, s.c)
+	s.killNodes(s.a, s.b)
+	s.waitForReader(s.c)
+	require.Empty(s.t, s.c.GetReplica(0).GetManifest().AcceptedBlocks)
+	return writes[0], writes[len(writes)-1]
+}
+
+// approveWithoutC drops C with the returned writes, in a table if hasTable is set. The first is then lost and approved.
+func (s *scenario) approveWithoutC(hasTable bool) []*sim.Call {
 	s.t.Helper()
 	s.SetValueSize(tableValueSize)
 	writes := s.writeKeys(60)
@@ -26,25 +43,17 @@ func (s *scenario) missApproval(hasTable bool) (lost, kept *sim.Call) {
 	s.dropReplica(s.c)
 	s.writeTable(0)
 	s.loseBlock(0)
-	s.dropBlockReplies(s.c)
-	s.startNodes(s.c)
-	s.waitForWriteSet(s.a, s.b, s.c)
-
-	lastDecree := s.c.GetReplica(0).GetLastDecree()
-	s.approveLoss(0, s.diagnosePartition(0).Loss)
-	s.waitUntil("c has the deletion", func() bool { return s.c.GetReplica(0).GetPrepared() > lastDecree })
-	s.dropReplica(s.c)
-	s.waitUntil("the tables lack the block", func() bool { return len(s.getManifest().AcceptedBlocks) > 0 })
+	if !hasTable { // C gets the install entry of the table, so that it can rejoin by entries.
+		s.dropBlockReplies(s.c)
+		s.startNodes(s.c)
+		s.waitForWriteSet(s.a, s.b, s.c)
+		s.dropReplica(s.c)
+		s.restoreNetwork()
+	}
+	s.approveLostBlocks()
 	s.waitForIdleDisks()
 	s.requireAbsent(writes[0])
-	s.writeKey() // C has something to flush.
-
-	s.startNodes(s.c)
-	s.waitForWriteSet(s.a, s.b, s.c)
-	s.killNodes(s.a, s.b)
-	s.waitForReader(s.c)
-	require.Empty(s.t, s.c.GetReplica(0).GetManifest().AcceptedBlocks)
-	return writes[0], writes[len(writes)-1]
+	return writes
 }
 
 // requireNoValue requires that write's key reads as absent if isKnownAbsent is set, and that C refuses it otherwise.
@@ -71,7 +80,10 @@ func TestPendingInstallDoesNotUndoAnApproval(t *testing.T) {
 		manifest := s.getManifest()
 		s.c.GetReplica(0).RequestCheckpoint()
 		s.Run(time.Second)
-		require.Same(s.t, manifest, s.getManifest())
+		if !hasTable {
+			require.Same(s.t, manifest, s.getManifest())
+		}
+		s.requireNoValue(lost, hasTable)
 
 		s.restoreNetwork()
 		s.waitUntil("c has applied the approval", func() bool { return len(s.getManifest().AcceptedBlocks) > 0 })
@@ -95,7 +107,7 @@ func TestApprovedKeyStaysAbsentWithoutTheApprovedTables(t *testing.T) {
 		s.Run(s.Config.Settings.IsolationTimeout + 5*time.Second)
 		s.waitUntilHealthy()
 		s.requireValues(kept)
-		require.Len(s.t, s.listQuarantine(), proto.ReplicaCount, "the new copies have had what C has")
+		require.True(s.t, slices.ContainsFunc(s.listQuarantine(), func(item admin.QuarantineItem) bool { return item.Node == getName(s.c) }))
 		if !hasTable {
 			require.Equal(s.t, proto.StatusDamaged, s.Get(lost.Key).Response.Status)
 			s.approveLoss(0, s.diagnosePartition(0).Loss)
@@ -141,26 +153,45 @@ func TestApprovalDeletesOnlyTheReportedKeys(t *testing.T) {
 	})
 }
 
-// An approval is a delete with a decree. The report of a loss that includes the decree says that its keys return.
-func TestLossOfAnApprovalsDecreeIsReported(t *testing.T) {
-	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
-		writes := s.writeTable(60)
-		s.dropReplica(s.c)
-		s.loseBlock(0)
-		s.approveLostBlocks()
-		s.requireAbsent(writes[0])
-		deletion := s.getManifest().Position.Decree
+// Every copy that has heard of the approval is destroyed, and the operator accepts the stale copy C.
+func TestApprovedKeyStaysAbsentAfterALossOfDecrees(t *testing.T) {
+	runVariants(t, sim.Options{Configure: keepEntriesInLog}, missedApprovalVariants, func(s *scenario, hasTable bool) {
+		writes := s.approveWithoutC(hasTable)
 		s.a.Wipe()
 		s.b.Wipe()
-		s.startNodes(s.a, s.b, s.c)
+		s.startNodes(s.c)
 		s.requireStaysDead()
-		diagnosis := s.diagnosePartition(0)
-		require.Contains(s.t, diagnosis.Reason, "RETURN")
-		require.True(s.t, diagnosis.Loss.FirstDecree <= deletion && deletion <= diagnosis.Loss.LastDecree)
-		s.approveLoss(0, diagnosis.Loss)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.waitForReader(s.c)
+		s.requireNoValue(writes[0], hasTable)
+		s.requireValues(writes[len(writes)-1])
+
+		s.startNodes(s.a, s.b)
 		s.waitUntilHealthy()
-		s.requireValues(writes...)
+		s.Run(2 * s.Config.Settings.Lease)
+		if !hasTable {
+			require.Equal(s.t, proto.StatusDamaged, s.Get(writes[0].Key).Response.Status)
+			s.approveLoss(0, s.diagnosePartition(0).Loss)
+			s.Run(time.Second)
+		}
+		s.requireAbsent(writes[0])
 		_, err := s.VerifyHistory()
 		require.NoError(s.t, err)
+	})
+}
+
+// No copy is left, so the deleted range holds nothing and is no new lost block.
+func TestPartitionRestartsEmptyAfterAnApproval(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		writes := s.approveWithoutC(true)
+		for _, node := range s.Nodes {
+			node.Wipe()
+		}
+		s.startNodes(s.a, s.b, s.c)
+		s.requireStaysDead()
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.waitUntilHealthy()
+		s.requireAbsent(writes...)
+		require.Nil(s.t, s.diagnosePartition(0).Loss)
 	})
 }

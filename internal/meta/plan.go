@@ -37,13 +37,18 @@ func (l *Leader) handleChangeRequest(session *session, request proto.ChangeReque
 		return
 	case proto.ChangeAssembled, proto.ChangeDeleted, proto.ChangeWholeCopy:
 		request.Node = session.node
+	case proto.ChangeDeletion:
+		if request.Deletion == nil || len(request.Deletion.Blocks) == 0 {
+			return
+		}
+		request.Node, request.Since = session.node, sender.Since
 	case proto.ChangeNoRole, proto.ChangeLimit:
 		request.Node, request.Since = session.node, sender.Since
 	}
 	if known := state.findRequest(request.Kind, &proto.Copy{Node: request.Node, Since: request.Since}); known == nil {
 		state.requests = append(state.requests, receivedRequest{request, l.now})
-	} else if request.Decree > known.Decree {
-		known.Decree = request.Decree
+	} else if request.Decree > known.Decree || request.Kind == proto.ChangeDeletion && request.Deletion.Sequence > known.Deletion.Sequence {
+		known.ChangeRequest = request
 	} else {
 		return
 	}

@@ -59,7 +59,7 @@ func (l *Leader) planOpen(record *proto.Record) {
 
 // planMaintenance proposes the first change, if any, that an open partition without a failure needs.
 func (l *Leader) planMaintenance(record *proto.Record, primary *proto.Copy) {
-	proposed := l.planDrain(record) || l.planLearners(record) || l.planLimit(record, primary)
+	proposed := l.planDeletion(record, primary) || l.planDrain(record) || l.planLearners(record) || l.planLimit(record, primary)
 	isSalvaging := primary.Run == l.partitions[record.Partition].salvagingPrimary && l.hasLostBlocks(record.Partition)
 	if !proposed && !isSalvaging && l.needsHandoff(record, primary) {
 		l.planRecovery(record, "planned handoff to the preferred primary")

@@ -144,6 +144,11 @@ func (l *Leader) isSealReachable(record *proto.Record) bool {
 func (l *Leader) proposeOpen(record *proto.Record, writable []*proto.Copy) {
 	state, next := &l.partitions[record.Partition], newEpoch(record)
 	revokeRoles(next)
+	if len(writable) > 2 {
+		// A former primary that no backup answered would stall the next one. As a learner it has to prove that it is reachable.
+		backups := slices.DeleteFunc(writable[1:], func(holder *proto.Copy) bool { return holder.Run == state.avoidPrimary })
+		writable = writable[:1+len(backups)]
+	}
 	for index, member := range writable[:min(len(writable), proto.ReplicaCount)] {
 		role := proto.RoleBackup
 		if index == 0 {

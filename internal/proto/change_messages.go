@@ -25,6 +25,8 @@ const (
 	ChangeWholeCopy
 	// ChangeVerified reports that the sender has found its whole copy intact on its device, for the Record.Verification Since.
 	ChangeVerified
+	// ChangeDeletion asks to store Deletion.
+	ChangeDeletion
 )
 
 // ChangeRequest is a replica's request about its record. It is repeated until the record reflects it.
@@ -32,8 +34,9 @@ type ChangeRequest struct {
 	Partition PartitionID
 	Kind      ChangeKind
 	// Ballot is the ballot of the record that the request refers to.
-	Ballot Ballot
-	Node   NodeID
-	Since  Epoch
-	Decree Decree
+	Ballot   Ballot
+	Node     NodeID
+	Since    Epoch
+	Decree   Decree
+	Deletion *Deletion
 }

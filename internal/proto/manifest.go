@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 )
 
 //msgp:vartuple FileID TableFile Manifest KeyRange LostBlock Gap
@@ -59,9 +61,8 @@ type Manifest struct {
 	AcceptedBlocks []LostBlock
 	// Receipts answers the retries of writes up to Position. It is nil in a manifest of cluster version 1.
 	Receipts *ReceiptTable
-	// Deletions is set only in the entry that applies an approval. From that entry on, the keys that need these blocks
-	// of this manifest are absent.
-	Deletions []LostBlock
+	// DeletionSequence is the Sequence of the last Deletion that the tables include, or 0.
+	DeletionSequence uint64
 }
 
 // IsEmpty reports whether every key reads as absent.
@@ -70,6 +71,13 @@ func (m *Manifest) IsEmpty() bool { return len(m.Files) == 0 && len(m.Gaps) == 0
 // ListMissedApprovals returns the AcceptedBlocks of later that m lacks.
 func (m *Manifest) ListMissedApprovals(later *Manifest) []LostBlock {
 	return slices.DeleteFunc(slices.Clone(later.AcceptedBlocks), func(block LostBlock) bool { return block.IsIn(m.AcceptedBlocks) })
+}
+
+// GetDigest returns a digest that is equal for the same checkpoint of a partition.
+func (m *Manifest) GetDigest() Digest {
+	layers := *m
+	layers.Receipts = nil // They follow from the position, and may be large.
+	return xxh3.Hash128(Append(nil, &layers)).Bytes()
 }
 
 // GetSize returns the total size of the tables.

@@ -82,6 +82,8 @@ type Record struct {
 	// Verification is the epoch at which the members were asked to read their copies from their devices, or 0. No
 	// former copy is retired before all have.
 	Verification Epoch
+	// Deletions lists, oldest first, the approved blocks whose keys are absent.
+	Deletions []Deletion
 }
 
 // FindCopy returns node's element of Copies, or nil.

@@ -284,6 +284,9 @@ func (r *Replica) AppendChanges(changes []proto.ChangeRequest) []proto.ChangeReq
 	switch {
 	case r.primary != nil:
 		r.listPrimaryChanges(add)
+		if deletion := r.primary.checkpoints.approval.request; deletion != nil {
+			add(proto.ChangeRequest{Kind: proto.ChangeDeletion, Deletion: deletion})
+		}
 	case r.assembly != nil && r.assembly.complete && r.assembly.reportLSN == 0 && r.grant.Role == proto.RoleAssembler:
 		add(proto.ChangeRequest{Kind: proto.ChangeAssembled, Since: r.grant.Since})
 	case r.follower != nil && r.tables.isHoldingBack:

@@ -34,20 +34,20 @@ func (r *Replica) hasMissedApproval(manifest *proto.Manifest) bool {
 // mustHoldBack reports whether the replica keeps its own checkpoint instead of the installed manifest. It does so
 // only if its own has no further lost block, so two replicas never take turns.
 func (r *Replica) mustHoldBack(manifest *proto.Manifest) bool {
-	if !r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest) || len(r.listDeletions()) > 0 {
+	if !r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest) || r.hasInapplicableDeletion() {
 		return false
 	}
 	return !hasFurtherBlocks(r.getLostBlocks(), r.env.Tables.GetLostBlocks(r.partition, manifest))
 }
 
-// replacesData reports whether a switch to manifest discards tables or writes.
-func (r *Replica) replacesData(manifest *proto.Manifest) bool {
-	return !r.log.manifest.IsEmpty() || r.HasUnflushedWrites(manifest.Position.Decree)
+// replacesData reports whether a checkpoint at the decree through replaces tables or writes of the replica.
+func (r *Replica) replacesData(through proto.Decree) bool {
+	return !r.log.manifest.IsEmpty() || r.HasUnflushedWrites(through)
 }
 
 // needsSalvage reports whether a switch to manifest could discard the last copy of a key.
 func (r *Replica) needsSalvage(manifest *proto.Manifest) bool {
-	return (r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest)) && r.replacesData(manifest)
+	return (r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest)) && r.replacesData(manifest.Position.Decree)
 }
 
 // adoptManifest switches to the manifest of a finished fetch, unless the log's base is beyond maxBase by then. It
@@ -75,7 +75,7 @@ func (r *Replica) adoptManifest(fetch *tableFetch, maxBase proto.Decree, finishe
 	switch {
 	case !fetch.done || base.Position.Decree > maxBase:
 		finished(fetch.done)
-	case !fetch.isVerified && r.replacesData(target):
+	case !fetch.isVerified && r.replacesData(target.Position.Decree):
 		fetch.isVerified = true
 		r.verifyNewTables(fetch, func(err error) { resume("verify", err, restart) })
 	case !r.needsSalvage(target):

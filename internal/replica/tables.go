@@ -36,9 +36,8 @@ type install struct {
 // manifest and the entries after it, so it switches only once it holds a committed manifest's tables.
 type tableState struct {
 	// installs lists the install entries that have not been applied, in decree order.
-	installs []install
-	// deletions lists those of them that delete blocks, until the checkpoint reaches their decrees.
-	deletions []deletion
+	installs  []install
+	deletions deletionCache
 	// installing fetches the tables of the newest committed install.
 	installing *tableFetch
 	// isHoldingBack is set while the replica keeps its own checkpoint, because those tables have further lost
@@ -97,9 +96,7 @@ func (r *Replica) cancelFetches() {
 }
 
 func isSameManifest(a, b *proto.Manifest) bool {
-	return a.Position == b.Position && slices.EqualFunc(a.Files, b.Files, func(a, b proto.TableFile) bool { return a.ID == b.ID }) &&
-		slices.EqualFunc(a.Gaps, b.Gaps, func(a, b proto.Gap) bool { return a.Accepted == b.Accepted }) &&
-		len(a.AcceptedBlocks) == len(b.AcceptedBlocks)
+	return a.Position == b.Position && a.GetDigest() == b.GetDigest()
 }
 
 // getUrgency returns the urgency of a fetch that brings the replica up to manifest. A returning copy does not
@@ -147,17 +144,12 @@ func (r *Replica) trackInstall(entry *proto.Entry) {
 		r.env.ReportError(r.partition, fmt.Errorf("install entry at decree %d: %w", entry.Decree, err))
 		return
 	}
-	if len(manifest.Deletions) > 0 {
-		r.tables.deletions = append(r.tables.deletions, deletion{entry.Decree, manifest, manifest.Deletions})
-		manifest.Deletions = nil
-	}
 	r.tables.installs = append(r.tables.installs, install{entry.Decree, manifest})
 }
 
 func (r *Replica) dropInstallsAfter(keep proto.Decree) {
 	r.cancelInstallFetch()
 	r.tables.installs = slices.DeleteFunc(r.tables.installs, func(candidate install) bool { return candidate.decree > keep })
-	r.tables.deletions = slices.DeleteFunc(r.tables.deletions, func(candidate deletion) bool { return candidate.decree > keep })
 }
 
 // applyInstalls switches to the manifest of the newest committed install entry, once its tables are here.
@@ -209,7 +201,6 @@ func (r *Replica) applyInstalls() {
 // switchManifest makes manifest the checkpoint. The old tables go once the new state is durable.
 func (r *Replica) switchManifest(manifest *proto.Manifest) {
 	r.log.setManifest(manifest)
-	r.tables.deletions = slices.DeleteFunc(r.tables.deletions, func(included deletion) bool { return included.decree <= r.log.getBase() })
 	r.committed = max(r.committed, r.log.getBase())
 	r.index = memoryIndex{}
 	r.updateDamagedFiles()

@@ -55,8 +55,13 @@ func (c *Cluster) checkApprovedRead(read *Call) {
 		if !write.IsOK() || write.answeredAt > absent.read.sentAt || absent.read.answeredAt > read.sentAt {
 			continue
 		}
-		// An unfenced primary may serve reads for an isolation timeout after the approval.
-		isReported := slices.ContainsFunc(truth.decisions, func(stored decision) bool {
+		isDeletedByClient := slices.ContainsFunc(c.clients.calls, func(call *Call) bool {
+			return call.Operation == proto.OperationDelete && call.Key == read.Key && call.sentAt < absent.read.answeredAt &&
+				(!call.IsOK() || call.answeredAt > write.sentAt)
+		})
+		// A loss of decrees may undo a client's delete, but no approval. An unfenced primary may serve reads for an
+		// isolation timeout after that loss is approved.
+		isReported := isDeletedByClient && slices.ContainsFunc(truth.decisions, func(stored decision) bool {
 			return stored.loss != nil && stored.point < absent.maxDecree &&
 				stored.storedAt+2*c.Config.Settings.IsolationTimeout > absent.read.sentAt
 		})

@@ -33,13 +33,14 @@ func iterateLayers(manifest *proto.Manifest) iter.Seq[layer] {
 	}
 }
 
-// replaceLayers returns a manifest with the position of base and the given layers. It drops accepted gaps
+// replaceLayers returns a copy of base with the given layers. It drops accepted gaps
 // that have nothing left to hide.
 func replaceLayers(base *proto.Manifest, layers []layer) *proto.Manifest {
 	for last := len(layers) - 1; last >= 0 && layers[last].gap != nil && layers[last].gap.Accepted; last-- {
 		layers = layers[:last]
 	}
-	result := &proto.Manifest{Position: base.Position, Time: base.Time, AcceptedBlocks: base.AcceptedBlocks, Receipts: base.Receipts}
+	result := new(*base)
+	result.Files, result.Gaps = nil, nil
 	for _, layer := range layers {
 		if layer.file != nil {
 			result.Files = append(result.Files, *layer.file)

@@ -150,7 +150,7 @@
   test: TestIncident53DecommissionedCopyStaysUntilTheMembersHaveVerified
 - name: fetched_tables_are_read_back
   file: replica/salvage.go
-  text: 'case !fetch.isVerified && r.replacesData(target):'
+  text: 'case !fetch.isVerified && r.replacesData(target.Position.Decree):'
   replacement: 'case false:'
   package: incident
   test: TestIncident53ReturningCopyVerifiesWhatReplacesItsData
@@ -161,21 +161,21 @@
   package: incident
   test: TestIncident53RejoiningCopyVerifiesAnOfferedTable
 - name: reads_apply_deletions
-  file: replica/approval.go
+  file: replica/deletion.go
   text: 'manifest = table.HideLostBlocks('
   replacement: '_ = table.HideLostBlocks('
   package: incident
   test: TestPendingInstallDoesNotUndoAnApproval
 - name: no_read_of_an_inapplicable_deletion
-  file: replica/approval.go
+  file: replica/deletion.go
   text: 'if request.Operation == proto.OperationSet {'
   replacement: 'if true {'
   package: incident
   test: TestPendingInstallDoesNotUndoAnApproval
 - name: flush_awaits_the_deletions_tables
   file: replica/approval.go
-  text: 'if len(r.tables.installs) == 0 || suppliedAt != 0 &&'
-  replacement: 'if true || suppliedAt != 0 &&'
+  text: 'if len(r.tables.installs) == 0 || state.suppliedAt != 0 &&'
+  replacement: 'if true || state.suppliedAt != 0 &&'
   package: incident
   test: TestPendingInstallDoesNotUndoAnApproval
 - name: flush_deletes_readable_blocks
@@ -185,8 +185,8 @@
   package: incident
   test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables
 - name: flush_hides_an_inapplicable_deletion
-  file: replica/approval.go
-  text: 'return entry.Decree <= pending.base.Position.Decree &&'
+  file: replica/deletion.go
+  text: 'return entry.Decree <= pending.through &&'
   replacement: 'return false &&'
   package: incident
   test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables

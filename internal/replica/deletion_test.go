@@ -9,14 +9,14 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/transfer"
 )
 
-// newReplicaBehindUnloggedApproval returns a replica with the checkpoint own, which has committed an install of cluster
-// version 1. That install has applied the approval of block, and has no deletion entry.
-func newReplicaBehindUnloggedApproval(own *proto.Manifest, block proto.LostBlock) *Replica {
+// newReplicaBehindUnrecordedApproval returns a replica with the checkpoint own, which has committed an install of cluster
+// version 1. That install has applied the approval of block, and the record has no deletion of it.
+func newReplicaBehindUnrecordedApproval(own *proto.Manifest, block proto.LostBlock) *Replica {
 	installed := &proto.Manifest{
 		Position: proto.Position{Decree: 8}, Files: []proto.TableFile{{ID: proto.FileID{Ballot: 2}}},
 		AcceptedBlocks: []proto.LostBlock{{File: block.File, Block: block.Block}},
 	}
-	r := &Replica{log: entryLog{manifest: own}, committed: 9}
+	r := &Replica{log: entryLog{manifest: own}, record: &proto.Record{}, committed: 9}
 	r.trackInstall(&proto.Entry{Kind: proto.EntryInstall, Decree: 9, Key: proto.Append(nil, installed)})
 	return r
 }
@@ -27,14 +27,14 @@ func TestApprovalOfClusterVersion1IsNotUndone(t *testing.T) {
 	refuses := func(r *Replica, operation proto.Operation, key string) bool {
 		return r.needsDeletedRange(&proto.Request{Operation: operation, Key: []byte(key)})
 	}
-	prepareFlush := func(r *Replica, entries ...proto.Entry) transfer.BuildRequest {
-		request := transfer.BuildRequest{Base: r.log.manifest, Entries: entries}
+	prepareFlush := func(r *Replica) transfer.BuildRequest {
+		request := transfer.BuildRequest{Base: r.log.manifest, Entries: r.log.entries}
 		r.applyDeletions(&request)
 		return request
 	}
 
 	t.Run("the checkpoint has the file", func(t *testing.T) {
-		r := newReplicaBehindUnloggedApproval(&proto.Manifest{Files: []proto.TableFile{file}}, block)
+		r := newReplicaBehindUnrecordedApproval(&proto.Manifest{Files: []proto.TableFile{file}}, block)
 		require.True(t, refuses(r, proto.OperationGet, "m"))
 		require.True(t, refuses(r, proto.OperationScan, "a"))
 		require.False(t, refuses(r, proto.OperationGet, "n"))
@@ -43,16 +43,18 @@ func TestApprovalOfClusterVersion1IsNotUndone(t *testing.T) {
 		require.Equal(t, []proto.LostBlock{{File: file.ID, Block: 3}}, prepareFlush(r).Accepted)
 	})
 	t.Run("the checkpoint has the gap", func(t *testing.T) {
-		r := newReplicaBehindUnloggedApproval(&proto.Manifest{Gaps: []proto.Gap{{Lost: block}}}, block)
+		r := newReplicaBehindUnrecordedApproval(&proto.Manifest{Gaps: []proto.Gap{{Lost: block}}}, block)
 		require.False(t, refuses(r, proto.OperationGet, "d"))
 		require.True(t, r.getReadManifest().IsEmpty())
 		require.Equal(t, []proto.LostBlock{block}, prepareFlush(r).Accepted)
 	})
 	t.Run("the checkpoint has neither", func(t *testing.T) {
-		r := newReplicaBehindUnloggedApproval(&proto.Manifest{}, block)
+		r := newReplicaBehindUnrecordedApproval(&proto.Manifest{}, block)
 		require.True(t, refuses(r, proto.OperationGet, "z"))
 		later := proto.Entry{Kind: proto.EntrySet, Decree: 10, Key: []byte("d")}
-		request := prepareFlush(r, proto.Entry{Kind: proto.EntrySet, Decree: 8, Key: []byte("d")}, later)
+		r.log.appendEntry(proto.Entry{Kind: proto.EntrySet, Decree: 8, Key: []byte("d")}, 1)
+		r.log.appendEntry(later, 2)
+		request := prepareFlush(r)
 		require.Equal(t, []proto.Entry{later}, request.Entries)
 		require.Len(t, request.Base.Gaps, 1)
 		require.False(t, request.Base.Gaps[0].Accepted)
