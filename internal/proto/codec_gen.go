@@ -900,14 +900,23 @@ func (z ChangeKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, uint64(z.Ballot))
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendUint64(o, uint64(z.Since))
 	o = msgp.AppendUint64(o, uint64(z.Decree))
+	if z.Deletion == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Deletion.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Deletion")
+			return
+		}
+	}
 	return
 }
 
@@ -992,6 +1001,25 @@ func (z *ChangeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Deletion = nil
+		} else {
+			if z.Deletion == nil {
+				z.Deletion = new(Deletion)
+			}
+			bts, err = z.Deletion.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deletion")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -1007,6 +1035,11 @@ func (z *ChangeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChangeRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
+	if z.Deletion == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Deletion.Msgsize()
+	}
 	return
 }
 
@@ -1411,6 +1444,105 @@ func (z *Definition) Msgsize() (s int) {
 		s += msgp.StringPrefixSize + len(z.NodeNames[za0001])
 	}
 	s += msgp.DurationSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
+	for za0001 := range z.Blocks {
+		o, err = z.Blocks[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blocks", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBytes(o, (z.Checkpoint)[:])
+	o = msgp.AppendUint64(o, uint64(z.Through))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blocks")
+			return
+		}
+		if cap(z.Blocks) >= int(zb0002) {
+			z.Blocks = (z.Blocks)[:zb0002]
+		} else {
+			z.Blocks = make([]LostBlock, zb0002)
+		}
+		for za0001 := range z.Blocks {
+			bts, err = z.Blocks[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blocks", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Checkpoint)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Checkpoint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Through")
+				return
+			}
+			z.Through = Decree(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Deletion) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Blocks {
+		s += z.Blocks[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size
 	return
 }
 
@@ -3855,14 +3987,7 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Deletions)))
-	for za0004 := range z.Deletions {
-		o, err = z.Deletions[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Deletions", za0004)
-			return
-		}
-	}
+	o = msgp.AppendUint64(o, z.DeletionSequence)
 	return
 }
 
@@ -3973,23 +4098,10 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.DeletionSequence, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Deletions")
+			err = msgp.WrapError(err, "DeletionSequence")
 			return
-		}
-		if cap(z.Deletions) >= int(zb0005) {
-			z.Deletions = (z.Deletions)[:zb0005]
-		} else {
-			z.Deletions = make([]LostBlock, zb0005)
-		}
-		for za0004 := range z.Deletions {
-			bts, err = z.Deletions[za0004].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Deletions", za0004)
-				return
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -4025,10 +4137,7 @@ func (z *Manifest) Msgsize() (s int) {
 	} else {
 		s += z.Receipts.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Deletions {
-		s += z.Deletions[za0004].Msgsize()
-	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -5665,8 +5774,8 @@ func (z *ReceiptTable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 3
@@ -5721,6 +5830,14 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Rebuilt)
 	o = msgp.AppendInt64(o, z.CopyingSince)
 	o = msgp.AppendUint64(o, uint64(z.Verification))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Deletions)))
+	for za0006 := range z.Deletions {
+		o, err = z.Deletions[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Deletions", za0006)
+			return
+		}
+	}
 	return
 }
 
@@ -5976,6 +6093,27 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deletions")
+			return
+		}
+		if cap(z.Deletions) >= int(zb0014) {
+			z.Deletions = (z.Deletions)[:zb0014]
+		} else {
+			z.Deletions = make([]Deletion, zb0014)
+		}
+		for za0006 := range z.Deletions {
+			bts, err = z.Deletions[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deletions", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -5990,7 +6128,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Seals {
 		s += z.Seals[za0001].Msgsize()
 	}
@@ -6010,7 +6148,10 @@ func (z *Record) Msgsize() (s int) {
 	for za0005 := range z.AcceptedBlocks {
 		s += z.AcceptedBlocks[za0005].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0006 := range z.Deletions {
+		s += z.Deletions[za0006].Msgsize()
+	}
 	return
 }
 
