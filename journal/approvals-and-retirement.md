@@ -1,4 +1,4 @@
-# Approvals as logged deletions, and verified retirement
+# Approvals as recorded deletions, and verified retirement
 
 Two faults of the release, both about what a copy may conclude from silence.
 
@@ -36,17 +36,22 @@ old values.
 | Option | Verdict |
 | --- | --- |
 | Delete the versions at or below the table's position | Needs a decree in each record. `Through` is no substitute: salvaged files and gaps behind a merge have a later one than their content, so copies would delete different keys |
-| Keep ranges in the record | Survives even a loss of decrees, but 65,536 ranges do not fit, and the record cannot tell an approval that never took effect from one that was lost |
 | Accept an install only with its tables | A copy with every write would need a loss of decrees |
 | Log the surviving keys of the range again | Unbounded for a lost index |
-| **Log the block together with the checkpoint that it is deleted from** | Chosen |
+| Log the block with the checkpoint that it is deleted from | Built first (9b6c3e7), and it passed the simulation. The promise check then wiped the write set and approved the stale copy: the loss of decrees undid the deletion like any delete, and all 201 keys returned |
+| Apply each approval in the record as it is stored | A report may name a stale survivor's block, or one that is repaired a moment later. Good keys would go |
+| **The primary has the deletion stored in the record** | Chosen |
 
-The entry is an install of the current manifest with `Deletions`. The state is again a function of the position. A copy with
-that manifest applies it at commit, without any table. Any other refuses only the range while it fetches; if nothing can be
-fetched, the range becomes a new lost block. The flush that follows has a later position, so a copy that was down cannot
-rejoin by entries alone, which was the usual way into the old state.
+After a last repair the primary asks for a deletion: the blocks, their keys and the digest of its checkpoint, which it keeps
+unchanged meanwhile. Every role comes with the record, so no copy serves without knowing of it. A copy with that checkpoint
+applies it at once, without any table. Any other refuses only the range while it fetches; if nothing can be fetched, the range
+becomes a new lost block. Hiding it silently would be simpler, but another copy could later show a newer key of that range again.
 
-An approval is now a delete, so an approved loss of its decree undoes it, like any delete. The report says so.
+**Wrong guess.** The record was ruled out at first, because 65,536 ranges do not fit. They need not: only a copy that has missed a
+deletion reads it, and may treat more as lost. Beyond 16 KiB, earlier deletions become one range that covers them.
+
+Approvals of cluster version 1 have no deletion. A pending install still reveals them, but an approved loss of decrees can undo
+one, and its diagnosis says so.
 
 **What the biased simulation found** (`sim/lost_blocks.go`), in its first 16,000 schedules:
 
@@ -57,15 +62,15 @@ An approval is now a delete, so an approved loss of its decree undoes it, like a
 
 ## The single damage list
 
-Done: the logged range deletion. It removed `isBehindApproval`, approvals inside compactions and the exception for approved
+Done: the approved half of the list, as `Record.Deletions`. It removed `isBehindApproval`, approvals inside compactions and the exception for approved
 blocks in holding back; verification removed `isKnownWhole`.
 
 Not done: holding back, `ChangeWholeCopy`, `preferPrimary`, `lostBlocksUntil`, `damageState` and `unverified` remain. The design:
 
 1. Table format 2 gives each record its decree. A deletion becomes (range, decree), which every copy can apply, so the
-   refusal and the second lost block go, and so does the manifest in the entry.
+   refusal and the second lost block go, and so does the digest.
 2. A replica reports (file, block, range, position), and the leader stores it in the record as *lost*, merging adjacent
-   blocks to bound the size. Only a verification or a committed deletion removes it. That replaces `lostBlocksUntil` and the
+   blocks to bound the size. Only a verification or a deletion removes it. That replaces `lostBlocksUntil` and the
    stored `DamagedFiles`.
 3. While the list is not empty, or a read-back finds a hole, a copy that switches moves what it displaces to quarantine. It never
    holds back, so `ChangeWholeCopy`, `preferPrimary`, `salvagingPrimary` and the private manifests go.
