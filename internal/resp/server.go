@@ -32,6 +32,8 @@ const (
 	MaxConnectionCount = 4096
 	// RefusalCount is the sockets that a Server holds, beyond its connection limit, to send that limit to clients.
 	RefusalCount = 16
+	// refusalEvictionDelay is how long a refused client may delay its TLS handshake while others wait for their refusal.
+	refusalEvictionDelay = 100 * time.Millisecond
 )
 
 // limits are the bounds of a Server.
@@ -117,6 +119,7 @@ func (s *Server) handleSocket(socket net.Conn) {
 	id, isAdmitted := s.addConnection()
 	if !isAdmitted {
 		_ = socket.SetDeadline(time.Now().Add(s.limits.shutdownTimeout)) // The write may begin with a TLS handshake.
+		client.AllowEviction(refusalEvictionDelay)
 		_, _ = socket.Write(redcon.AppendError(nil, fmt.Sprintf(
 			"TRYAGAIN max number of clients reached: the node is stopping, or has %d connections, its connection limit", s.limits.connectionCount)))
 		client.AllowEviction(0)

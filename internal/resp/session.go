@@ -52,7 +52,7 @@ func (s *session) checkScope(scope scope) error {
 		return errInTransaction
 	case !s.authenticated && scope < scopeUnauthenticated:
 		return errNoAuth
-	case s.hasRefusedSelect && scope < scopeAnyDatabase:
+	case s.hasRefusedSelect && scope == scopeData:
 		return errWrongDatabase
 	}
 	return nil

@@ -42,7 +42,9 @@ func TestIncompleteFramesCountAgainstTheMemoryPool(t *testing.T) {
 	for length, expected := range map[uint64]string{maxClientFrameSize: "client connections hold", maxClientFrameSize + 1: "frame declares"} {
 		pool := NewMemoryPool(1 << 20)
 		conn, peer := newPooledConn(t, pool)
-		go func() { _, _ = peer.Write(append(binary.LittleEndian.AppendUint64(nil, length), make([]byte, 2<<20)...)) }()
+		go func() {
+			_, _ = peer.Write(append(binary.LittleEndian.AppendUint64(nil, length), make([]byte, 2<<20)...))
+		}()
 		_, err := conn.Receive()
 		require.ErrorContains(t, err, expected)
 		require.Zero(t, pool.heldBytes.Load())

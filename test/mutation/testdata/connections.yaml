@@ -12,7 +12,7 @@
   test: TestIncident55NothingRunsAfterRefusedMulti
 - name: refused_select_blocks_commands
   file: resp/session.go
-  text: 's.hasRefusedSelect && scope < scopeAnyDatabase'
+  text: 's.hasRefusedSelect && scope == scopeData'
   replacement: 'false'
   package: resp
   test: TestIncident55NothingRunsAfterRefusedSelect
