@@ -14,8 +14,11 @@ import (
 
 const protocolVersion = 2
 
-// errRefused marks a handshake that fails until an operator acts.
-var errRefused = errors.New("refused")
+var (
+	// errRefused marks a handshake that fails until an operator acts.
+	errRefused = errors.New("refused")
+	errCopy    = fmt.Errorf("%w: the process that dialed runs on a copy of its data directory", errRefused)
+)
 
 // greeting is the first message in each direction of a stream.
 type greeting struct {
@@ -44,6 +47,8 @@ type peerStatus struct {
 	DiskID, GroupID uint64
 	// Refusal, if not empty, is why the answering member ignores the run that dialed.
 	Refusal string
+	// IsCopy is set if that is because another run answers at the address of the member that dialed.
+	IsCopy bool
 }
 
 // sharesGroupWith reports whether both members have joined the same group.
@@ -77,8 +82,10 @@ func (m *Member) sendGreeting(stream net.Conn, peer string, isCallback bool) (ha
 	if err := exchangeMessages(stream, own, &status); err != nil {
 		return handshake{}, err
 	}
-	if status.Refusal != "" {
-		return handshake{}, fmt.Errorf("%w: %s", errRefused, status.Refusal)
+	if status.IsCopy {
+		return handshake{}, newCopyError(m.config.Name, peer)
+	} else if status.Refusal != "" {
+		return handshake{}, errors.New(status.Refusal)
 	}
 	return handshake{status, received.RecordedRun, own.sharesGroupWith(status)}, m.recordRun(peer, sent.RecordedRun, status)
 }
@@ -105,10 +112,14 @@ func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
 		return false, writeMessage(stream, own)
 	}
 	if err := m.confirmRun(received.Name, status); err != nil {
-		own.Refusal = err.Error()
+		own.Refusal, own.IsCopy = err.Error(), errors.Is(err, errCopy)
 		return false, errors.Join(err, writeMessage(stream, own))
 	}
 	return own.sharesGroupWith(status), writeMessage(stream, own)
+}
+
+func newCopyError(name, peer string) error {
+	return fmt.Errorf("%w: another process answers at the address that member %q has for member %q", errCopy, peer, name)
 }
 
 // confirmRun returns nil if the run that dialed is recorded. Only the run that answers at a member's address is ever
@@ -128,8 +139,7 @@ func (m *Member) confirmRun(peer string, status peerStatus) error {
 	case err != nil:
 		return fmt.Errorf("member %q cannot reach member %q at its address: %w", m.config.Name, peer, err)
 	case answer.Run != status.Run:
-		return fmt.Errorf("%w: another process answers at the address of member %q, so the one that dialed member %q "+
-			"runs on a copy of its data directory", errRefused, peer, m.config.Name)
+		return newCopyError(peer, m.config.Name)
 	}
 	return fmt.Errorf("the disk of member %q became %s during the handshake", peer, answer.Disk)
 }

@@ -97,6 +97,24 @@ func TestIncident50CopyOfAMemberIsRefusedAndEvictsNobody(t *testing.T) {
 	require.NoError(t, original.Err())
 }
 
+func TestIncident50CopyThatOnlyOnePeerDialsDoesNotJoin(t *testing.T) {
+	g := startGroup(t, 3)
+	g.waitForRecordedRuns()
+	g.kill("m2")
+	// The copy and m2 have a cluster file in which m0 has the copy's address.
+	moved := newGroup(t, 3)
+	moved.disks["m2"] = g.disks["m2"]
+	moved.replaceFiles("m0", g.readDirectory("m0"), fileNames...)
+	moved.start("m2")
+	config := moved.createConfig("m0")
+	config.Dial = func(ctx context.Context, peer string) (net.Conn, error) {
+		return map[string]*testGroup{"m1": g, "m2": moved}[peer].dial(ctx, "m0", peer)
+	}
+	moved.startWithConfig(config)
+	moved.requireNoLeader("another process runs as this member")
+	require.False(t, moved.getProcess("m0").hasJoined.Load())
+}
+
 func TestIncident47OrderOfMembersIsNoIdentity(t *testing.T) {
 	g := startWithStaleMember(t)
 	for index, name := range g.names {

@@ -153,6 +153,7 @@ func (i *instance) installSnapshot(received receivedSnapshot) (*instance, error)
 		}
 		return i.startInstance() // the leader sends the snapshot again
 	}
+	i.snapshots.needsReplacement.Store(len(received.data) > maxCompactSnapshotSize)
 	i.log.reset(received.position)
 	_ = i.log.write(i.log.rewriteFile) // the next append repeats it, and the old file is obsolete until then
 	i.config.Logger.Info("installed a Raft snapshot", "index", received.position.Index, "bytes", len(received.data))

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -69,11 +70,14 @@ func (m *Member) pollPeers(ctx context.Context, majorityTimeout time.Duration) p
 				mutex.Lock()
 				defer mutex.Unlock()
 				if err != nil {
-					result.failures[peer] = err
+					if ctx.Err() == nil || result.failures[peer] == nil { // the end of the poll explains nothing
+						result.failures[peer] = err
+					}
 					return false
 				}
 				stream.Close()
 				result.answers[peer] = answer
+				delete(result.failures, peer)
 				if result.countAnswers(isDiskValid)+1 >= m.quorumSize {
 					time.AfterFunc(majorityTimeout, cancel)
 				}
@@ -107,7 +111,10 @@ func (m *Member) join() bool {
 		if m.state.getSaved().Disk == diskValid {
 			current = m.pollPeers(m.ctx, contradictionTimeout)
 			reason = "a majority of members with valid disks is not reachable"
-			if current.countAnswers(isDiskValid)+1 >= m.quorumSize && m.markJoined() {
+			// Peers with different addresses for this member could each form a majority with one of its processes.
+			if errors.Is(errors.Join(slices.Collect(maps.Values(current.failures))...), errCopy) {
+				reason = "another process runs as this member"
+			} else if current.countAnswers(isDiskValid)+1 >= m.quorumSize && m.markJoined() {
 				m.joinedAt, m.latestLog = time.Now(), current.getLatestLog()
 				return true
 			}

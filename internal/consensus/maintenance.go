@@ -3,6 +3,8 @@ package consensus
 import (
 	"errors"
 	"time"
+
+	"github.com/hashicorp/raft"
 )
 
 const (
@@ -10,6 +12,9 @@ const (
 	// twice, so they bound the commands in memory to 16 and 64 MiB.
 	minSnapshotLogSize = 32 << 20
 	maxSnapshotLogSize = 128 << 20
+	// maxCompactSnapshotSize is the size above which a received snapshot may predate the bounds on the state, and is
+	// replaced once the state machine has restored it.
+	maxCompactSnapshotSize = 256 << 20
 
 	maintenanceInterval   = time.Second
 	snapshotRetryInterval = 5 * time.Second
@@ -32,7 +37,7 @@ func (i *instance) maintainStorage() {
 			if !i.needsSnapshot() || time.Since(snapshotFailedAt) < snapshotRetryInterval {
 				continue
 			}
-			if err := i.raft.Snapshot().Error(); err != nil && i.ctx.Err() == nil {
+			if err := i.raft.Snapshot().Error(); err != nil && !errors.Is(err, raft.ErrNothingNewToSnapshot) && i.ctx.Err() == nil {
 				snapshotFailedAt = time.Now()
 				i.warnings.Do(func() { i.config.Logger.Warn("Raft snapshot failed", "error", err) })
 			}
