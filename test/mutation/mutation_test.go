@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,6 +24,9 @@ import (
 
 // sourceRoot is the directory to which the table's files and packages are relative.
 const sourceRoot = "../../internal"
+
+// mutantTimeoutFlag ends a mutant that hangs. Its test then counts as failed.
+const mutantTimeoutFlag = "-test.timeout=4m"
 
 var (
 	appliesMutations = flag.Bool("apply", false, "build each mutant and run its test")
@@ -94,18 +98,21 @@ func TestNamedTestFailsWithoutGuard(t *testing.T) {
 	if !*appliesMutations {
 		t.Skip("needs -apply")
 	}
+	var originalRuns sync.Map // Each test runs once with all guards, however many rows name it.
 	runMutations(t, func(row mutation) bool { return row.Redundant == "" }, func(t *testing.T, row mutation) {
 		selection := "-test.run=^" + row.Test + "$"
-		output, err := exec.CommandContext(t.Context(), "go", "test", filepath.Join(sourceRoot, row.Package), selection).CombinedOutput()
+		runOriginal, _ := originalRuns.LoadOrStore(row.Package+" "+row.Test, sync.OnceValues(
+			exec.Command("go", "test", filepath.Join(sourceRoot, row.Package), "-vet=off", "-ldflags=-s -w", selection).CombinedOutput))
+		output, err := runOriginal.(func() ([]byte, error))()
 		require.NoError(t, err, "%s fails with the guard: %s", row.Test, output)
 		built := buildMutant(t, row, row.Package)
-		output, err = built.newCommand(t.Context(), selection).CombinedOutput()
+		output, err = built.newCommand(t.Context(), selection, mutantTimeoutFlag).CombinedOutput()
 		if err != nil {
 			require.Regexp(t, failedTest, string(output), "the test binary failed, and no test did: %v", err)
 			t.Log(failedTest.FindString(string(output)))
 			return
 		}
-		output, _ = built.newCommand(t.Context(), "-test.failfast").CombinedOutput()
+		output, _ = built.newCommand(t.Context(), "-test.failfast", mutantTimeoutFlag).CombinedOutput()
 		t.Errorf("%s passes without the guard; failures in package %s: %q",
 			row.Test, row.Package, failedTest.FindAllString(string(output), -1))
 	})

@@ -114,8 +114,8 @@
   file: replica/replica.go
   text: 'grant.Run == r.env.Identity.Run'
   replacement: 'true'
-  package: incident
-  test: TestIncident09PowerCutDuringWritesNeedsNoApproval
+  package: replica
+  test: TestRoleOfAnotherRunIsNotTaken
   simulation: caught
 - name: i3_prepare_from_primary
   file: replica/follower.go

@@ -88,15 +88,15 @@
   package: vfs
   test: TestMirroredFileIgnoresAValidSectorOfAnotherVersionOrFile
 - name: checksum_of_raft_payload
-  file: consensus/frame_file.go
-  text: 'xxh3.Hash(payload) == frame.PayloadChecksum'
-  replacement: 'true'
+  file: consensus/frame_scan.go
+  text: 'xxh3.Hash(content[frameHeaderSize:][:frame.Length]) != frame.PayloadChecksum'
+  replacement: 'xxh3.Hash(content[frameHeaderSize:][:frame.Length]) == 0'
   package: consensus
   test: TestOneBadSectorAfterAPowerCutLosesNothing
 - name: checksum_of_raft_header
   file: consensus/frame_file.go
-  text: 'binary.LittleEndian.Uint64(encoded) == xxh3.HashSeed(encoded[checksumSize:], seed)'
-  replacement: 'true'
+  text: 'binary.LittleEndian.Uint64(sector) == xxh3.HashSeed(sector[checksumSize:][:length], seed)'
+  replacement: 'length > 0'
   package: consensus
   test: TestOneBadSectorAfterAPowerCutLosesNothing
 - name: sync_log_commit
@@ -110,7 +110,7 @@
   text: 'l.fs.SyncDirectory(directory)'
   replacement: 'error(nil)'
   package: wal
-  test: TestPowerCutAtEveryStepLosesNoPreparedRecord
+  test: TestPowerCutDuringReclaimOnAFullDiskLosesNothing
 - name: sync_log_directory_at_open
   file: wal/open.go
   text: 'return l.fs.SyncDirectory(directory)'
