@@ -90,7 +90,7 @@
 - name: checksum_of_raft_payload
   file: consensus/frame_scan.go
   text: 'xxh3.Hash(content[frameHeaderSize:][:frame.Length]) != frame.PayloadChecksum'
-  replacement: 'xxh3.Hash(content[frameHeaderSize:][:frame.Length]) == 0'
+  replacement: 'false'
   package: consensus
   test: TestOneBadSectorAfterAPowerCutLosesNothing
 - name: checksum_of_raft_header
@@ -116,7 +116,7 @@
   text: 'return l.fs.SyncDirectory(directory)'
   replacement: 'return nil'
   package: wal
-  test: TestRepeatedFailuresLoseNoPreparedRecord
+  test: TestIDThatOpenReturnsIsDurable
 - name: sync_log_tail_at_open
   file: wal/open.go
   text: 'err := file.Sync()'
@@ -133,7 +133,7 @@
   file: wal/reclaim.go
   text: 'l.fs.SyncDirectory(directory)'
   replacement: 'error(nil)'
-  redundant: 'Open ignores the segments below the cut, and a free file is reused only after sync_log_rename.'
+  redundant: 'The catalog has dropped the file, and start-up deletes it under either name.'
 - name: sync_log_new_file
   file: wal/space.go
   text: 'file.Sync()'
@@ -207,14 +207,8 @@
   test: TestNewDirectoryIsSyncedInItsParent
 - name: sync_raft_frame
   file: consensus/frame_file.go
-  text: 'file.Sync()'
-  replacement: 'error(nil)'
-  package: consensus
-  test: TestInterruptedWriteIsAtomicAndIsNotDamage
-- name: sync_raft_log_at_open
-  file: consensus/log_store.go
-  text: 's.frames.syncAndRecordEnd(s.file)'
-  replacement: 'error(nil)'
+  text: 'err := file.Sync()'
+  replacement: 'err := error(nil)'
   package: consensus
   test: TestInterruptedWriteIsAtomicAndIsNotDamage
 - name: sync_raft_directory_at_open
