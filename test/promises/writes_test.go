@@ -40,7 +40,7 @@ func newSingleNodeFaults(faults ...string) func(*cluster) {
 // exportedWrite is one line of an export. Key and Value have Go escapes.
 type exportedWrite struct {
 	receipt
-	Node, Operation, Key, Value string
+	Node, Source, Operation, Key, Value string
 }
 
 func (c *cluster) decodeExportedValue(write exportedWrite) string {
@@ -84,7 +84,7 @@ func runWritesAreLoggedOnce(c *cluster) {
 	isLogged := map[string]bool{}
 	for _, node := range c.nodes {
 		for _, write := range c.exportDirectory(node) {
-			if write.Operation == "set" && slices.Contains(partitions[write.Partition].Replicas, node) {
+			if write.Source == "log" && write.Operation == "set" && slices.Contains(partitions[write.Partition].Replicas, node) {
 				value := c.decodeExportedValue(write)
 				c.record.LoggedWrites, isLogged[value] = append(c.record.LoggedWrites, loggedWrite{write.receipt, node, write.Key, value}), true
 			}
