@@ -18,8 +18,19 @@ Within one ballot, the primary remembers the newest request ID of each retried w
 ones. That set is separate from the receipts, because a checkpoint may drop a receipt while the first attempt is still in
 a dead connection's buffer.
 
-A fixed 1 s deadline would never let a write through a link with a longer queue. So the deadline doubles after a late
-arrival, and a late arrival shrinks the overload window.
+A fixed 1 s deadline would never let a write through a link with a longer queue. So the deadline grows with the bytes in
+flight, and a late arrival lengthens the deadlines for that node and shrinks the overload window. Goodput with 100 kB values
+at twice the capacity of 2 MB/s links, for 8 s, one to five runs each:
+
+| Variant | Writes/s |
+| --- | --- |
+| 96aa0f9 | 14 to 15 |
+| The deadline doubles for each late write | 11 |
+| It grows with the bytes in flight; no write after 100 ms of silence | 9 to 12 |
+| The same, without the pause after silence | 15 to 16 |
+| The allowed silence grows with the bytes in flight too (chosen) | 15 to 17 |
+
+Values that were sent twice were the first suspect. The pause cost more.
 
 Every response carries the node's clock. The router's lower bound loses 2% of the time since the last reading, so a
 reading older than a second is renewed first.

@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// firstAttemptDuration is how long an attempt can get a decree. It doubles for a write that arrives too late.
-	firstAttemptDuration = time.Second
+	// AttemptDuration is how long an attempt can get a decree on an idle connection whose writes arrive in time.
+	AttemptDuration = time.Second
+	// latePeriod is how long after a late write the attempts to its node get proto.MaxAttemptDuration.
+	latePeriod = 30 * time.Second
 	// maxReadingAge is the silence of a node after which a write waits for a new reading of its clock.
 	maxReadingAge = time.Second
 )
@@ -47,8 +49,6 @@ type Attempts struct {
 	earlier *proto.Retry
 	// expiry is the local time from which no attempt can get a decree.
 	expiry time.Duration
-	// lateCount counts the attempts that arrived after their deadlines.
-	lateCount int
 }
 
 // MayHaveEffect reports whether the write may have a decree, or may still get one.
@@ -60,7 +60,7 @@ func (a *Attempts) GetExpiry() time.Duration { return a.expiry }
 // StartAttempt makes request an attempt that the primary of ballot can apply, until the local time limit at most.
 func (a *Attempts) StartAttempt(request *proto.Request, ballot proto.Ballot, clock *ClockBound, now, limit time.Duration) {
 	a.StartQuery(request)
-	expiry := min(limit, now+min(firstAttemptDuration<<min(a.lateCount, 16), proto.MaxAttemptDuration))
+	expiry := min(limit, now+proto.MaxAttemptDuration)
 	a.current, a.expiry = proto.Deadline{Ballot: ballot, Time: int64(clock.getNodeTime(expiry))}, max(a.expiry, expiry)
 	request.Deadline = a.current
 }
@@ -97,8 +97,5 @@ func (a *Attempts) HandleRefusal(response *proto.Response) {
 	a.withdrawAttempt()
 	if response.Finding == proto.FindingAbsent {
 		a.earlier = nil
-	}
-	if response.Expired {
-		a.lateCount++
 	}
 }

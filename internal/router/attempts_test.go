@@ -49,7 +49,7 @@ func TestDeadlineHasPassedOnTheSlowestNodeClockAtExpiry(t *testing.T) {
 			bound.AddReading(reading, now)
 		}
 		now += drawDuration("age")
-		attempts, request := Attempts{lateCount: rapid.IntRange(0, 100).Draw(t, "lateCount")}, proto.Request{}
+		attempts, request := Attempts{}, proto.Request{}
 		limit := now + drawDuration("timeout")
 		attempts.StartAttempt(&request, 1, &bound, now, limit)
 		require.LessOrEqual(t, attempts.GetExpiry(), min(limit, now+proto.MaxAttemptDuration))
@@ -234,4 +234,18 @@ func TestWriteToSilentNodeIsNotSent(t *testing.T) {
 	})
 	cluster.SetRoute(0, proto.RouteUnavailable, 0)
 	require.ErrorIs(t, routertest.Receive(t, outcome), ErrUnavailable)
+}
+
+func TestLateWriteLengthensTheDeadlinesOfItsNode(t *testing.T) {
+	cluster, router := startRouter(t)
+	cluster.Nodes[0].Intercept(func(request *proto.Request) *proto.Response {
+		if time.Duration(request.Deadline.Time)-clock.Now() <= AttemptDuration {
+			return &proto.Response{Status: proto.StatusTryAgain, Expired: true}
+		}
+		return cluster.ApplyRequest(request)
+	})
+	for range 2 {
+		require.NoError(t, executeRequest(t, router, newSet(cluster.FindKey(0))))
+	}
+	require.EqualValues(t, 3, cluster.Nodes[0].RequestCount.Load())
 }

@@ -89,6 +89,7 @@ func (c *Call) detach() {
 	switch {
 	case c.connection != nil:
 		delete(c.connection.inFlight, c.request.ID)
+		c.connection.inFlightBytes -= c.getSize()
 	case c.link != nil:
 		c.link.queue.remove(&c.queueElement)
 	default:

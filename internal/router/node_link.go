@@ -23,6 +23,8 @@ const (
 	// Little's law that adds little to its latency, and it enlarges every message that it causes.
 	lingerFactor = 32
 	lingerTime   = 500 * time.Microsecond
+	// transferTimePerByte is that of a link of 250 kB/s.
+	transferTimePerByte = 4 * time.Microsecond
 )
 
 var batchPool = sync.Pool{New: func() any { return new(proto.RequestBatch) }}
@@ -39,6 +41,8 @@ type nodeLink struct {
 	// progressTime is the time of the last response, or at which callCount left zero.
 	progressTime time.Duration
 	window       window
+	// lateUntil is latePeriod after the last write that reached the node after its deadline.
+	lateUntil time.Duration
 	// flushing is true while a goroutine runs flushQueue, which is whenever getSendableCount is positive.
 	flushing bool
 	// connection is nil until a queued call needs one.
@@ -51,11 +55,12 @@ type nodeLink struct {
 
 // connection is one TCP connection of a nodeLink.
 type connection struct {
-	socket   net.Conn
-	inFlight map[uint64]*Call
-	clock    ClockBound
-	// unansweredSince is when the first batch after the last response was sent, or 0.
-	unansweredSince time.Duration
+	socket        net.Conn
+	inFlight      map[uint64]*Call
+	inFlightBytes int
+	clock         ClockBound
+	// responseDue is when the first batch after the last response should have been answered, or 0.
+	responseDue time.Duration
 	// awaitsReading is true from an empty batch until the next response. Writes wait meanwhile.
 	awaitsReading bool
 	// writing is true during a write, whose result tells whether its batch can have reached the node.
@@ -67,7 +72,12 @@ type connection struct {
 // acceptsWrites reports whether the node has answered recently. A write that stays queued for a silent node can still
 // end without ErrUnknown.
 func (c *connection) acceptsWrites(now time.Duration) bool {
-	return c.clock.isFresh(now) && (c.unansweredSince == 0 || now-c.unansweredSince < stallTimeout)
+	return c.clock.isFresh(now) && (c.responseDue == 0 || now < c.responseDue)
+}
+
+// getTransferTime returns how long a slow link takes for the calls in flight.
+func (c *connection) getTransferTime() time.Duration {
+	return time.Duration(c.inFlightBytes) * transferTimePerByte
 }
 
 func (l *nodeLink) setAddress(name, address string) {
@@ -172,11 +182,12 @@ func (l *nodeLink) fillBatch(connection *connection, batch *proto.RequestBatch, 
 			router.expireCall(call)
 			continue
 		}
+		if call.isWrite() && !connection.acceptsWrites(now) {
+			return
+		}
+		connection.inFlightBytes += call.getSize()
 		if call.isWrite() {
-			if !connection.acceptsWrites(now) {
-				return
-			}
-			router.startAttempt(call, &connection.clock, now)
+			router.startAttempt(call, connection, now)
 		}
 		l.queue.remove(&call.queueElement)
 		router.lastRequestID++
@@ -188,14 +199,18 @@ func (l *nodeLink) fillBatch(connection *connection, batch *proto.RequestBatch, 
 }
 
 // startAttempt completes the request of a write that is about to be sent.
-func (r *Router) startAttempt(call *Call, nodeClock *ClockBound, now time.Duration) {
+func (r *Router) startAttempt(call *Call, connection *connection, now time.Duration) {
 	request := &call.request
 	route := &r.routes[request.Partition]
 	request.Write.Writer, request.Lag = r.writer, request.Write.Sequence-route.calls.head.call.request.Write.Sequence
+	limit := call.decreeDeadline
+	if now >= call.link.lateUntil {
+		limit = min(limit, now+AttemptDuration+connection.getTransferTime())
+	}
 	if call.stopCause != nil || route.state != proto.RouteWritable {
 		call.attempts.StartQuery(request)
 	} else {
-		call.attempts.StartAttempt(request, route.ballot, nodeClock, now, call.decreeDeadline)
+		call.attempts.StartAttempt(request, route.ballot, &connection.clock, now, limit)
 	}
 }
 
@@ -205,7 +220,7 @@ func (l *nodeLink) writeBatch(connection *connection) {
 	batch := batchPool.Get().(*proto.RequestBatch)
 	sendTime := clock.Now()
 	l.fillBatch(connection, batch, sendTime)
-	connection.unansweredSince = cmp.Or(connection.unansweredSince, sendTime)
+	connection.responseDue = cmp.Or(connection.responseDue, sendTime+stallTimeout+connection.getTransferTime())
 	connection.awaitsReading = connection.awaitsReading || len(batch.Requests) == 0
 	connection.writing = true
 	router.unlockAndNotify()
@@ -276,7 +291,7 @@ func (l *nodeLink) handleResponses(connection *connection, batch *proto.Response
 	router.mutex.Lock()
 	l.progressTime = now
 	connection.clock.AddReading(time.Duration(batch.Time), now)
-	connection.awaitsReading, connection.unansweredSince = false, 0
+	connection.awaitsReading, connection.responseDue = false, 0
 	for index := range batch.Responses {
 		response := &batch.Responses[index]
 		switch call := connection.inFlight[response.ID]; {
@@ -286,6 +301,9 @@ func (l *nodeLink) handleResponses(connection *connection, batch *proto.Response
 			router.removeCall(call)
 			successes = append(successes, success{call.callback, response})
 		default:
+			if response.Expired {
+				l.lateUntil = now + latePeriod
+			}
 			if response.Overloaded || response.Expired {
 				l.window.noteOverload(response.ID, router.lastRequestID, len(connection.inFlight))
 			}

@@ -78,6 +78,7 @@ func requireNoPendingCalls(t *testing.T, router *Router) {
 	for _, link := range router.links {
 		require.Zero(t, link.callCount)
 		require.Nil(t, link.queue.head)
+		require.True(t, link.connection == nil || link.connection.inFlightBytes == 0)
 	}
 }
 

@@ -68,7 +68,7 @@ func (c *Cluster) advanceWrite(call *Call) {
 func (c *Cluster) startAttempt(call *Call, run *nodeRun, ballot proto.Ballot, limit time.Duration) {
 	var clock router.ClockBound
 	clock.AddReading(run.Now(), c.now)
-	call.attempts.StartAttempt(&call.request, ballot, &clock, c.now, limit)
+	call.attempts.StartAttempt(&call.request, ballot, &clock, c.now, min(limit, c.now+router.AttemptDuration))
 	pending := c.clients.pending[call.getWriterKey()]
 	for len(pending) > 0 && pending[0].Answered {
 		pending = pending[1:]
