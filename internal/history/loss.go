@@ -57,7 +57,7 @@ type lossBounds struct {
 	end int64
 }
 
-// partitionLosses holds the loss reports of one partition, in the order of their approval.
+// partitionLosses holds the loss reports of one partition.
 type partitionLosses []*lossBounds
 
 func indexLosses(operations []Operation, losses []Loss) map[proto.PartitionID]partitionLosses {
@@ -89,7 +89,7 @@ func (l partitionLosses) findDecreeRange(write *Operation, deadline int64) *loss
 		if write.hasReceipt() {
 			contains = bounds.FirstDecree <= write.Receipt.Decree && write.Receipt.Decree <= bounds.LastDecree
 		}
-		if contains && bounds.hasDecrees() {
+		if contains && bounds.LastDecree >= max(1, bounds.FirstDecree) {
 			return bounds
 		}
 	}
@@ -102,8 +102,6 @@ func (b *lossBounds) hasKey(key string) bool {
 	})
 }
 
-func (b *lossBounds) hasDecrees() bool { return b.LastDecree >= max(1, b.FirstDecree) }
-
 // covers reports whether a report announces that the acknowledged write may be lost.
 func (l partitionLosses) covers(write *Operation) bool {
 	return l.findDecreeRange(write, write.Return) != nil ||
@@ -114,7 +112,6 @@ func (l partitionLosses) covers(write *Operation) bool {
 //
 // A write in a decree range may be visible for a time and then vanish, so it is removed with the reads
 // that can have observed it. A key in a lost block becomes absent once, as if by a delete without a reply.
-// That delete has a decree, so a later loss of decrees can undo it.
 func (l partitionLosses) removeLosses(key string, operations []*Operation) []*Operation {
 	removedValues := l.findPutsAtRisk(operations)
 	operations = slices.DeleteFunc(slices.Clone(operations), func(operation *Operation) bool { return removedValues[operation.Value] })
@@ -126,16 +123,9 @@ func (l partitionLosses) removeLosses(key string, operations []*Operation) []*Op
 			operations = removeDelete(operations, current, min(current.getDeadline(), bounds.end))
 		}
 	}
-	for index, bounds := range l {
-		if !bounds.hasKey(key) {
-			continue
-		}
-		deletion := &Operation{Key: key, Kind: Delete, Call: math.MinInt64 + 1}
-		operations = append(operations, deletion)
-		for _, later := range l[index+1:] {
-			if later.hasDecrees() {
-				operations = removeDelete(operations, deletion, later.end)
-			}
+	for _, bounds := range l {
+		if bounds.hasKey(key) {
+			operations = append(operations, &Operation{Key: key, Kind: Delete, Call: math.MinInt64 + 1})
 		}
 	}
 	return operations

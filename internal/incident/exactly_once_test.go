@@ -202,3 +202,18 @@ func TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown(t *testing.T) {
 		s.verifyRecovery(0)
 	})
 }
+
+func TestPrimaryThatOnlyTheMetadataServiceReachesIsReplacedWithinTwoLeases(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		for _, backup := range []*sim.Node{s.b, s.c} {
+			s.Block(s.a.Address(), backup.Address())
+			s.Block(backup.Address(), s.a.Address())
+		}
+		cutAt := s.Now()
+		s.waitUntil("another node is the primary", func() bool { return !s.GetRecord(0).Sealed && s.getServer() != s.a })
+		s.writeKey()
+		require.Less(s.t, s.Now()-cutAt, 2*s.Config.Settings.Lease)
+		s.Heal()
+		s.verifyLosslessRecovery()
+	})
+}

@@ -165,6 +165,9 @@ func TestIncident56OnRealProcesses(t *testing.T) {
 		"cut off": func(t *testing.T, c *testCluster) {
 			testFaultUnderLoad(t, c, func() error { return c.Isolate([]string{faultyNode}, nil, false) })
 		},
+		"cut off from the nodes": func(t *testing.T, c *testCluster) {
+			testFaultUnderLoad(t, c, func() error { return c.Isolate([]string{faultyNode}, []string{"nodes"}, false) })
+		},
 		"unknown from an isolated node": testUnknownFromIsolatedNode,
 	}
 	for name, test := range tests {

@@ -140,3 +140,15 @@
   replacement: 'if err := entry.Validate(); false {'
   package: replica
   test: TestIncident57UnknownEntryIsRefused
+- name: write_check_after_silence
+  file: replica/primary.go
+  text: 'primary.reads.check++'
+  replacement: ''
+  package: incident
+  test: TestPrimaryThatOnlyTheMetadataServiceReachesIsReplacedWithinTwoLeases
+- name: write_not_sent_to_silent_node
+  file: router/node_link.go
+  text: ' && (c.responseDue == 0 || now < c.responseDue)'
+  replacement: ''
+  package: router
+  test: TestWriteToSilentNodeIsNotSent
