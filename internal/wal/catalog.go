@@ -106,7 +106,7 @@ func (l *Log) publishFile(name fileName) error {
 // requires l.allocationMutex.
 func (l *Log) storeCatalog(added ...fileName) error {
 	// The names of the added files must be durable first, and so must the removal of unlisted files.
-	if err := l.fs.SyncDirectory(directory); err != nil {
+	if err := l.runInDirectory(func() error { return l.fs.SyncDirectory(directory) }); err != nil {
 		return err
 	}
 	l.mutex.Lock()

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -241,4 +243,20 @@ func TestFileThatIsDeletedWhileOpenIsFoundAndRewritten(t *testing.T) {
 		require.NoError(t, log.Reclaim(log.Rotate(), records))
 	}
 	checkLogIsUsable(t, fs, log, options, records)
+}
+
+func TestDirectoryThatIsDeletedWhileOpenIsRewritten(t *testing.T) {
+	history, root := buildHistory(t, 1), t.TempDir()
+	fs, err := vfs.NewOS(root)
+	require.NoError(t, err)
+	options := Options{Expected: history.getExpectations()["power_cut"]}
+	log, records, _ := openLog(t, history.getLastImage().writeFiles(t, fs), options)
+	defer log.Close()
+	require.NoError(t, os.RemoveAll(filepath.Join(root, directory)))
+	cut := log.Rotate()
+	next := commitRecord(t, log, 10)
+	require.NoError(t, log.Reclaim(cut, records))
+	reopened, visited, _ := openLog(t, fs, options)
+	defer reopened.Close()
+	requireRecords(t, append(records, next), visited)
 }

@@ -118,14 +118,16 @@ func TestIncident41LogContinuesAfterASyncWithoutSpace(t *testing.T) {
 }
 
 func TestIncident43LogContinuesAfterDescriptorsRunOut(t *testing.T) {
-	failureCount := 0
-	for step := range 14 {
-		disk := newDisk()
-		failureCount += runWithRetries(t, disk, func(operationIndex int) {
-			if operationIndex == step {
-				disk.SetDenial(fault.Denial{Descriptors: true})
-			}
-		}, func() { disk.SetDenial(fault.Denial{}) })
+	for _, denial := range []fault.Denial{{Descriptors: true}, {Paths: []string{directory}}} {
+		failureCount := 0
+		for step := range 14 {
+			disk := newDisk()
+			failureCount += runWithRetries(t, disk, func(operationIndex int) {
+				if operationIndex == step {
+					disk.SetDenial(denial)
+				}
+			}, func() { disk.SetDenial(fault.Denial{}) })
+		}
+		require.Greater(t, failureCount, 10)
 	}
-	require.Greater(t, failureCount, 10)
 }

@@ -48,7 +48,7 @@ func (l *Log) Reclaim(cut LSN, live []Record) error {
 	if err != nil {
 		return err
 	}
-	err = l.writeTemporaryFile(side.name, l.fs.Create, side.writeFrames)
+	err = l.writeTemporaryFile(side.name, l.createFile, side.writeFrames)
 
 	l.allocationMutex.Lock()
 	defer l.allocationMutex.Unlock()

@@ -10,8 +10,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
-// ErrNoSpace marks the errors that a lack of disk space, descriptors or memory causes. They are not permanent.
-var ErrNoSpace = errors.New("the log lacks a resource")
+// ErrNoSpace marks the errors that a lack of disk space, descriptors, memory or permission causes. They are
+// not permanent.
+var ErrNoSpace = errors.New("the log cannot be written")
 
 const (
 	// spareCount is the number of empty segments that Preallocate maintains. When it fails to replace
@@ -72,9 +73,9 @@ func (l *Log) replenishSpares() error {
 	}
 }
 
-// classifyError marks a lack of resources as ErrNoSpace, and makes any other error permanent.
+// classifyError makes a failure of the device permanent, and marks the file system's other errors as ErrNoSpace.
 func (l *Log) classifyError(err error) error {
-	if (vfs.IsFull(err) || vfs.IsExhausted(err)) && !errors.Is(err, syscall.EIO) {
+	if _, isErrno := errors.AsType[syscall.Errno](err); isErrno && !errors.Is(err, syscall.EIO) {
 		return fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}
 	return l.recordFailure(err)
@@ -95,7 +96,7 @@ func (l *Log) addSpare(requiredSectorCount int) error {
 	l.mutex.Unlock()
 	isRecycled, err := l.reuseFreeFile(&name, requiredSectorCount)
 	if err == nil && !isRecycled {
-		err = l.writeTemporaryFile(name, l.fs.Create, func(file vfs.File) error { return writeZeros(file, 0, name.sectorCount) })
+		err = l.writeTemporaryFile(name, l.createFile, func(file vfs.File) error { return writeZeros(file, 0, name.sectorCount) })
 	}
 	if err == nil {
 		err = l.publishFile(name)
@@ -174,6 +175,25 @@ func findFile(names []fileName, requiredSectorCount int) int {
 	return slices.IndexFunc(names, func(name fileName) bool { return name.sectorCount >= requiredSectorCount })
 }
 
+func (l *Log) createFile(path string) (file vfs.File, err error) {
+	err = l.runInDirectory(func() (err error) {
+		file, err = l.fs.Create(path)
+		return err
+	})
+	return file, err
+}
+
+// runInDirectory runs operation again if the log's directory has been deleted, after creating it.
+func (l *Log) runInDirectory(operation func() error) error {
+	if err := operation(); !errors.Is(err, iofs.ErrNotExist) {
+		return err
+	}
+	if err := l.fs.MakeDirectory(directory); err != nil {
+		return err
+	}
+	return operation()
+}
+
 // writeTemporaryFile opens the temporary name of name, and fills and syncs the file.
 func (l *Log) writeTemporaryFile(name fileName, open func(path string) (vfs.File, error), fill func(vfs.File) error) error {
 	temporary := name.makeTemporary(l.id)
@@ -209,11 +229,25 @@ func (l *Log) activateSpare(requiredSectorCount int) error {
 		}
 	}
 	l.unopened = segment
-	if err := l.activateSegment(segment); err != nil {
-		return err
+	err := l.activateSegment(segment)
+	if errors.Is(err, iofs.ErrNotExist) {
+		// The caller finds no active segment, and takes the next spare.
+		err = l.dropSegment(segment)
 	}
-	l.unopened = nil
-	return nil
+	if err == nil {
+		l.unopened = nil
+	}
+	return err
+}
+
+// dropSegment removes an empty segment from the log.
+func (l *Log) dropSegment(segment *logFile) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.segments = slices.DeleteFunc(l.segments, func(other *logFile) bool { return other == segment })
+	l.usedSectorCount -= segment.name.sectorCount
+	// Smaller spares may have become used after the active segment.
+	return l.deactivateSegment()
 }
 
 // useSpare moves the first spare of at least requiredSectorCount to the used segments and returns it,

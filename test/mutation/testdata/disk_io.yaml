@@ -78,8 +78,8 @@
   test: TestIncident39VerifyReadsTheDevice
 - name: log_outlasts_exhaustion
   file: wal/space.go
-  text: ' || vfs.IsExhausted(err)'
-  replacement: ''
+  text: 'isErrno && '
+  replacement: 'isErrno && vfs.IsFull(err) && '
   package: wal
   test: TestIncident43LogContinuesAfterDescriptorsRunOut
 - name: table_scrub_reads_device
