@@ -260,3 +260,24 @@ func TestDirectoryThatIsDeletedWhileOpenIsRewritten(t *testing.T) {
 	defer reopened.Close()
 	requireRecords(t, append(records, next), visited)
 }
+
+// The catalog was stored before the segment's first frame, so only the size shows the loss.
+func TestTruncatedNewestSegmentIsRefused(t *testing.T) {
+	fs, _, frames, _ := buildSingleRecordFrames(t, 3)
+	require.NoError(t, openFile(t, fs, frames[0].name).Truncate(vfs.SectorSize))
+	_, _, err := Open(fs, Options{}, ignoreRecord)
+	require.ErrorContains(t, err, frames[0].name.getPath()+" has 4096 bytes")
+}
+
+func TestIDThatOpenReturnsIsDurable(t *testing.T) {
+	for step, isComplete := 1, false; !isComplete; step++ {
+		disk := newDisk()
+		disk.FailFromMutation(step)
+		_, _, err := Open(disk.FS(), Options{NewID: 1}, ignoreRecord)
+		isComplete = err == nil
+		disk.Crash()
+		_, _, replay := openLog(t, disk.FS(), Options{NewID: 2})
+		require.NoError(t, disk.CutPower(fault.PowerCut{}))
+		openLog(t, disk.FS(), Options{Expected: Expectation{ID: replay.ID, MustExist: true}})
+	}
+}

@@ -39,7 +39,7 @@
   text: 'size < expected'
   replacement: 'size < 0'
   package: wal
-  test: TestIncident45ChangedFileIsHarmlessOrRefusedByName
+  test: TestTruncatedNewestSegmentIsRefused
 - name: log_loss_is_refused
   file: wal/open.go
   text: 'replayed.Loss != nil && !options.AcceptLoss'
