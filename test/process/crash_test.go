@@ -20,7 +20,10 @@ func TestIncident44CrashIsNotWrongUsageAndRestarts(t *testing.T) {
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_CORE, &syscall.Rlimit{}))
 	c := newCluster(t)
 	for role, name := range map[string]string{"node": "n0", "meta": "m0"} {
-		for signal, expected := range map[syscall.Signal]string{syscall.SIGUSR1: "panic: the test sent", syscall.SIGUSR2: "out of memory"} {
+		for signal, expected := range map[syscall.Signal]string{
+			syscall.SIGUSR1: "panic: the test sent",
+			syscall.SIGUSR2: "out of memory|too many address space collisions for -race mode",
+		} {
 			command := c.newServerCommand(role, name)
 			pipe, err := command.StderrPipe()
 			require.NoError(t, err)
@@ -30,7 +33,7 @@ func TestIncident44CrashIsNotWrongUsageAndRestarts(t *testing.T) {
 			require.Contains(t, line, "started")
 			require.NoError(t, command.Process.Signal(signal))
 			rest, _ := io.ReadAll(log)
-			require.Contains(t, string(rest), expected)
+			require.Regexp(t, expected, string(rest))
 			require.Error(t, command.Wait())
 			require.Equal(t, syscall.SIGABRT, command.ProcessState.Sys().(syscall.WaitStatus).Signal())
 		}
