@@ -220,7 +220,7 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 	}
 	if decision.Point.Decree == 0 {
 		reason += "; an approval restarts the partition EMPTY"
-	} else if len(record.AcceptedBlocks) > 0 && !slices.ContainsFunc(decision.Survivors, hasEveryApproval) {
+	} else if record.HasApprovalWithoutDeletion() && !slices.ContainsFunc(decision.Survivors, hasEveryApproval) {
 		reason += "; the decrees at risk may include the deletion of approved lost blocks, " +
 			"whose keys would then RETURN with their values in the best copy"
 	}

@@ -80,7 +80,7 @@ type testLog struct {
 	tail                  proto.Tail
 	primaryBallot         proto.Ballot
 	lostBlocks            []proto.LostBlock
-	run      proto.RunID
+	run                   proto.RunID
 }
 
 // newLog returns node's copy of generation 1, with an unverified tail and entries of openBallot through prepared.
