@@ -72,17 +72,34 @@ func (s *Store) openQueuedFiles(fileCount int) error {
 	for range min(fileCount, len(s.uncheckedKeys)) {
 		key := s.uncheckedKeys[0]
 		if state := s.getState(key); state == statePartial || state == stateComplete {
-			file, err := s.disk.fs.Open(key.GetPath(state == stateComplete))
-			if err == nil {
-				err = file.Close()
-			}
+			size, err := s.getFileSize(key.GetPath(state == stateComplete))
 			if err != nil && !isMissing(err) {
 				return err
+			}
+			if state == stateComplete && size < key.Size && s.getState(key) == stateComplete {
+				s.changedKeys = append(s.changedKeys, key)
 			}
 		}
 		s.uncheckedKeys = s.uncheckedKeys[1:]
 	}
 	return nil
+}
+
+func (s *Store) getFileSize(path string) (int64, error) {
+	file, err := s.disk.fs.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.Size()
+}
+
+// TakeChangedFiles returns the complete files that the checks since the last call have found deleted or
+// truncated. It must not overlap a check.
+func (s *Store) TakeChangedFiles() []FileKey {
+	keys := s.changedKeys
+	s.changedKeys = nil
+	return keys
 }
 
 // FindRestoredFile makes an absent or partial file complete if someone has put it under its complete name,

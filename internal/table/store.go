@@ -53,6 +53,7 @@ type Store struct {
 	maxDescriptorCount int64
 	// uncheckedKeys is the rest of the rotation of CheckNextFiles.
 	uncheckedKeys []FileKey
+	changedKeys   []FileKey
 
 	// gate is held for reading during every call that performs I/O, and for writing by Close.
 	gate   sync.RWMutex

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/table"
 )
 
@@ -23,6 +24,8 @@ type accessState struct {
 	nextCheckTime time.Duration
 	// searches holds the files that findRestoredFile is looking for.
 	searches []table.FileKey
+	// repairing holds the files that RepairChangedFiles is scrubbing.
+	repairing map[table.FileKey]bool
 }
 
 // GetLocalError returns an error that names a table, or their directory, that the node cannot use, or nil.
@@ -54,9 +57,49 @@ func (m *Manager) checkAccess(now time.Duration) {
 		}
 	}, func() {
 		state.isChecking = false
+		for _, key := range m.store.TakeChangedFiles() {
+			if p := m.getPartition(key.Partition); !slices.Contains(p.changed, key) {
+				p.changed = append(p.changed, key)
+			}
+		}
 		if err == nil || table.IsLocalError(err) {
 			state.failure = err
 		}
+	})
+}
+
+// RepairChangedFiles starts to repair those files of manifest that a check has found deleted or truncated, and
+// those that the node lacked at its start. The host calls it at each tick, while other nodes keep manifest's files.
+func (m *Manager) RepairChangedFiles(partition proto.PartitionID, manifest *proto.Manifest) {
+	p := m.getPartition(partition)
+	if !p.isListingChecked {
+		p.isListingChecked = true
+		for _, file := range manifest.Files {
+			if m.getPresence(partition, &file) != proto.FileComplete {
+				p.changed = append(p.changed, table.GetKey(partition, &file))
+			}
+		}
+	}
+	if len(p.changed) == 0 {
+		return
+	}
+	changed := &proto.Manifest{}
+	for _, file := range manifest.Files {
+		key := table.GetKey(partition, &file)
+		// A lost file has retries of its own.
+		if slices.Contains(p.changed, key) && m.lostFiles[key] == nil && !m.access.repairing[key] {
+			changed.Files, m.access.repairing[key] = append(changed.Files, file), true
+		}
+	}
+	if p.changed = nil; len(changed.Files) == 0 {
+		return
+	}
+	unpin := m.pinManifest(partition, changed)
+	m.Scrub(func(proto.PartitionID) *proto.Manifest { return changed }, []proto.PartitionID{partition}, false, func() {
+		for _, file := range changed.Files {
+			delete(m.access.repairing, table.GetKey(partition, &file))
+		}
+		unpin()
 	})
 }
 

@@ -236,6 +236,26 @@ func TestIncident45ChangedTableIsRepairedOrFoundAgain(t *testing.T) {
 	}
 }
 
+func TestIncident45DeletedOrTruncatedTableIsRepairedWithoutARead(t *testing.T) {
+	for _, content := range [][]byte{nil, {}} {
+		for _, restarts := range []bool{false, true} {
+			c, disks, manifest, _ := newDiskCluster(t, 2)
+			c.replicate(manifest)
+			n := c.nodes[0]
+			n.RepairChangedFiles(testPartition, manifest)
+			if n.applyMistake(manifest.Files[0], content); restarts {
+				n = n.restart()
+			}
+			for range 3 * accessCheckInterval / tickInterval {
+				n.RepairChangedFiles(testPartition, manifest)
+				c.runFor(tickInterval)
+			}
+			require.True(t, n.HasFiles(testPartition, manifest))
+			n.requireIntactDevice(disks[0], manifest)
+		}
+	}
+}
+
 func TestIncident45FetchFindsARestoredTable(t *testing.T) {
 	c, _, manifest, content := newDiskCluster(t, 2)
 	original, n := c.nodes[0].readFile(manifest.Files[0]), c.nodes[1]

@@ -99,6 +99,7 @@ func NewManager(host Host, store *table.Store) *Manager {
 		fileFetches:   map[table.FileKey]*fileFetch{},
 		repairWaiters: map[blockKey][]func(error){},
 		lostFiles:     map[table.FileKey]*lostFile{},
+		access:        accessState{repairing: map[table.FileKey]bool{}},
 	}
 	m.readPool, m.urgentPool, m.bulkPool = m.newWorkerPool(32), m.newWorkerPool(8), m.newWorkerPool(8)
 	m.buildPool, m.compactionPool, m.maintenancePool = m.newWorkerPool(8), m.newWorkerPool(maxCompactionCount), m.newWorkerPool(4)

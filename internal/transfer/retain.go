@@ -25,6 +25,10 @@ type partitionState struct {
 	lostFiles         []*lostFile
 	// unverified holds the files of an earlier run that the next Fetch must read, since their lost blocks are unknown.
 	unverified []table.FileKey
+	// changed holds the deleted and truncated files that await RepairChangedFiles.
+	changed []table.FileKey
+	// isListingChecked is set once RepairChangedFiles has looked for the files that the node lacked at its start.
+	isListingChecked bool
 }
 
 func (m *Manager) getPartition(id proto.PartitionID) *partitionState {
