@@ -93,6 +93,10 @@ func (c *cluster) readFile(path string) string {
 	return string(content)
 }
 
+func (c *cluster) readLog(process string) string {
+	return c.readFile(filepath.Join(c.directory, process, "log"))
+}
+
 // logStep adds an action other than a salvor command to the transcript.
 func (c *cluster) logStep(format string, arguments ...any) {
 	fmt.Fprintf(&c.transcript, "%.3f %s\n", c.getTime().Seconds(), fmt.Sprintf(format, arguments...))

@@ -119,7 +119,7 @@ func runEditedClusterFile(c *cluster) {
 	c.runLoadFor(2000, 2000)
 	c.runLocal("kill", node)
 	restoreFile()
-	assert.Regexp(c.t, fmt.Sprintf(`\b17\b.*\b%d\b|\b%[1]d\b.*\b17\b`, partitionCount), c.readFile(filepath.Join(c.directory, node, "log")),
+	assert.Regexp(c.t, fmt.Sprintf(`\b17\b.*\b%d\b|\b%[1]d\b.*\b17\b`, partitionCount), c.readLog(node),
 		"the log of %s must name both partition counts", node)
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -91,6 +92,9 @@ func (c *cluster) saveImagesOfEarlierRun(processes []string) {
 	c.requireSuccess("PUT", c.getKeys(), c.nodes...)
 }
 
+// exitPattern matches the error with which a node ends.
+var exitPattern = regexp.MustCompile(`(?ms)^salvor node: .*`)
+
 // newNodeFileMistakes returns a scenario that makes each mistake on two replicas, and starts them without the third.
 // Once it is undone, those two must serve the partition alone.
 func newNodeFileMistakes(selectPaths pathSelector, mistakes ...fileMistake) func(*cluster) {
@@ -100,19 +104,20 @@ func newNodeFileMistakes(selectPaths pathSelector, mistakes ...fileMistake) func
 			nodes, targets := replicas[:2], strings.Join(replicas[:2], " ")
 			c.saveImagesOfEarlierRun(nodes)
 			c.waitForState(id, "healthy")
-			c.runLocal(c.chooseOne("stop", "kill"), "all")
-			var undoMistakes []func()
-			holdsEntries := false
-			for _, node := range nodes {
-				paths := selectPaths(c, node, id)
-				undoMistakes, holdsEntries = append(undoMistakes, c.applyMistake(mistake, node, paths)), !strings.HasPrefix(paths[0], "tables")
-			}
+			c.runLocal(c.chooseOne("stop", "kill", "power-cut --torn"), "all")
+			paths := selectPaths(c, nodes[0], id)
+			undoMistakes := []func(){c.applyMistake(mistake, nodes[0], paths), c.applyMistake(mistake, nodes[1], selectPaths(c, nodes[1], id))}
+			holdsEntries, earlierLog := !strings.HasPrefix(paths[0], "tables"), c.readLog(nodes[0])
 			lastDecree := c.getLastAcknowledgedDecree(id)
 			c.runLocal("start metas", targets)
 			c.runLoadFor(3000, 3000)
 			c.runCommand(nil, "recover")
 			for _, command := range []string{"GET", "PUT"} {
 				c.executeOnKeys(nodes[0], command, c.getKeys(id))
+			}
+			if refusal := exitPattern.FindString(strings.TrimPrefix(c.readLog(nodes[0]), earlierLog)); refusal != "" {
+				assert.True(c.t, slices.ContainsFunc(paths, func(path string) bool { return strings.Contains(refusal, path) }),
+					"the refusal %q names none of %v", refusal, paths)
 			}
 			// After new writes, the original log or identity would be an image of an earlier run.
 			if !holdsEntries || c.getLastAcknowledgedDecree(id) == lastDecree {
@@ -128,6 +133,35 @@ func newNodeFileMistakes(selectPaths pathSelector, mistakes ...fileMistake) func
 			c.restoreService()
 			c.requireExitCode(0, nil, "scrub", "--wait", "1m")
 		}
+	}
+}
+
+// runFilesDeletedWhileRunning deletes files under two running replicas, which then restart before the third. They
+// cannot be put back, so the operator gives them up.
+func runFilesDeletedWhileRunning(c *cluster) {
+	for _, path := range []string{"identity", "log", "tables"} {
+		id, replicas := c.choosePartition()
+		c.requireExitCode(0, nil, "checkpoint")
+		for _, node := range replicas[:2] {
+			c.logStep("delete %s of %s", path, node)
+			c.waitUntil("the deletion succeeds", func() (bool, any) { // The node may add a file meanwhile.
+				err := os.RemoveAll(c.getDataPath(node, path))
+				return err == nil, err
+			})
+		}
+		c.runLoadFor(0, 4000)
+		c.runLocal("kill nodes")
+		c.runLocal("start", replicas[0], replicas[1])
+		c.runLoadFor(3000, 3000)
+		c.runCommand(nil, "recover")
+		c.executeOnKeys(replicas[0], "GET", c.getKeys(id))
+		for _, node := range c.getStatus().Nodes {
+			if !node.Alive && slices.Contains(replicas[:2], node.Name) {
+				require.NoError(c.t, os.WriteFile(c.getDataPath(node.Name, "accept-lost-files"), nil, 0o600))
+			}
+		}
+		c.restoreService()
+		c.requireExitCode(0, nil, "scrub", "--wait", "1m")
 	}
 }
 

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"strings"
 
@@ -182,4 +183,56 @@ func runExhaustedDescriptors(c *cluster) {
 	}
 	c.requireExitCode(0, &scrub, "scrub", "--wait", "1m")
 	assert.Zero(c.t, scrub.Repaired)
+}
+
+// runIdleConnections opens more connections than a node has descriptors. It must stay a replica that stores tables.
+func runIdleConnections(c *cluster) {
+	const descriptorLimit = 1024
+	node := c.chooseNode()
+	c.runLocal("stop", node)
+	start := c.newCommand("local", "start", node)
+	output, err := exec.Command("sh", append([]string{"-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptorLimit), "sh"}, start.Args...)...).Output()
+	require.NoError(c.t, err, "%s", output)
+	c.restoreService()
+	processID := c.getProcessID(node)
+	for range descriptorLimit + 100 {
+		if socket, err := dialNode(c.addresses[node]); err == nil { // The node may refuse it.
+			defer socket.Close()
+		}
+	}
+	for range 3 {
+		c.requireSuccess("PUT", c.getKeys(), c.getOtherNodes(node)...)
+		c.requireExitCode(0, nil, "checkpoint")
+	}
+	var scrub scrubOutput
+	c.requireExitCode(0, &scrub, "scrub", "--wait", "1m")
+	assert.Zero(c.t, scrub.Repaired)
+	c.runLocal("start all")
+	assert.Equal(c.t, processID, c.getProcessID(node), "process of %s", node)
+	c.waitUntilHealthy()
+}
+
+// runRandomDiskErrors mixes the faults of this file with crashes. Sectors go bad on one node only, so no data is destroyed.
+func runRandomDiskErrors(c *cluster) {
+	damagedNode := c.chooseNode()
+	c.requireExitCode(0, nil, "checkpoint")
+	for range 25 {
+		nodes := c.chooseTargets("n", nodeCount, 1+c.random.IntN(4))
+		targets := nodes + " " + c.chooseTargets("m", 3, c.random.IntN(3))
+		c.runLocal("start all")
+		c.runLocal(c.chooseOne(
+			"sync-fail --files "+c.chooseOne("all", "log", "table")+c.chooseOne(" ", " --partial ", " --no-space ")+targets,
+			"deny --path "+c.chooseOne("tables ", "log ", "identity ")+nodes,
+			"deny --descriptors "+targets,
+			"corrupt --cached --files table --sectors 5 --mode "+c.chooseOne("eio ", "flip ")+damagedNode,
+			"allow all", "allow all", "evict-cache all", "kill "+targets, "power-cut --torn "+targets,
+		))
+		c.runLoadFor(100, 900)
+	}
+	c.runLocal("allow all")
+	for range 2 { // A failure that is still pending occurs during these steps.
+		c.runLocal("kill", c.chooseNode())
+		c.restartUntilSuccess("checkpoint", "--wait", "5s")
+	}
+	c.restartUntilSuccess("scrub", "--wait", "20s")
 }

@@ -59,7 +59,7 @@ var scenarios = []scenario{
 	{name: "failed_and_full_disks", run: runFailedAndFullDisks},
 	{name: "wipe_and_restore", run: runWipeAndRestore},
 	{name: "metadata_faults", run: runMetadataFaults},
-	{name: "network_cuts", run: runNetworkCuts, replacesCopies: true},
+	{name: "network_cuts", run: runNetworkCuts, replacesCopies: true, isShort: true},
 	{name: "paused_primary", run: runPausedPrimary, replacesCopies: true},
 	{name: "full_disks_serve_reads", run: runFullDisksServeReads},
 	{name: "metadata_loss_with_gone_node", run: runMetadataLossWithGoneNode, receiptsOnly: true},
@@ -74,7 +74,7 @@ var scenarios = []scenario{
 	{name: "overload", run: runOverload},
 	{name: "upgrade_after_stop", run: newUpgrade("stop"), isUpgrade: true},
 	{name: "upgrade_after_power_cut", run: newUpgrade("power-cut --torn"), isUpgrade: true},
-	{name: "salvage", run: newSalvage(lostBlockOptions{})},
+	{name: "salvage", run: newSalvage(lostBlockOptions{}), isShort: true},
 	{name: "salvage_by_replaced_copy", run: newSalvage(lostBlockOptions{isReplaced: true}), replacesCopies: true},
 	{name: "salvage_interrupted", run: runInterruptedSalvage},
 	{name: "stale_copy_of_lost_block", run: runStaleCopyOfLostBlock, receiptsOnly: true},
@@ -84,24 +84,27 @@ var scenarios = []scenario{
 	{name: "missed_approval_of_replaced_copy", run: newReplacedCopyReturn(0), receiptsOnly: true, replacesCopies: true},
 	{name: "late_return_of_replaced_copy", run: newReplacedCopyReturn(2 * lease), receiptsOnly: true, replacesCopies: true},
 	{name: "missed_approval_with_slow_link", run: runMissedApprovalWithSlowLink, receiptsOnly: true},
-	{name: "approval_outlives_its_copies", run: runApprovalOutlivesItsCopies, receiptsOnly: true},
-	{name: "former_copy_of_unread_block", run: runFormerCopyOfUnreadBlock, replacesCopies: true},
+	{name: "approval_outlives_its_copies", run: runApprovalOutlivesItsCopies, receiptsOnly: true, isShort: true},
+	{name: "former_copy_of_unread_block", run: runFormerCopyOfUnreadBlock, replacesCopies: true, isShort: true},
 	{name: "single_node_faults", run: newSingleNodeFaults("kill", "pause", "isolate", "power-cut --torn"), isShort: true},
 	{name: "partial_cuts_of_one_node", run: newSingleNodeFaults("isolate --one-way", "isolate --from nodes", "isolate --from metas")},
-	{name: "writes_are_logged_once", run: runWritesAreLoggedOnce, receiptsOnly: true, keepsLogs: true},
-	{name: "unknown_write_of_isolated_node", run: runUnknownWriteOfIsolatedNode},
-	{name: "buffered_write_of_paused_node", run: runBufferedWriteOfPausedNode},
+	{name: "writes_are_logged_once", run: runWritesAreLoggedOnce, receiptsOnly: true, keepsLogs: true, isShort: true},
+	{name: "unknown_write_of_isolated_node", run: runUnknownWriteOfIsolatedNode, isShort: true},
+	{name: "buffered_write_of_paused_node", run: runBufferedWriteOfPausedNode, isShort: true},
 	{name: "refused_transaction", run: runRefusedTransaction},
 	{name: "bad_sectors_in_one_folio", run: runBadSectorsInOneFolio},
-	{name: "failed_table_syncs", run: runFailedTableSyncs},
+	{name: "failed_table_syncs", run: runFailedTableSyncs, isShort: true},
 	{name: "failed_log_syncs", run: runFailedLogSyncs},
-	{name: "cached_bad_sectors", run: runCachedBadSectors},
+	{name: "cached_bad_sectors", run: runCachedBadSectors, isShort: true},
 	{name: "sync_without_space", run: runSyncWithoutSpace},
 	{name: "unreadable_tables", run: runUnreadableTables},
 	{name: "exhausted_descriptors", run: runExhaustedDescriptors},
+	{name: "idle_connections", run: runIdleConnections},
+	{name: "random_disk_errors", run: runRandomDiskErrors, replacesCopies: true},
+	{name: "files_deleted_while_running", run: runFilesDeletedWhileRunning},
 	{name: "identity_mistakes", run: newNodeFileMistakes(selectPath("identity"), deleteFile, truncateFile, restoreOlderFile)},
 	{name: "log_mistakes", run: newNodeFileMistakes(selectPath("log"), deleteFile, restoreOlderFile)},
-	{name: "segment_mistakes", run: newNodeFileMistakes(selectNewestSegments, deleteFile, truncateFile)},
+	{name: "segment_mistakes", run: newNodeFileMistakes(selectNewestSegments, deleteFile, truncateFile), isShort: true},
 	{name: "table_mistakes", run: newNodeFileMistakes(selectTables, deleteFile, truncateFile)},
 	{name: "table_directory_mistakes", run: newNodeFileMistakes(selectPath("tables"), deleteFile, restoreOlderFile)},
 	{name: "raft_log_mistakes", run: newMemberFileMistakes("raft/log", deleteFile, truncateFile, restoreOlderFile)},
@@ -109,7 +112,7 @@ var scenarios = []scenario{
 	{name: "unrelated_files", run: runUnrelatedFiles},
 	{name: "image_with_memory", run: runImageWithMemory},
 	{name: "empty_mount_points", run: runEmptyMountPoints},
-	{name: "all_mount_points_empty", run: runAllMountPointsEmpty},
+	{name: "all_mount_points_empty", run: runAllMountPointsEmpty, isShort: true},
 	{name: "cloned_directory", run: runClonedDirectory},
 	{name: "reordered_cluster_file", run: runReorderedClusterFile},
 	{name: "edited_cluster_file", run: runEditedClusterFile},
@@ -222,8 +225,7 @@ func finishScenario(c *cluster, name string) {
 
 	files := map[string][]byte{"commands.log": c.transcript.Bytes()}
 	for _, process := range slices.Concat(c.nodes, []string{"m0", "m1", "m2"}) {
-		content, err := os.ReadFile(filepath.Join(c.directory, process, "log"))
-		require.NoError(c.t, err)
+		content := []byte(c.readLog(process))
 		assert.Empty(c.t, string(crashPattern.Find(content)), "crash of %s", process)
 		files[process+".log"] = content
 	}
