@@ -151,13 +151,25 @@ func TestIncident53UnprovenFormerCopyIsQuarantined(t *testing.T) {
 	})
 }
 
-// dropVerifiedReports removes them from the heartbeats of node.
-func (s *scenario) dropVerifiedReports(node *sim.Node) {
-	interceptMessages(s, node.Address(), sim.Meta, sim.Deliver, func(heartbeat *proto.Heartbeat) bool {
-		heartbeat.Changes = slices.DeleteFunc(heartbeat.Changes, func(change proto.ChangeRequest) bool {
-			return change.Kind == proto.ChangeVerified
-		})
+// dropChanges removes the requests of kind from the heartbeats of sender, which still arrive.
+func (s *scenario) dropChanges(sender sim.Address, kind proto.ChangeKind) {
+	interceptMessages(s, sender, sim.Meta, sim.Deliver, func(heartbeat *proto.Heartbeat) bool {
+		heartbeat.Changes = slices.DeleteFunc(heartbeat.Changes, func(change proto.ChangeRequest) bool { return change.Kind == kind })
 		return false
+	})
+}
+
+// The leader hears from every member for many leases, and never of the lost block.
+func TestIncident53HeartbeatsWithoutAReportProveNothing(t *testing.T) {
+	runScript(t, replacementOptions, func(s *scenario) {
+		s.missCheckpoints()
+		s.waitUntilHealthy()
+		s.dropChanges(anyAddress, proto.ChangeLostBlocks)
+		s.loseBlock(0)
+		s.startNodes(s.c)
+		s.requireNever(5*s.Config.Settings.Lease, "c has a role", func() bool { return getRole(s.c) != proto.RoleNone })
+		s.restoreNetwork()
+		s.verifyRestoredKeys()
 	})
 }
 
@@ -181,7 +193,7 @@ func TestIncident53EarlierVerificationDoesNotCount(t *testing.T) {
 		s.waitForIdleDisks()
 		s.dropReplica(s.c)
 		s.waitUntilHealthy()
-		s.dropVerifiedReports(s.a)
+		s.dropChanges(s.a.Address(), proto.ChangeVerified)
 		s.startNodes(s.c)
 		s.requireNever(time.Second, "c is retired", func() bool { return getRole(s.c) == proto.RoleRetired })
 		change(s)

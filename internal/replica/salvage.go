@@ -34,7 +34,7 @@ func (r *Replica) hasMissedApproval(manifest *proto.Manifest) bool {
 // mustHoldBack reports whether the replica keeps its own checkpoint instead of the installed manifest. It does so
 // only if its own has no further lost block, so two replicas never take turns.
 func (r *Replica) mustHoldBack(manifest *proto.Manifest) bool {
-	if !r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest) || r.hasInapplicableDeletion() {
+	if !r.addsLostBlocks(manifest) || r.hasInapplicableDeletion() {
 		return false
 	}
 	return !hasFurtherBlocks(r.getLostBlocks(), r.env.Tables.GetLostBlocks(r.partition, manifest))

@@ -7,8 +7,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/table"
 )
 
-// MarkUnverified makes a Fetch read the partition's stored files that are not in checkpoint. A node calls it at its
-// start: a complete file may lack blocks, and only the run that fetched it knew which. It performs no I/O.
+// MarkUnverified makes a Fetch read the partition's stored files that are not in checkpoint. A replica calls it when
+// it starts to catch up: a complete file may have gone bad, or lack blocks that only an earlier run knew of. It performs no I/O.
 func (m *Manager) MarkUnverified(partition proto.PartitionID, checkpoint *proto.Manifest) {
 	p, trusted := m.getPartition(partition), map[table.FileKey]bool{}
 	p.addKeys(trusted, checkpoint)

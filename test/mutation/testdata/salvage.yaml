@@ -46,12 +46,6 @@
   replacement: 'true'
   package: table
   test: TestGapBehindAMergeTakesItsPosition
-- name: hold_back_after_approval
-  file: replica/salvage.go
-  text: '!r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest)'
-  replacement: '!r.addsLostBlocks(manifest)'
-  package: incident
-  test: TestHoldingBackDoesNotUndoAnApproval
 - name: surplus_copy_follows_while_blocks_are_lost
   file: meta/plan_open.go
   text: 'memberCount >= proto.ReplicaCount && !hasLostBlocks'
@@ -76,12 +70,6 @@
   replacement: 'r.addsLostBlocks(manifest)'
   package: incident
   test: TestCopyOfAnApprovedBlockIsQuarantined
-- name: verify_files_of_earlier_run
-  file: replica/storage.go
-  text: 'r.env.Tables.MarkUnverified(r.partition, r.log.manifest)'
-  replacement: ''
-  package: incident
-  test: TestRestartBeforeTheHandoffKeepsTheLastCopy
 - name: store_damaged_files
   file: replica/storage.go
   text: 'DamagedFiles: r.tables.damage.files,'
@@ -202,3 +190,9 @@
   replacement: 'r.env.Tables.GetLostBlocks('
   package: incident
   test: TestApprovalDeletesOnlyTheReportedKeys
+- name: deletion_binds_a_stale_copy
+  file: replica/deletion.go
+  text: 'stored.Sequence > own.DeletionSequence'
+  replacement: 'stored.Sequence > own.DeletionSequence && r.record.LostThrough == 0'
+  package: incident
+  test: TestApprovedKeyStaysAbsentAfterALossOfDecrees
