@@ -43,9 +43,12 @@ func (r *Replica) saveDamagedFiles() {
 	}
 }
 
-// tickDamage reads the files that an earlier run listed, stores a changed list, and ends a holding back that the
-// replica's own damage no longer allows.
+// tickDamage repairs changed files, reads those that an earlier run listed, stores a changed list, and ends a holding
+// back that the replica's own damage no longer allows.
 func (r *Replica) tickDamage() {
+	if r.grant.Role.IsMember() {
+		r.env.Tables.RepairChangedFiles(r.partition, r.log.manifest)
+	}
 	damage := &r.tables.damage
 	if damage.isStale && !damage.isScrubbing {
 		damage.isScrubbing = true
