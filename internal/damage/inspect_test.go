@@ -128,5 +128,5 @@ func TestInspectionDecidesOnTheNewestRecord(t *testing.T) {
 
 	partial := decide(stale, c.getPrimary(0))
 	require.Equal(t, "unproven", partial.Verdict)
-	require.Equal(t, []string{fmt.Sprintf("#%d", c.listBackups(0)[1].ID)}, partial.WaitingFor)
+	require.Equal(t, []string{fmt.Sprintf("n%d", c.listBackups(0)[1].ID)}, partial.WaitingFor)
 }

@@ -43,12 +43,14 @@ func (r *replayer) checkFile(file *scannedFile) (isUsable bool) {
 	return false
 }
 
-// checkSegmentEnds records a fault for a segment that lacks its last frames, and has no bad sector to explain
-// it. One missing sector is no fault, because a frame and its copy that read as zeros look the same.
+// checkSegmentEnds records a fault for a segment that lacks its last frames, if the log has no other damage.
+// One missing sector is no fault, because a frame and its copy that read as zeros look the same.
 func (r *replayer) checkSegmentEnds() {
 	for _, file := range r.segments {
 		expected := r.frameSectorCounts[file.name.number]
-		if r.UnidentifiedLoss && expected > file.gap.start+1 && !file.damaged && !file.hasBadSector() {
+		// A version from a running log lacks the copy of its last frame.
+		hasOtherDamage := file.hasBadSector() || r.incompleteFrameCount > 1 || r.incompleteFrameCount == 1 && !file.lacksLastCopy
+		if r.UnidentifiedLoss && expected > file.gap.start+1 && !hasOtherDamage {
 			r.addFault("%s is an older version, with %d sectors of frames, expected at least %d",
 				file.name.getPath(), file.gap.start, expected)
 		}

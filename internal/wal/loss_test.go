@@ -42,7 +42,7 @@ func (image directoryImage) writeFiles(t require.TestingT, fs vfs.FS) vfs.FS {
 type logHistory struct {
 	id      uint64
 	records []Record
-	// images holds the directory after each commit since the reclamation.
+	// images holds the directory after each commit step since the reclamation.
 	images []directoryImage
 }
 
@@ -55,7 +55,10 @@ func buildHistory(t require.TestingT, newID uint64) *logHistory {
 			history.records, history.images = []Record{newRecord(60, 6000)}, nil
 			require.NoError(t, log.Reclaim(log.Rotate(), history.records))
 		}
-		history.records = append(history.records, commitRecord(t, log, 5000))
+		history.records = append(history.records, appendRecord(log, 60, 5000))
+		syncStep(t, log)
+		history.images = append(history.images, readDirectory(t, fs))
+		syncAll(t, log)
 		require.NoError(t, log.Preallocate())
 		history.images = append(history.images, readDirectory(t, fs))
 	}

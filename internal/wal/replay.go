@@ -91,6 +91,8 @@ type replayer struct {
 	segments []*scannedFile
 	// hasDamagedFrame means that a retained frame lacks a sector.
 	hasDamagedFrame bool
+	// incompleteFrameCount also counts the prepared frames whose copy lacks a sector.
+	incompleteFrameCount int
 	// next is the ordinal of the next expected record.
 	next LSN
 	// tail is the retained frames above prepared. Their copies may be incomplete without any damage.
@@ -214,8 +216,10 @@ func (r *replayer) retainFrame(f *scannedFrame, result verdict, provenPrepared b
 	}
 	r.skipLostRecords(f.first - 1)
 	r.hasDamagedFrame = r.hasDamagedFrame || result != verdictIntact
+	f.file.lacksLastCopy = result == verdictIntact && slices.Contains(f.copyValid, false)
 	if result != verdictIntact || provenPrepared && slices.Contains(f.copyValid, false) {
 		r.DamageFound, f.file.damaged = true, true
+		r.incompleteFrameCount++
 	}
 	if err := r.visitRecords(f, result == verdictIntact); err != nil {
 		return err

@@ -100,6 +100,8 @@ type scannedFile struct {
 	// valid, invalid and unreadable are sector indexes in ascending order. Foreign sectors are invalid.
 	valid, invalid, unreadable []int
 	foreignCount               int
+	// lacksLastCopy means that the last retained frame is intact, and that its copy is not.
+	lacksLastCopy bool
 	// hasID means that a valid sector has the log's ID.
 	hasID bool
 }
