@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"math"
@@ -217,7 +218,13 @@ func (f *faultFS) unlinkFile(name string, info vfs.FileInfo, unlink func() error
 }
 
 func (f *faultFS) MakeDirectory(name string) error {
-	return f.runOperation(operationUpdate, name, func() error { return f.device.MakeDirectory(f.device.getDataPath(name)) })
+	return f.runOperation(operationUpdate, name, func() error {
+		// The device's own root is above the data directory, which must not be created anew.
+		if _, err := f.device.Stat(f.device.dataRoot); !errors.Is(err, syscall.EISDIR) {
+			return cmp.Or(err, error(syscall.ENOTDIR))
+		}
+		return f.device.MakeDirectory(f.device.getDataPath(name))
+	})
 }
 
 func (f *faultFS) List(directory string) (names []string, err error) {

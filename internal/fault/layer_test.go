@@ -183,3 +183,15 @@ func TestIdleLayerReleasesExpiredParkedFiles(t *testing.T) {
 		return err == nil && len(names) == 0
 	}, 10*time.Second, 10*time.Millisecond)
 }
+
+func TestIncident51MovedDataDirectoryIsNotCreatedAnew(t *testing.T) {
+	process := getDirectories(t.TempDir())
+	plain, err := vfs.NewOS(process.data)
+	require.NoError(t, err)
+	layered := process.openLayer(t).FS()
+	require.NoError(t, os.Rename(process.data, process.data+".moved"))
+	for _, fileSystem := range []vfs.FS{plain, layered} {
+		require.ErrorIs(t, fileSystem.MakeDirectory("log"), os.ErrNotExist)
+	}
+	require.NoDirExists(t, process.data)
+}

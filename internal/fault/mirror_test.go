@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,6 +74,27 @@ func TestMirroredValueSurvivesEverySingleBadSector(t *testing.T) {
 				description := fmt.Sprint(size, sector, mode)
 				require.NoError(t, err, description)
 				require.True(t, degraded && bytes.Equal(expected, value), description)
+			}
+		}
+	}
+}
+
+func TestInterruptedOverwriteLeavesTheOldOrTheNewValue(t *testing.T) {
+	for _, newValue := range [][]byte{[]byte("new"), makeSectors(1)} {
+		for step, err := 1, error(syscall.EIO); err != nil; step++ {
+			for seed := range uint64(8) {
+				disk := newFrozenDisk()
+				require.NoError(t, vfs.WriteMirrored(disk.FS(), "a", []byte("old")))
+				disk.FailFromMutation(step)
+				err = vfs.OverwriteMirrored(disk.FS(), "a", newValue)
+				require.NoError(t, disk.CutPower(PowerCut{Torn: true, Seed: seed}))
+				value, degraded, readErr := vfs.ReadMirrored(disk.FS(), "a")
+				require.NoError(t, readErr)
+				if err == nil {
+					require.Equal(t, newValue, value)
+					require.False(t, degraded)
+				}
+				require.Contains(t, [][]byte{[]byte("old"), newValue}, value)
 			}
 		}
 	}

@@ -39,10 +39,21 @@ func WriteMirrored(fileSystem FS, name string, data []byte) error {
 	if !IsFull(err) || previous.sequence == 0 {
 		return err
 	}
-	if overwriteErr := overwriteCopies(fileSystem, name, encoded); overwriteErr != nil {
-		return errors.Join(err, overwriteErr)
+	overwriteErr := overwriteCopies(fileSystem, name, encoded)
+	if overwriteErr == nil {
+		return fileSystem.SyncDirectory(path.Dir(name))
 	}
-	return nil
+	return errors.Join(err, overwriteErr)
+}
+
+// OverwriteMirrored is WriteMirrored for a file whose name is durable. If the file is intact and the value keeps
+// its size in sectors, it overwrites one copy after the other, which changes no metadata.
+func OverwriteMirrored(fileSystem FS, name string, data []byte) error {
+	previous, degraded, err := readNewestCopy(fileSystem, name)
+	if err != nil || degraded || countCopySectors(previous.data) != countCopySectors(data) {
+		return WriteMirrored(fileSystem, name, data)
+	}
+	return overwriteCopies(fileSystem, name, encodeMirrorCopy(name, mirrorCopy{sequence: previous.sequence + 1, data: data}))
 }
 
 // overwriteCopies stores encoded in both halves of a file of that size, which needs no disk space. It starts
@@ -73,7 +84,7 @@ func overwriteCopies(fileSystem FS, name string, encoded []byte) (err error) {
 			return err
 		}
 	}
-	return fileSystem.SyncDirectory(path.Dir(name))
+	return nil
 }
 
 // ReadMirrored reads the value that WriteMirrored stored from the device, and writes nothing. If degraded is
@@ -107,9 +118,12 @@ func readNewestCopy(fileSystem FS, name string) (newest mirrorCopy, degraded boo
 	return first, second.damage != nil || second.sequence < first.sequence, nil
 }
 
+func countCopySectors(data []byte) int {
+	return (mirrorHeaderSize + len(data) + SectorSize - 1) / SectorSize
+}
+
 func encodeMirrorCopy(name string, value mirrorCopy) []byte {
-	sectorCount := (mirrorHeaderSize + len(value.data) + SectorSize - 1) / SectorSize
-	encoded := make([]byte, sectorCount*SectorSize)
+	encoded := make([]byte, countCopySectors(value.data)*SectorSize)
 	binary.LittleEndian.PutUint32(encoded[8:], mirrorVersion)
 	binary.LittleEndian.PutUint32(encoded[12:], uint32(len(value.data)))
 	binary.LittleEndian.PutUint64(encoded[16:], value.sequence)

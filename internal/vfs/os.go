@@ -75,7 +75,13 @@ func (o *osFS) Rename(oldName, newName string) error {
 	return os.Rename(o.getPath(oldName), o.getPath(newName))
 }
 
-func (o *osFS) MakeDirectory(name string) error { return makeOSDirectory(o.getPath(name)) }
+// MakeDirectory never creates the root, whose absence means that it was moved or unmounted.
+func (o *osFS) MakeDirectory(name string) error {
+	if _, err := os.Stat(o.root); err != nil {
+		return err
+	}
+	return makeOSDirectory(o.getPath(name))
+}
 
 func (o *osFS) List(directory string) ([]string, error) {
 	entries, err := os.ReadDir(o.getPath(directory))
