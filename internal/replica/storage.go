@@ -190,7 +190,6 @@ func (r *Replica) FinishReplay(lastLSN wal.LSN) {
 	for index := range r.log.entries {
 		r.trackInstall(&r.log.entries[index])
 	}
-	r.env.Tables.MarkUnverified(r.partition, r.log.manifest)
 	r.tables.damage.isStale = len(r.tables.damage.files) > 0
 }
 
