@@ -1,8 +1,10 @@
 package incident
 
 import (
+	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -115,7 +117,7 @@ func TestIncident43ExhaustionIsNoLocalErrorAndNoDamage(t *testing.T) {
 		s.requireNever(5*time.Second, "an exit", func() bool {
 			return slices.ContainsFunc(s.Nodes, func(node *sim.Node) bool { return !node.IsRunning() })
 		})
-		require.Empty(s.t, s.listAlarms())
+		require.Empty(s.t, s.diagnoseCluster().LocalErrors)
 		state, err := s.RunTask(proto.TaskScrub)
 		require.NoError(s.t, err)
 		require.NotEmpty(s.t, state.Errors)
@@ -125,6 +127,39 @@ func TestIncident43ExhaustionIsNoLocalErrorAndNoDamage(t *testing.T) {
 			node.Disk.SetDenial(fault.Denial{})
 		}
 		s.verifyLosslessRecovery()
+	})
+}
+
+func TestIncident43ExhaustionThatStopsTheLogIsNamed(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.b.Disk.SetDenial(fault.Denial{Descriptors: true})
+		for range 40 {
+			s.Put(s.newKey(0)) // The log of b needs another segment.
+		}
+		s.waitForWriteSet(s.a, s.c)
+		alarms := s.listAlarms()
+		require.Len(s.t, alarms, 1)
+		require.Contains(s.t, alarms[0], "too many open files")
+		require.Empty(s.t, s.diagnoseCluster().LocalErrors)
+		s.b.Disk.SetDenial(fault.Denial{})
+		s.verifyLosslessRecovery()
+	})
+}
+
+// Each position is that of one sync of the node's own work: of a spare segment, a side file, the catalog or a table.
+func TestFailedSyncInTheBackgroundEndsTheRun(t *testing.T) {
+	positions := map[string]int{}
+	for position := 1; position <= 30; position++ {
+		positions[fmt.Sprint("sync ", position)] = position
+	}
+	runVariants(t, sim.Options{}, positions, func(s *scenario, position int) {
+		s.b.Disk.FailSync(position)
+		s.SetValueSize(8 << 10)
+		for index := 0; index < 40 && s.b.IsRunning(); index++ {
+			s.Put(s.newKey(0))
+		}
+		s.waitUntil("b has exited", func() bool { return !s.b.IsRunning() })
+		require.ErrorIs(s.t, s.b.ExitErr, syscall.EIO)
 	})
 }
 

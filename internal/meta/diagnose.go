@@ -170,7 +170,7 @@ func (l *Leader) explainDecision(record *proto.Record, decision *recovery.Decisi
 			if survivor.Tail == proto.TailVerified {
 				verified = append(verified, name)
 			}
-		case slices.Contains(record.WriteSet, survivor.Member):
+		case slices.Contains(members, name) && survivor.Tail == proto.TailUnbounded:
 			others = append(others, name+" has lost log records, so it is no witness")
 		case slices.Contains(members, name):
 			others = append(others, name+" came back with a wiped or restored disk")

@@ -3,7 +3,9 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
+	"syscall"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/quarantine"
@@ -30,6 +32,7 @@ type fileState struct {
 	isChecking   bool
 	checkAt      time.Duration
 
+	// writeErr is a local error, or a lack of descriptors or memory.
 	writeErr      error
 	writeErrUntil time.Duration
 	isErrorLogged bool
@@ -45,12 +48,18 @@ func isLocalError(err error) bool {
 
 // getLocalError returns the error that keeps the node from holding roles, or nil.
 func (n *Node) getLocalError() error {
-	return cmp.Or(n.files.checkErr, n.files.writeErr, n.env.Tables.GetLocalError())
+	writeErr := n.files.writeErr
+	if !isLocalError(writeErr) {
+		writeErr = nil
+	}
+	return cmp.Or(n.files.checkErr, writeErr, n.env.Tables.GetLocalError())
 }
 
-// noteWriteError takes the failure of a write that the node will retry.
+// noteWriteError takes the failure of a write that the node will retry. After EIO no retry proves anything.
 func (n *Node) noteWriteError(err error) {
-	if isLocalError(err) {
+	if errors.Is(err, syscall.EIO) {
+		n.exitRun(fmt.Errorf("the disk is out of service: %w", err))
+	} else if isLocalError(err) || vfs.IsExhausted(err) {
 		n.files.writeErr, n.files.writeErrUntil = err, n.driver.Now()+writeErrorLifetime
 	}
 }
@@ -66,6 +75,9 @@ func (n *Node) tickFiles(now time.Duration) {
 	state := &n.files
 	if now >= state.writeErrUntil {
 		state.writeErr = nil
+	}
+	if err := n.env.Tables.GetLocalError(); errors.Is(err, syscall.EIO) {
+		n.noteWriteError(err)
 	}
 	n.logLocalError()
 	waiters := state.checkWaiters

@@ -151,3 +151,12 @@ func TestTailIsVerifiedOnlyByAMatchingMarkOrMarker(t *testing.T) {
 		require.Equal(t, test.expected, derived.GetTail(stored.TailEpoch), name)
 	}
 }
+
+func TestLogWithANewerRunIsNoOlderVersion(t *testing.T) {
+	// The image was taken after the log had stored run 3, and before the identity had named that record.
+	stored := &proto.Identity{Version: formatVersion, Run: 3, RunCount: 2, LoggedRun: 2}
+	logged, replay := &proto.Identity{Version: formatVersion, Run: 3, RunCount: 2}, wal.Replay{LastLSN: 10}
+	require.False(t, isOlderLog(stored, logged, replay, 17))
+	stored.LoggedRun, logged.Run, logged.RunCount = 3, 2, 1
+	require.True(t, isOlderLog(stored, logged, replay, 17))
+}

@@ -92,7 +92,7 @@ func isOlderLog(stored, logged *proto.Identity, replay wal.Replay, minLastLSN wa
 		return false
 	}
 	hasFrameAfterEnd := stored.Stopped && stored.Version > oldestFormatVersion
-	lacksRun := stored.LoggedRun != 0 && logged.Run != stored.LoggedRun
+	lacksRun := stored.LoggedRun != 0 && logged.Run != stored.LoggedRun && logged.RunCount < stored.RunCount
 	return hasFrameAfterEnd || lacksRun || replay.UnidentifiedLoss && replay.LastLSN < minLastLSN
 }
 

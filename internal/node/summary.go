@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
 
 // Summary is what a node tells monitoring.
@@ -27,6 +28,8 @@ func (n *Node) getStats() proto.NodeStats {
 	if err := n.getLocalError(); err != nil {
 		stats.LocalError = err.Error()
 		stats.Alarms = append(slices.Clip(n.alarms), "the node holds no role until this local error ends: "+stats.LocalError)
+	} else if stats.DiskUnusable && vfs.IsExhausted(n.files.writeErr) {
+		stats.Alarms = append(slices.Clip(n.alarms), "the node stores no write until it has descriptors and memory: "+n.files.writeErr.Error())
 	}
 	return stats
 }
