@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const maxMutantMemory = 4 << 30
+
 var violationLine = regexp.MustCompile(`seed \d+: .*|^panic: .*`)
 
 // mutant is a package's test binary, built without one guard.
@@ -43,8 +45,10 @@ func buildMutant(t *testing.T, row mutation, packageName string) mutant {
 }
 
 func (m mutant) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	// A mutant may allocate without end.
+	script := fmt.Sprintf(`ulimit -d %d && exec "$0" "$@"`, maxMutantMemory>>10)
+	command := exec.CommandContext(ctx, "sh", append([]string{"-c", script, m.binaryPath}, arguments...)...)
 	// rapid would otherwise store each counterexample in the source tree.
-	command := exec.CommandContext(ctx, m.binaryPath, arguments...)
 	command.Dir, command.Env = m.packageDirectory, append(os.Environ(), "RAPID_NOFAILFILE=true")
 	return command
 }
