@@ -68,7 +68,9 @@ func runReorderedClusterFile(c *cluster) {
 	c.requireExitCode(0, nil, "decommission", "n0")
 	c.waitUntilHealthy()
 	c.runLocal("stop all")
-	restoreFile := c.editClusterFile(func(content string) string { return editNodeLine(content, "n0", func(string) string { return "" }) })
+	restoreFile := c.editClusterFile(func(content string) string {
+		return editNodeLine(content, "n0", func(string) string { return "" })
+	})
 	c.nodes = c.getOtherNodes("n0")
 	c.restoreService()
 	c.runLocal("stop all")
@@ -102,7 +104,9 @@ func (c *cluster) getSetting(name string) string {
 func runEditedClusterFile(c *cluster) {
 	for _, edit := range []struct{ targets, lease string }{{"nodes", "5s"}, {"metas", "300ms"}} {
 		c.runLocal("stop", edit.targets)
-		restoreFile := c.editClusterFile(func(content string) string { return strings.Replace(content, "lease: 1.5s", "lease: "+edit.lease, 1) })
+		restoreFile := c.editClusterFile(func(content string) string {
+			return strings.Replace(content, "lease: 1.5s", "lease: "+edit.lease, 1)
+		})
 		c.runLocal("start", edit.targets)
 		restoreFile()
 		c.restoreService()

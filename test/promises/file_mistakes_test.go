@@ -30,7 +30,9 @@ var (
 		}
 		return os.WriteFile(path, content[:len(content)/8], 0o600)
 	}}
-	restoreOlderFile = fileMistake{"restore an older version of", func(path, _, olderPath string) error { return os.Rename(olderPath, path) }}
+	restoreOlderFile = fileMistake{"restore an older version of", func(path, _, olderPath string) error {
+		return os.Rename(olderPath, path)
+	}}
 )
 
 // pathSelector returns paths relative to the data directory of process.
@@ -69,7 +71,8 @@ func (c *cluster) applyMistake(mistake fileMistake, process string, paths []stri
 	getOriginalPath := func(path string) string { return filepath.Join(originalDirectory, filepath.Base(path)) }
 	for _, path := range paths {
 		require.NoError(c.t, os.Rename(c.getDataPath(process, path), getOriginalPath(path)))
-		require.NoError(c.t, mistake.replace(c.getDataPath(process, path), getOriginalPath(path), filepath.Join(c.directory, process, "image", path)))
+		olderPath := filepath.Join(c.directory, process, "image", path)
+		require.NoError(c.t, mistake.replace(c.getDataPath(process, path), getOriginalPath(path), olderPath))
 	}
 	return func() {
 		c.logStep("put back %v of %s", paths, process)

@@ -74,6 +74,7 @@ var scenarios = []scenario{
 	{name: "overload", run: runOverload},
 	{name: "upgrade_after_stop", run: newUpgrade("stop"), isUpgrade: true},
 	{name: "upgrade_after_power_cut", run: newUpgrade("power-cut --torn"), isUpgrade: true},
+	{name: "upgrade_after_kill", run: newUpgrade("kill"), isUpgrade: true},
 	{name: "salvage", run: newSalvage(lostBlockOptions{}), isShort: true},
 	{name: "salvage_by_replaced_copy", run: newSalvage(lostBlockOptions{isReplaced: true}), replacesCopies: true},
 	{name: "salvage_interrupted", run: runInterruptedSalvage},

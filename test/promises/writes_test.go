@@ -68,9 +68,9 @@ func (c *cluster) exportDirectory(node string) (writes []exportedWrite) {
 func runWritesAreLoggedOnce(c *cluster) {
 	c.runLocal("limit --disk-latency 10ms nodes")
 	for range 8 {
-		targets := c.waitForState(c.record.getPartition(formatKey(0)), "healthy").Primary + " " + c.chooseTargets("n", nodeCount, c.random.IntN(3))
+		primary := c.waitForState(c.record.getPartition(formatKey(0)), "healthy").Primary
 		fault := c.chooseOne("kill", "power-cut --torn", "isolate", "isolate --one-way")
-		c.runLocal(fault, targets)
+		c.runLocal(fault, primary, c.chooseTargets("n", nodeCount, c.random.IntN(3)))
 		c.runLoadFor(200, 2500)
 		c.runLocal("heal")
 		c.runLocal("start all")

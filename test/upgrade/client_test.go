@@ -44,6 +44,10 @@ func (r replies) filter(keep func(key, reply string) bool) replies {
 	return kept
 }
 
+func (r replies) selectPartition(partition int) replies {
+	return r.filter(func(key, _ string) bool { return getPartition(key) == partition })
+}
+
 func (r replies) replaceAll(reply string) replies {
 	replaced := replies{}
 	for key := range r {

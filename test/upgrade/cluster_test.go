@@ -152,7 +152,8 @@ func (c *cluster) waitUntil(description string, getDifference func() string) {
 		if difference == "" {
 			return
 		}
-		require.True(c.t, time.Now().Before(deadline), "timeout after %v waiting until %s: %.3000s", conditionTimeout, description, difference)
+		require.True(c.t, time.Now().Before(deadline),
+			"timeout after %v waiting until %s: %.3000s", conditionTimeout, description, difference)
 	}
 }
 

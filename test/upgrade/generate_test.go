@@ -34,7 +34,8 @@ func TestGenerateGoldenDirectories(t *testing.T) {
 		t.Skip("needs -generate")
 	}
 	sourceDirectory := t.TempDir()
-	output, err := exec.Command("sh", "-c", `git -C ../.. archive "$0" | tar -x -C "$1"`, releasedCommit, sourceDirectory).CombinedOutput()
+	const script = `git -C ../.. archive "$0" | tar -x -C "$1"`
+	output, err := exec.Command("sh", "-c", script, releasedCommit, sourceDirectory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	binary := buildBinary(t, sourceDirectory)
 	for _, golden := range goldenDirectories {

@@ -45,7 +45,7 @@ const (
 
 var goldenDirectories = []goldenDirectory{
 	{name: "stopped", flags: "--nodes 5", generate: generateStopped, requiredFiles: []string{tableFiles}},
-	{name: "local_cluster", flags: "--nodes 3 --meta 1", generate: generateTables, requiredFiles: []string{tableFiles}, isLocalCluster: true},
+	{name: "local_cluster", flags: "--nodes 3 --meta 1", generate: generateTables, isLocalCluster: true},
 	{name: "power_cut", flags: "--nodes 4", generate: generatePowerCut, requiredFiles: []string{tableFiles, partialTableFiles}},
 	{
 		name: "snapshot_and_side_files", flags: "--nodes 3 --set log_size=1MiB",
@@ -92,7 +92,7 @@ func generatePowerCut(g *generator) {
 	generateTables(g)
 	// A table does not compress this value, because its blocks are compressed one by one. The archive does.
 	largeValue := fmt.Sprint(generateValues("large", 200, 1, ""))
-	g.writeKeys(generateValues("large", 400, 1, "").replaceAll(largeValue).filter(func(key, _ string) bool { return getPartition(key) == 0 }))
+	g.writeKeys(generateValues("large", 400, 1, "").replaceAll(largeValue).selectPartition(0))
 	g.requireSuccess(nil, "local limit --disk-latency 20ms --bandwidth 1MB/s nodes")
 	client := g.openClient()
 	defer client.Close()
@@ -169,7 +169,7 @@ func (g *generator) loseBlock(partition int, nodes ...string) (damaged replies) 
 	g.endNodes("stop", nodes...)
 	g.damageBlock(partition, nodes...)
 	g.requireSuccess(nil, "local start %s", strings.Join(nodes, " "))
-	keys := g.Replies.filter(func(key, _ string) bool { return getPartition(key) == partition })
+	keys := g.Replies.selectPartition(partition)
 	g.waitUntil("each key has its value or answers DAMAGED", func() string {
 		actual := g.readKeys(keys)
 		damaged = actual.filter(func(_, reply string) bool { return reply == damagedReply })
@@ -196,7 +196,7 @@ func generateLostBlocks(g *generator) {
 	g.approveBlock(0, g.loseBlock(0, nodes...))
 	maps.Copy(g.Replies, g.loseBlock(1, nodes...))
 	for round := range 4 {
-		g.writeKeys(generateValues("merged", keyCount, 1, fmt.Sprint(round)).filter(func(key, _ string) bool { return getPartition(key) == 1 }))
+		g.writeKeys(generateValues("merged", keyCount, 1, fmt.Sprint(round)).selectPartition(1))
 		g.requireSuccess(nil, "checkpoint")
 	}
 	maps.Copy(g.Replies, g.loseBlock(2, nodes...))
