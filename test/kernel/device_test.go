@@ -3,6 +3,7 @@ package kernel
 import (
 	"bufio"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -58,10 +59,20 @@ func mountDevice(t *testing.T, fileSystemType, mountPoint string) *device {
 
 func (d *device) getPath(name string) string { return filepath.Join(d.directory, name) }
 
-// startServer uses a separate process. A process that served its own I/O could not be killed while it waited for it.
+// startServer mounts the FUSE file system, and starts its server as a separate process outside this mount namespace.
+// The last process to leave the namespace unmounts every device and waits for that I/O before its descriptors
+// close. If it held a FUSE connection, it would wait for itself, and no signal could end it.
 func (d *device) startServer() {
-	server := exec.Command("/proc/self/exe")
+	connection, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	require.NoError(d.t, err)
+	defer connection.Close()
+	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", connection.Fd())
+	require.NoError(d.t, unix.Mount("image", d.getPath(mountPointName), "fuse", 0, options))
+	executable, err := os.Executable()
+	require.NoError(d.t, err)
+	server := exec.Command("nsenter", "--mount="+os.Getenv(namespaceVariable), executable)
 	server.Env, server.Stderr = append(os.Environ(), serverVariable+"="+d.directory), os.Stderr
+	server.ExtraFiles = []*os.File{connection}
 	input, err := server.StdinPipe()
 	require.NoError(d.t, err)
 	output, err := server.StdoutPipe()

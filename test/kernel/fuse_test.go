@@ -41,7 +41,8 @@ type imageNode struct {
 	image, badSectors *os.File
 }
 
-// serveImage mounts the image of a device's directory, prints a line, and serves it until standard input ends.
+// serveImage serves the image of a device's directory on the FUSE connection in descriptor 3. It prints a line once it
+// is ready, and returns when standard input ends.
 func serveImage(directory string) error {
 	image, imageErr := os.OpenFile(filepath.Join(directory, imageName), os.O_RDWR, 0)
 	badSectors, badSectorsErr := os.OpenFile(filepath.Join(directory, badSectorsName), os.O_RDWR, 0)
@@ -49,8 +50,8 @@ func serveImage(directory string) error {
 		return err
 	}
 	root, node := &fs.Inode{}, &imageNode{directory: directory, image: image, badSectors: badSectors}
-	_, err := fs.Mount(filepath.Join(directory, mountPointName), root, &fs.Options{
-		MountOptions: fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, DisableSplice: true},
+	_, err := fs.Mount("/dev/fd/3", root, &fs.Options{
+		MountOptions: fuse.MountOptions{MaxWrite: 1 << 20, DisableSplice: true},
 		OnAdd: func(ctx context.Context) {
 			root.AddChild(imageName, root.NewPersistentInode(ctx, node, fs.StableAttr{}), false)
 		},

@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	// namespaceVariable names the original mount namespace, in a process that has left it.
 	namespaceVariable = "SALVOR_KERNEL_NAMESPACE"
 	serverVariable    = "SALVOR_KERNEL_SERVER"
 	requireVariable   = "SALVOR_REQUIRE_KERNEL"
@@ -63,7 +64,7 @@ func checkEnvironment() error {
 		}
 		device.Close()
 	}
-	for _, program := range []string{"mount", "mkfs.ext4", "mkfs.xfs"} {
+	for _, program := range []string{"mount", "nsenter", "mkfs.ext4", "mkfs.xfs"} {
 		if _, err := exec.LookPath(program); err != nil {
 			return err
 		}
@@ -75,7 +76,7 @@ func checkEnvironment() error {
 func runInMountNamespace() error {
 	runtime.LockOSThread() // Pdeathsig follows the thread.
 	child := exec.Command("/proc/self/exe", os.Args[1:]...)
-	child.Env, child.Stdout, child.Stderr = append(os.Environ(), namespaceVariable+"=1"), os.Stdout, os.Stderr
+	child.Env, child.Stdout, child.Stderr = append(os.Environ(), fmt.Sprintf("%s=/proc/%d/ns/mnt", namespaceVariable, os.Getpid())), os.Stdout, os.Stderr
 	child.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	if err := child.Start(); err != nil {
 		return fmt.Errorf("create a mount namespace: %w", err)
