@@ -85,11 +85,15 @@ func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 	if options.Exporter != nil {
 		return inspection, options.Exporter.exportNode(n)
 	}
+	member := proto.Member{Generation: inspection.Identity.Generation}
+	if n.identity.current.LastRun == 0 {
+		member.Generation++ // A start would not continue the stored run.
+	}
 	for _, r := range n.replicas {
 		if inspection.Log.UnidentifiedLoss {
 			r.DiscardUnchainedEntries()
 		}
-		inspected := InspectedReplica{Record: r.GetRecord(), Evidence: r.GetEvidence(0, proto.Member{Generation: inspection.Identity.Generation})}
+		inspected := InspectedReplica{Record: r.GetRecord(), Evidence: r.GetEvidence(0, member)}
 		if options.VerifyTables {
 			if inspected.BadTables, err = findBadTables(n.store, r.GetPartition(), r.GetManifest()); err != nil {
 				return nil, err
