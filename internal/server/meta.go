@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"runtime/debug"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/config"
@@ -18,11 +17,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/transport"
 )
 
-const (
-	routingKeepaliveInterval = 500 * time.Millisecond
-	// metaGCPercent spends memory to keep collections, which scan every record, out of a mass recovery.
-	metaGCPercent = 300
-)
+const routingKeepaliveInterval = 500 * time.Millisecond
 
 // MetaOptions configures a metadata member.
 type MetaOptions struct {
@@ -57,7 +52,7 @@ type metaServer struct {
 // RunMeta runs a metadata member until ctx ends or its disk fails.
 func RunMeta(ctx context.Context, options MetaOptions) error {
 	cluster, endpoint := options.Cluster, options.newEndpoint()
-	debug.SetGCPercent(metaGCPercent)
+	go limitHeapHeadroom(ctx)
 	s := &metaServer{
 		processClock: newProcessClock(), cluster: cluster, name: options.Name, logger: options.Logger, exitSignal: make(exitSignal, 1),
 		nodeConns:   make(map[uint64]*transport.Conn),
