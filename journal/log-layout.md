@@ -30,7 +30,7 @@ its copy, which the fault model counts as a lying disk.
 
 **Failed fsync.** Linux marks the pages clean, so a restarted process reads a frame that no later fsync
 will write. The failed step is therefore overwritten with zeros. Rewriting the tail at each start was
-rejected, because it rewrites sectors that may hold synced data.
+rejected, because it rewrites sectors that may hold synced data. The zeros proved insufficient: see [log-catalog.md](log-catalog.md).
 
 **Measurements.** `BenchmarkCommit`, thousands of records/s, three alternating runs on a shared machine
 (load average up to 5), each variant changed alone:

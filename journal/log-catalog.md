@@ -1,0 +1,45 @@
+# The log's catalog
+
+**Problem.** The log took its files from the directory listing. With the two newest used segments deleted, the rest was
+a valid, shorter log: two such nodes sealed, and up to 3,500 of 3,500 writes were lost. A hole in the middle was noticed,
+but the node then rewrote its log, so putting the file back restored nothing. Any file with a plausible name was replayed
+or deleted.
+
+**Options.** None was built to be measured; they differ in what they can detect.
+
+| Option | Why not |
+| --- | --- |
+| Compare with the clean-stop marker or the mark only | Neither survives a power cut |
+| Each segment's name holds its predecessor's number | Deleting the newest files together with the spares leaves a valid chain |
+| An empty file whose name holds the last number | It does not tell the log's files from others, and two renames before one directory sync have no order |
+| A header sector in each segment | It names no missing file, and is one more sector whose loss needs a rule |
+
+**Choice.** A mirrored `catalog` lists the files. It changes when a spare is added or a reclamation ends, both off the
+commit path. A new file is complete under a temporary name with the log's ID, then listed, then renamed. So start-up needs
+no guess about the leftovers of a crash: a first draft took "unlisted, blank and numbered just above the last" for its own,
+which also describes another node's spare. The ID takes the upper 24 bits of the sector's version field, since the header
+had no free byte. The released program therefore refuses these sectors instead of erasing them.
+
+Open refuses before its first write. An accepted loss skips one LSN, which the catalog records as prepared. Every later
+replay then finds a hole until the log is rewritten, so a crash cannot forget the loss, and no flag is needed.
+
+**What failed.** The first rule called every hole at the end of a segment an older version. Zeroed sectors look the same:
+3 of 1,000 cases with random bad sectors were refused. The catalog now records how far each segment was written, and the
+rule needs two missing sectors. That left 1 of 1,000, with two frames and both copies zeroed; the rule now also needs a log
+without other damage. Both catalog sectors can be bad, too, and start-up then falls back to the listing. An unproven case
+starts as no witness, which is safe but cannot be undone.
+
+# Failed syncs
+
+Overwriting a failed step with zeros was wrong on a page cache model: if the process dies first, or the zeros' own sync
+fails, the next run replays what the device lacks. `TestRepeatedFailuresLoseNoPreparedRecord` found that as soon as the
+model existed.
+
+Evicting every segment before the replay is the simple fix, and makes each restart a cold one. But a run makes no progress
+after a failed step until that step is written again, so only the last two frames and the gap behind them can differ from
+the device. Start-up reads that range with `O_DIRECT`, and writes what is missing from memory.
+
+A table is verified on the device before it is published if a sync of it has failed, if it was closed with unsynced writes,
+or if an earlier run wrote it. Reading back every fetched table would double the I/O of each checkpoint.
+
+A scrub that finds a bad sector first tries the page cache, which may hold the only good copy in the cluster.
