@@ -45,7 +45,10 @@ func startCluster(t *testing.T, options sim.Options) *testCluster {
 	c := &testCluster{
 		Cluster: sim.NewCluster(options), t: t, random: rand.New(rand.NewPCG(options.Seed, 1)), latest: make(map[string]*sim.Call),
 	}
-	t.Cleanup(c.Close)
+	t.Cleanup(func() {
+		c.Close()
+		*c = testCluster{} // Package testing keeps this function until the whole sweep has ended.
+	})
 	c.SetValueSize(valueSize)
 	c.waitUntilHealthy()
 	return c
