@@ -6,6 +6,7 @@ import (
 	"fmt"
 	iofs "io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/pinecrest-freight/salvor/internal/vfs"
 )
@@ -87,8 +88,8 @@ func decodeCatalog(data []byte) (*catalog, error) {
 	return c, nil
 }
 
-// publishFile lists a file that is complete under its temporary name, and gives it its name. Open repeats
-// a rename that is not durable. It requires l.allocationMutex.
+// publishFile lists a file that is complete under its temporary name, and durably gives it its name. Open
+// finishes what a crash interrupts. It requires l.allocationMutex.
 func (l *Log) publishFile(name fileName) error {
 	temporary := name.makeTemporary(l.id)
 	err := l.storeCatalog(name)
@@ -98,8 +99,13 @@ func (l *Log) publishFile(name fileName) error {
 	if err != nil {
 		// The stored catalog may list the file.
 		l.obsolete = append(l.obsolete, temporary)
+		return err
 	}
-	return err
+	// The file is listed under either name, so only a failure of the device matters.
+	if err := l.fs.SyncDirectory(directory); errors.Is(err, syscall.EIO) {
+		return err
+	}
+	return nil
 }
 
 // storeCatalog durably lists the log's files and added, where a side file replaces the current one. It
@@ -127,7 +133,7 @@ func (l *Log) storeCatalog(added ...fileName) error {
 	for _, name := range retired {
 		stored.retired = append(stored.retired, name.getRetiredName())
 	}
-	return vfs.WriteMirrored(l.fs, catalogPath, stored.encode())
+	return vfs.OverwriteMirrored(l.fs, catalogPath, stored.encode())
 }
 
 // retireFiles stores the catalog, and then removes the obsolete files and renames the free ones. It

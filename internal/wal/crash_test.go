@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"syscall"
 	"testing"
@@ -65,7 +66,10 @@ func runReclaim(log *Log, model *logModel) error {
 	if !needed {
 		cut = log.Rotate()
 	}
-	for log.HasPending() {
+	for stepCount := 0; log.HasPending(); stepCount++ {
+		if stepCount > 1000 {
+			return errors.New("records are still pending after 1,000 commit steps")
+		}
 		if err := runSync(log, model); err != nil {
 			return err
 		}

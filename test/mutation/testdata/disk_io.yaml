@@ -66,8 +66,8 @@
   test: TestIncident38ReplayedFrameOfAFailedSyncIsDurable
 - name: log_failed_step_is_written_again
   file: wal/commit.go
-  text: 'l.failed, 0, nil'
-  replacement: 'commitStep{segment: l.active, prepared: l.prepared}, 0, nil'
+  text: 'if err := l.writeStep(step); err != nil {'
+  replacement: "if l.failed.segment != nil {\n\t\t\treturn l.completeStep(step), nil\n\t\t}\n\t\tif err := l.writeStep(step); err != nil {"
   package: wal
   test: TestIncident41LogContinuesAfterASyncWithoutSpace
 - name: log_scrub_reads_device
