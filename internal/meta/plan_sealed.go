@@ -13,6 +13,8 @@ const (
 	// learner's path. firstOpenDelay replaces it for a new partition.
 	openDelay      = 50 * time.Millisecond
 	firstOpenDelay = 2 * time.Second
+	// suspectedOpenDelay replaces it if the second replica is a former primary that its backups did not answer.
+	suspectedOpenDelay = time.Second
 	// readerDelay is how long one complete replica waits for a second before it becomes the lone reader.
 	readerDelay = 200 * time.Millisecond
 	// thirdAssemblerDelay is how long a mass recovery relies on two copies of a partition to become complete.
@@ -68,6 +70,8 @@ func (l *Leader) planSealed(record *proto.Record) {
 		delay := openDelay
 		if len(record.WriteSet) == 0 {
 			delay = firstOpenDelay
+		} else if writable[1].Run == state.avoidPrimary {
+			delay = suspectedOpenDelay
 		}
 		hasAllCopies := assemblingCount == 0 || len(writable) >= proto.ReplicaCount && state.preferPrimary == 0
 		if (hasAllCopies || l.hasPassed(record.Partition, completedAt+delay)) && l.areLeasesOver(record, successor.Run) {
