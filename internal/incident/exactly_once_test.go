@@ -204,12 +204,22 @@ func TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown(t *testing.T) {
 }
 
 func TestPrimaryThatOnlyTheMetadataServiceReachesIsReplacedWithinTwoLeases(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	variants := map[string]func(*scenario){
+		"idle":            func(*scenario) {},
+		"write in flight": func(s *scenario) { s.sendWrite(s.a) },
+		"slow backup": func(s *scenario) {
+			s.waitForSeal()
+			s.c.Pause()
+			s.After(200*time.Millisecond, s.c.Resume)
+		},
+	}
+	runVariants(t, sim.Options{}, variants, func(s *scenario, disturb func(*scenario)) {
 		for _, backup := range []*sim.Node{s.b, s.c} {
 			s.Block(s.a.Address(), backup.Address())
 			s.Block(backup.Address(), s.a.Address())
 		}
 		cutAt := s.Now()
+		disturb(s)
 		s.waitUntil("another node is the primary", func() bool { return !s.GetRecord(0).Sealed && s.getServer() != s.a })
 		s.writeKey()
 		require.Less(s.t, s.Now()-cutAt, 2*s.Config.Settings.Lease)
