@@ -70,7 +70,8 @@ outlasts the 5 s timeout.
 | Power cut | 168, 256, 255 | 0, 0, 0 |
 | Silent for 8 s | 6,325, 6,494, 5,706 | 142, 242, 147 |
 
-What remains was sent to partitions that stayed dead until the timeout. The router stops sending writes to a node after
+The final code, run again alone, gave 0, 0, 0 and 150, 266, 152. What remains was sent to partitions that stayed
+dead until the timeout. The router stops sending writes to a node after
 100 ms of silence, which bounds that; its effect was not measured by itself.
 
 CPU for each write on one thread of a primary without backups (decoding, log in memory, flushes; a million writes of 256 B,
@@ -89,7 +90,7 @@ flight never noticed, since forwarded writes no longer reached it.
 - Moving the primaries of a node that two others accuse would, when a whole rack is cut off, move healthy ones into it.
 - Chosen: primaries check their backups once when all replication on the node has stopped for 200 ms. A backup that does
   not even answer, on a node that replicates nothing, counts as stalled after 2 s instead of 3 s. The former primary
-  returns as a learner.
+  returns as a learner, and the partition waits up to 1 s for a third copy before it opens with it.
 
 ## The checker
 
