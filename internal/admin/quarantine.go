@@ -51,7 +51,8 @@ type QuarantinedWrite struct {
 // DescribeWrite converts a set or a delete. damaged lists, in order, the decrees whose values are lost.
 func DescribeWrite(entry *proto.Entry, damaged []proto.Decree) (QuarantinedWrite, error) {
 	write := QuarantinedWrite{
-		Ballot: entry.Ballot, Decree: entry.Decree, Time: time.Unix(0, entry.Time).UTC(), Operation: "set", Key: entry.Key, Value: entry.Value,
+		Ballot: entry.Ballot, Decree: entry.Decree, Time: time.Unix(0, entry.Time).UTC(),
+		Operation: "set", Key: entry.Key, Value: entry.Value,
 	}
 	if entry.Kind == proto.EntryDelete {
 		write.Operation = "delete"

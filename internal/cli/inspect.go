@@ -56,7 +56,8 @@ The decisions are provisional, because the metadata service may have a newer rec
 		var inputs []inspect.Input
 		var readErr error
 		for index, path := range paths {
-			if inspection, err := inspectDirectory(path, (*markDirectories)[index], node.InspectOptions{VerifyTables: *verifyTables}); err != nil {
+			options := node.InspectOptions{VerifyTables: *verifyTables}
+			if inspection, err := inspectDirectory(path, (*markDirectories)[index], options); err != nil {
 				readErr = errors.Join(readErr, fmt.Errorf("%s: %w", path, err))
 			} else {
 				inputs = append(inputs, inspect.Input{Path: path, Inspection: inspection})

@@ -67,7 +67,8 @@ func exportDirectories(command *cobra.Command, paths, markDirectories []string, 
 		for index := range page.Entries {
 			write, err := admin.DescribeWrite(&page.Entries[index], page.Damaged)
 			if err == nil {
-				err = stream.print(exportedWrite{page.Partition, page.Node, page.Item, write, page.Source, new(write.Decree <= page.Committed)})
+				isCommitted := write.Decree <= page.Committed
+				err = stream.print(exportedWrite{page.Partition, page.Node, page.Item, write, page.Source, &isCommitted})
 			}
 			if err != nil {
 				return err

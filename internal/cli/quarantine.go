@@ -38,7 +38,8 @@ func newQuarantineSubcommand(name, description string, printItems func(operation
 		o.PrintErrf("%s in quarantine.\n", formatCount(len(list.Items), "item"))
 		printUnreachable(o.ErrOrStderr(), list.Unreachable)
 		if len(list.Decommissioned) > 0 {
-			o.PrintErrf("Not included, because they are decommissioned and down: %s. Start them, or run 'salvor inspect --export' on their disks.\n",
+			o.PrintErrf("Not included, because they are decommissioned and down: %s. "+
+				"Start them, or run 'salvor inspect --export' on their disks.\n",
 				formatList(list.Decommissioned, maxListedNames))
 		}
 		return printItems(o, list)
@@ -78,7 +79,8 @@ func exportItem(o operation, item admin.QuarantineItem, stream *writeStream) err
 			return err
 		}
 		for _, write := range page.Writes {
-			if err := stream.print(exportedWrite{Partition: item.Partition, Node: item.Node, Item: item.Name, QuarantinedWrite: write}); err != nil {
+			exported := exportedWrite{Partition: item.Partition, Node: item.Node, Item: item.Name, QuarantinedWrite: write}
+			if err := stream.print(exported); err != nil {
 				return err
 			}
 		}

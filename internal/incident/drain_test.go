@@ -38,7 +38,8 @@ func TestIncident14RestartThatOutrunsCatchUpIsRefused(t *testing.T) {
 		s.startNodes(s.c)
 		s.Run(time.Second)
 		require.Equal(s.t, proto.RoleLearner, s.c.GetReplica(0).GetRole())
-		require.Equal(s.t, admin.StopCheck{AtRisk: []proto.PartitionID{0}, WaitingFor: getNames(s.c), LocalErrors: []string{}}, s.checkStop(s.b))
+		require.Equal(s.t, admin.StopCheck{AtRisk: []proto.PartitionID{0}, WaitingFor: getNames(s.c), LocalErrors: []string{}},
+			s.checkStop(s.b))
 
 		s.Heal()
 		s.waitUntil("the partition is healthy", s.IsHealthy)

@@ -181,7 +181,8 @@ func (c *fileCase) startOrRefuse(target *sim.Node, denial fault.Denial) {
 
 // isReadable reports whether every write can be read. The history's check covers the values.
 func (c *fileCase) isReadable() bool {
-	return c.GetPartitionState(0) != proto.StateDead && !slices.ContainsFunc(c.writes, func(write *sim.Call) bool { return !c.Get(write.Key).IsOK() })
+	return c.GetPartitionState(0) != proto.StateDead &&
+		!slices.ContainsFunc(c.writes, func(write *sim.Call) bool { return !c.Get(write.Key).IsOK() })
 }
 
 func (c *fileCase) waitUntilReadable() {

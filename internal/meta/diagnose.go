@@ -106,7 +106,8 @@ func (l *Leader) DiagnoseBriefly(partition *proto.PartitionID, done func(admin.D
 	}
 	l.surveyPartitions(partitions, func(findings []finding, silent []proto.NodeID, err error) {
 		diagnosis := admin.Diagnosis{
-			Partitions: make([]admin.PartitionDiagnosis, 0, len(findings)), LocalErrors: l.listLocalErrors(), Unresponsive: l.getNodeNames(silent),
+			Partitions: make([]admin.PartitionDiagnosis, 0, len(findings)), LocalErrors: l.listLocalErrors(),
+			Unresponsive: l.getNodeNames(silent),
 		}
 		for index := range findings {
 			found := &findings[index]

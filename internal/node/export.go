@@ -85,7 +85,8 @@ func (e *Exporter) exportCopy(n *Node, manifest *proto.Manifest, entries ExportP
 	}
 	entries.Node = n.options.Address.Name
 	if manifest != nil {
-		keys := ExportPage{Node: entries.Node, Partition: entries.Partition, Source: SourceTable, Item: entries.Item, Committed: entries.Committed}
+		keys := entries
+		keys.Source = SourceTable
 		if entries.Item != "" {
 			keys.Source = SourceQuarantine
 		}

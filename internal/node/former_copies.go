@@ -37,14 +37,17 @@ func (n *Node) reportFormerCopies(now time.Duration) {
 		return
 	}
 	state.reportAt = now + formerCopyInterval
-	state.copies = slices.DeleteFunc(state.copies, func(replayed replayedCopy) bool { return replayed.replica.GetRecord() != replayed.record })
+	state.copies = slices.DeleteFunc(state.copies, func(replayed replayedCopy) bool {
+		return replayed.replica.GetRecord() != replayed.record
+	})
 	if len(state.copies) == 0 {
 		return
 	}
 	heartbeat := n.newHeartbeat(nil)
 	for _, replayed := range state.copies {
 		// With ballot 0, the request changes no record.
-		heartbeat.Changes = append(heartbeat.Changes, proto.ChangeRequest{Kind: proto.ChangeNoRole, Partition: replayed.replica.GetPartition()})
+		request := proto.ChangeRequest{Kind: proto.ChangeNoRole, Partition: replayed.replica.GetPartition()}
+		heartbeat.Changes = append(heartbeat.Changes, request)
 	}
 	n.driver.SendMeta(heartbeat)
 }

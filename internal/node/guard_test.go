@@ -159,4 +159,6 @@ func TestLogWithANewerRunIsNoOlderVersion(t *testing.T) {
 	require.False(t, isOlderLog(stored, logged, replay, 17))
 	stored.LoggedRun, logged.Run, logged.RunCount = 3, 2, 1
 	require.True(t, isOlderLog(stored, logged, replay, 17))
+	stored.Stopped = true
+	require.False(t, isOlderLog(stored, stored, replay, replay.LastLSN), "only the frame after the marker's record is lost")
 }

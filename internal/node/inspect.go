@@ -66,12 +66,21 @@ func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the shared memory mark: %w", err)
 	}
-	inspection := &Inspection{Identity: identity}
+	// As in openNode, a log that is only too short is read without its expected end.
+	expected := expectLog(&identity, mark)
+	hasLoss := func(expected wal.Expectation) bool {
+		_, replay, _ := scanLog(fileSystem, expected) // The replay that follows reports an error.
+		return replay.Loss != nil
+	}
+	if hasLoss(expected) && !hasLoss(ignoreEnd(expected)) {
+		expected = ignoreEnd(expected)
+	}
+	inspection := &Inspection{}
 	nodeOptions := Options{
 		ClusterID: identity.ClusterID, Address: proto.NodeAddress{Name: identity.Name}, FS: fileSystem, Mark: mark, Logger: logger,
 	}
 	n, err := loadNode(offlineDriver{}, nodeOptions, identity, func(visit func(wal.Record) error) (_ *wal.Log, _ wal.Replay, err error) {
-		inspection.Log, err = wal.ReadExpecting(fileSystem, expectLog(&identity, mark), visit)
+		inspection.Log, err = wal.ReadExpecting(fileSystem, expected, visit)
 		return &wal.Log{}, inspection.Log, err // A Log that is never synced only buffers its appends.
 	})
 	if err != nil {
@@ -82,6 +91,9 @@ func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 		return nil, errors.New("the directory has neither a node's identity nor its log")
 	}
 	inspection.Identity = n.identity.stored
+	if log, end := &inspection.Log, expectLog(&inspection.Identity, mark).MinLastLSN; log.Loss == nil && log.LastLSN < end {
+		log.Loss = &wal.LossError{Causes: []string{fmt.Sprintf("the log ends at LSN %d, expected at least %d", log.LastLSN, end)}}
+	}
 	if options.Exporter != nil {
 		return inspection, options.Exporter.exportNode(n)
 	}

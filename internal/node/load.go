@@ -77,7 +77,8 @@ func loadNode(driver Driver, options Options, stored proto.Identity, openLog log
 	}
 	stored = reconcileIdentity(stored, logged, replay, options.Logger)
 	n.log = logState{
-		Log: log, appended: replay.LastLSN, requested: replay.LastLSN, durable: replay.LastLSN, damaged: replay.DamageFound, identity: logged,
+		Log: log, appended: replay.LastLSN, requested: replay.LastLSN, durable: replay.LastLSN,
+		damaged: replay.DamageFound, identity: logged,
 	}
 	n.identity.stored, n.identity.unidentifiedLoss = stored, replay.UnidentifiedLoss
 	n.identity.current = deriveIdentity(&stored, &logged, &options, replay, highestTailEpoch)

@@ -55,7 +55,8 @@ func (n *Node) loadQuarantine() (err error) {
 		switch data, _, err := quarantine.Read(n.options.FS, name); {
 		case isDamaged(err):
 			n.options.Logger.Error("a quarantine item is damaged, so its partition's present tables are kept", "error", err)
-			state.keepManifest(&proto.Truncation{Partition: quarantine.GetPartition(name), Manifest: n.listTables(quarantine.GetPartition(name))})
+			partition := quarantine.GetPartition(name)
+			state.keepManifest(&proto.Truncation{Partition: partition, Manifest: n.listTables(partition)})
 		case err != nil:
 			return err // Without the item's manifest, the node would delete its tables.
 		default:

@@ -70,7 +70,7 @@ func openNode(driver Driver, options Options, stored proto.Identity, acceptsLoss
 	}
 	// A log that is only too short may be the work of a bad disk, which no operator can undo.
 	minLastLSN := logOptions.Expected.MinLastLSN
-	logOptions.Expected.MinLastLSN, logOptions.Expected.IsEndKnown = 0, false
+	logOptions.Expected = ignoreEnd(logOptions.Expected)
 	logged, replay, err := scanLog(options.FS, logOptions.Expected)
 	switch {
 	case err != nil:
@@ -84,11 +84,17 @@ func openNode(driver Driver, options Options, stored proto.Identity, acceptsLoss
 	}
 }
 
+// ignoreEnd returns what expected says about the log's files, without the end of its records.
+func ignoreEnd(expected wal.Expectation) wal.Expectation {
+	return wal.Expectation{ID: expected.ID, MustExist: expected.MustExist}
+}
+
 // isOlderLog reports whether a log that ends before minLastLSN was replaced by an earlier version. It has no bad sector,
 // and yet lacks more than its last frame. A disk that loses its newest writes would have lost the identity's first.
 func isOlderLog(stored, logged *proto.Identity, replay wal.Replay, minLastLSN wal.LSN) bool {
 	hasRecords := logged.Version != 0 || replay.LastLSN > 0 && !replay.UnidentifiedLoss
-	if !hasRecords || replay.BadSectorFound || isRestored(stored, logged, replay) {
+	isComplete := replay.LastLSN >= minLastLSN && !replay.UnidentifiedLoss
+	if !hasRecords || isComplete || replay.BadSectorFound || isRestored(stored, logged, replay) {
 		return false
 	}
 	hasFrameAfterEnd := stored.Stopped && stored.Version > oldestFormatVersion
@@ -115,5 +121,6 @@ func checkEmpty(fileSystem vfs.FS) error {
 
 func newLostFileError(cause error) error {
 	return fmt.Errorf("%w. Nothing was changed: put the files back, and start the node again. If they are gone, create the empty file "+
-		"%q in the data directory; the node then supplies what it still holds, and proves nothing until it has caught up", cause, AcceptFile)
+		"%q in the data directory; the node then supplies what it still holds, and proves nothing until it has caught up",
+		cause, AcceptFile)
 }

@@ -29,7 +29,8 @@ func (n *Node) getStats() proto.NodeStats {
 		stats.LocalError = err.Error()
 		stats.Alarms = append(slices.Clip(n.alarms), "the node holds no role until this local error ends: "+stats.LocalError)
 	} else if stats.DiskUnusable && vfs.IsExhausted(n.files.writeErr) {
-		stats.Alarms = append(slices.Clip(n.alarms), "the node stores no write until it has descriptors and memory: "+n.files.writeErr.Error())
+		stats.Alarms = append(slices.Clip(n.alarms),
+			"the node stores no write until it has descriptors and memory: "+n.files.writeErr.Error())
 	}
 	return stats
 }

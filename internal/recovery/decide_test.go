@@ -70,7 +70,8 @@ func TestProvenDecisions(t *testing.T) {
 			newRecord(), 0, []testLog{newLog(0, 14), newLog(1, 10).withTail(verified), newLog(2, 6)}, expect(RuleVerifiedTail, 14),
 		},
 		"longer history precedes one running member": {
-			newRecord(), 0, []testLog{newLog(0, 10).withCommitted(9).withPrimaryRun(openBallot), newLog(1, 12)}, expect(RuleVerifiedTail, 12),
+			newRecord(), 0, []testLog{newLog(0, 10).withCommitted(9).withPrimaryRun(openBallot), newLog(1, 12)},
+			expect(RuleVerifiedTail, 12),
 		},
 		"damage beyond the lowest mark": {
 			newRecord(), 0, []testLog{newLog(0, 14).withDamage(12).withTail(verified), newLog(1, 10).withTail(verified)},
