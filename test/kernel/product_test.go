@@ -5,7 +5,9 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/local"
@@ -84,6 +86,25 @@ func TestIncident37BadSectorInTheRaftLogCostsOneCopyOfAFrame(t *testing.T) {
 		c.damageRaftLog()
 		c.rebootMachines()
 		c.startProcesses()
+		c.requireAllKeys()
+	})
+}
+
+// A member's first scrub comes 30 s after its start.
+func TestIncident39MemberRewritesABadSectorUnderItsCachedRaftLog(t *testing.T) {
+	runOnClusters(t, func(t *testing.T, c *cluster) {
+		c.damageRaftLog()
+		fileSystem, err := vfs.OpenOSReadOnly(c.devices["m0"].mountPoint)
+		require.NoError(t, err)
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			file, err := fileSystem.Open(raftLogName)
+			require.NoError(t, err)
+			defer file.Close()
+			size, err := file.Size()
+			require.NoError(t, err)
+			_, err = file.ReadDeviceAt(make([]byte, size), 0)
+			require.NoError(t, err)
+		}, conditionTimeout, time.Second)
 		c.requireAllKeys()
 	})
 }
