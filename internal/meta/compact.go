@@ -5,7 +5,7 @@ import "slices"
 const (
 	// The partitions share totalHistorySize equally, within the two limits for one partition. A failover adds
 	// about 400 bytes.
-	totalHistorySize = 96 << 20
+	totalHistorySize = 80 << 20
 	minHistorySize   = 1 << 10
 	maxHistorySize   = 32 << 10
 	// maxLeadershipCount bounds State.Leaderships.
