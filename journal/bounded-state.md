@@ -54,8 +54,8 @@ A decoded event takes about 310 bytes in four allocations (estimated), and an en
 for each of 48,000 partitions would be 240 MB of heap, which the collector's target multiplies. So events stay encoded in
 one byte slice, in the same stored format, and are decoded for `history`, `diagnose` and `report`.
 
-A fixed count would take the long history from small clusters for no gain. The partitions share 96 MiB, between 1 and
-32 KiB each: 17 events at 48,000 partitions, and about 270 up to 3,072.
+A fixed count would take the long history from small clusters for no gain. The partitions share 80 MiB, between 1 and
+32 KiB each: 14 events at 48,000 partitions, and about 270 up to 2,560.
 
 Approvals are outside that budget. A partition keeps its newest 64, the newest whole. Beyond 16 KiB of keys and blocks,
 the earlier ones keep the operator, time, token, evidence and decree range, and one key range that covers their blocks.
@@ -69,3 +69,24 @@ snapshot's size, between 32 and 128 MiB. A snapshot is written frame by frame in
 
 A snapshot has no size limit. The library's deadlines were a hidden one: below 1.6 MB/s for a snapshot, or with an entry
 that takes 5 s, every attempt failed. A deadline now moves while the request is being sent.
+
+## Measurements
+
+48,000 partitions on 6 nodes and 3 members, on one 32-core machine with a load average of 70 to 120 from other work. A round
+kills and starts all nodes. The histories are full after about five rounds. No client wrote, so the seals did not grow.
+
+| Version | Snapshot | Peak memory: leader, followers | Restart until ready |
+| --- | --- | --- | --- |
+| Unbounded, 85 rounds | 672 MB | 17.5 GB, 15.3 GB | Not measured |
+| 96 MiB of histories, collector at 300% | 105 MB | 1.2 to 1.9 GB | Not measured |
+| The same, collector adapted to 256 MiB of garbage | 105 MB | 0.99 GB, 0.71 GB | Not measured |
+| 80 MiB of histories, collector at 300% | 90 MB | 2.35 GB, 1.39 GB | Not measured |
+| The same, collector adapted (chosen) | 89 MB | 0.89 GB, 0.68 GB | 1.5 to 1.7 s |
+
+Bounding the state alone missed the 1 GB target: the collector's fixed percentage multiplied what was left.
+
+The unbounded state, with a log of 1.6 GB, was then started with the bounds. It had a leader after 27 s and peaked at
+11.5 GB, and the snapshot was 105 MB within 20 s. A member that had been down throughout received the old snapshot and caught up.
+
+`BenchmarkRestoreAgedState` applies 1,000 failovers with writes to one partition and copies it 48,000 times: a snapshot of
+94 MB, 117 MB of heap, restored in 0.41 s.
