@@ -167,6 +167,7 @@ func TestWipeLeavesNothingForAPowerCutToRestore(t *testing.T) {
 func TestIdleLayerReleasesExpiredParkedFiles(t *testing.T) {
 	t.Parallel()
 	process := getDirectories(t.TempDir())
+	require.NoError(t, os.Mkdir(process.data, 0o700))
 	d, err := openOSDevice(process.data, process.state)
 	require.NoError(t, err)
 	earlierRun, err := openFaultFS(d, func() time.Duration { return 0 }, func(operation, string) error { return nil }, func() {})

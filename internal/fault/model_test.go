@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"maps"
 	"path"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -282,7 +281,7 @@ func TestPowerCutMatchesModelOnOS(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		runPowerCutMachine(r, func(now func() time.Duration) diskUnderTest {
 			directory := t.TempDir()
-			osDevice, err := openOSDevice(filepath.Join(directory, "data"), filepath.Join(directory, "state"))
+			osDevice, err := openOSDevice(directory, t.TempDir())
 			require.NoError(r, err)
 			disk := &osDisk{t: r, device: osDevice, now: now}
 			disk.Crash()
