@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -83,6 +84,39 @@ func BenchmarkOpen(b *testing.B) {
 				require.NoError(b, reopened.Close())
 			}
 			b.ReportMetric(float64(convertToBytes(log.usedSectorCount)>>10), "KiB")
+		})
+	}
+}
+
+// BenchmarkConcurrentCommit preallocates and reclaims on another goroutine, as a node does.
+func BenchmarkConcurrentCommit(b *testing.B) {
+	for _, batchSize := range []int{1, 100, 5000} {
+		b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) {
+			_, log := openBenchmarkLog(b)
+			signals, result := make(chan struct{}, 1), make(chan error)
+			go func() {
+				var err error
+				for range signals {
+					if cut, needed := log.GetReclaimCut(); needed {
+						err = errors.Join(err, log.Reclaim(cut, nil))
+					}
+					err = errors.Join(err, log.Preallocate())
+				}
+				result <- err
+			}()
+			for b.Loop() {
+				for range batchSize {
+					log.Append(benchmarkHeader, benchmarkPayload)
+				}
+				_, err := log.Sync()
+				require.NoError(b, err)
+				if log.NeedsPreallocation() && len(signals) == 0 {
+					signals <- struct{}{}
+				}
+			}
+			close(signals)
+			require.NoError(b, <-result)
+			b.ReportMetric(float64(b.N*batchSize)/b.Elapsed().Seconds(), "records/s")
 		})
 	}
 }
