@@ -36,6 +36,9 @@ For a short log that does start, the first design kept the generation, and added
 `Decide`, so that a log that was put back could be a witness again. It did not cover a whole directory that was put back.
 Starting a new generation covers both without a change to `Decide`: the old generation resumes for the disk whose last run ended it.
 
+That start at first also marked every replica as unbounded. Nine of 1,000,000 schedules then needed an approval: the disk lied
+later, lost its catch-up, and so was no witness of a write set in which it was the only liar. The new generation suffices.
+
 The way forward after a refusal is a file, `accept-lost-files`, and not a flag. A start removes it, so it cannot stay
 switched on in a unit file.
 

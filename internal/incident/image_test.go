@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/proto"
 	"github.com/pinecrest-freight/salvor/internal/recovery"
 	"github.com/pinecrest-freight/salvor/internal/sim"
 )
@@ -78,5 +79,31 @@ func TestIncident48EmptyMountPointKeepsTheMarkOfTheDisk(t *testing.T) {
 		s.startNodes(s.a)
 		s.waitForReader(s.a)
 		s.requireSealAt(recovery.RuleVerifiedTail, write)
+	})
+}
+
+// The disk of b lies after b has rejoined as a new generation. That is the one lie of that write set.
+func TestImageThatLosesItsCatchUpIsStillAWitness(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.waitForIdleDisks()
+		image, generation := s.b.Disk.Snapshot(), s.getGeneration(s.b)
+		s.writeKey()
+		s.dropReplica(s.b)
+		s.b.Restore(image)
+		interceptMessages[*proto.Assignment](s, sim.Meta, s.b.Address(), sim.Drop, nil)
+		s.b.Start()
+		s.waitUntil("b has a new generation", func() bool { return s.getGeneration(s.b) > generation })
+		beforeCatchUp := s.waitForIdleDisks()
+		s.restoreNetwork()
+		s.waitUntilHealthy()
+		write := s.writeKey()
+		s.loseWritesSince(s.b, beforeCatchUp)
+		s.cutPower(s.a, s.c)
+
+		s.startNodes(s.a, s.b)
+		s.waitForWriteSet(s.a, s.b)
+		s.requireSealAt(recovery.RuleTwoWitnesses, write)
+		s.startNodes(s.c)
+		s.verifyLosslessRecovery()
 	})
 }

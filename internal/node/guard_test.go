@@ -135,20 +135,22 @@ func TestTailIsVerifiedOnlyByAMatchingMarkOrMarker(t *testing.T) {
 		// stoppedAt is the LSN of the shutdown marker, or 0.
 		stoppedAt uint64
 		expected  proto.Tail
+		isShort   bool
 	}{
 		"no mark":               {},
 		"mark of the run":       {mark: storedMark{3, lastLSN}, expected: proto.TailVerified},
 		"mark of the last run":  {mark: storedMark{2, lastLSN}, expected: proto.TailVerified},
 		"mark of another run":   {mark: storedMark{1, lastLSN}},
-		"mark beyond the log":   {mark: storedMark{3, lastLSN + 1}, expected: proto.TailUnbounded},
+		"mark beyond the log":   {mark: storedMark{3, lastLSN + 1}, isShort: true},
 		"marker":                {stoppedAt: lastLSN, expected: proto.TailVerified},
-		"marker beyond the log": {stoppedAt: lastLSN + 1, expected: proto.TailUnbounded},
+		"marker beyond the log": {stoppedAt: lastLSN + 1, isShort: true},
 	} {
 		stored := proto.Identity{
 			Version: formatVersion, LastRun: 2, Run: 3, TailEpoch: 1, Stopped: test.stoppedAt != 0, LastLSN: test.stoppedAt,
 		}
 		derived := deriveIdentity(&stored, &proto.Identity{}, &Options{Mark: &test.mark}, wal.Replay{LastLSN: lastLSN}, stored.TailEpoch)
 		require.Equal(t, test.expected, derived.GetTail(stored.TailEpoch), name)
+		require.Equal(t, test.isShort, derived.LastRun == 0, "%s: a new generation", name)
 	}
 }
 

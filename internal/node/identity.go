@@ -99,11 +99,11 @@ func deriveIdentity(stored, logged *proto.Identity, options *Options, replay wal
 	if isShort && expected.IsEndKnown {
 		identity.ShortRun, identity.ShortLSN = stored.LoggedRun, uint64(expected.MinLastLSN)
 	}
-	hasLostRecords := isShort || replay.UnidentifiedLoss
-	if hasLostRecords || stored.Version == 0 || !expected.IsEndKnown && !stored.TrustFsync {
+	if isShort || replay.UnidentifiedLoss || stored.Version == 0 || !expected.IsEndKnown && !stored.TrustFsync {
 		identity.TailEpoch = max(stored.TailEpoch, highestTailEpoch) + 1
 	}
-	if hasLostRecords {
+	// A short log is a prefix without holes. In the write sets of the new generation it is a witness like any other.
+	if replay.UnidentifiedLoss {
 		identity.UnboundedEpoch = identity.TailEpoch
 	}
 	return identity

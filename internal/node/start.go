@@ -45,7 +45,7 @@ func Start(driver Driver, options Options) (*Node, error) {
 			return nil, errors.Join(err, n.Close())
 		}
 	}
-	if identity := &n.identity; identity.current.UnboundedEpoch != identity.stored.UnboundedEpoch {
+	if identity := &n.identity; identity.unidentifiedLoss || identity.current.LastRun != identity.stored.Run {
 		options.Logger.Error("the log has lost records, so the node is no witness of a partition until it has caught up",
 			"last_record", n.log.durable, "expected_record", expectLog(&identity.stored, options.Mark).MinLastLSN)
 	}

@@ -11,8 +11,8 @@ const (
 	TailUnverified Tail = iota
 	// TailVerified is a log whose end something other than the log confirms.
 	TailVerified
-	// TailUnbounded is a log that is known to have lost records that it cannot identify, within it or at
-	// its end. Its replica donates data and is no witness.
+	// TailUnbounded is a log that is known to have lost records that it cannot identify. Its replica
+	// donates data and is never a witness.
 	TailUnbounded
 )
 

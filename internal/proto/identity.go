@@ -18,7 +18,7 @@ type Identity struct {
 	TrustFsync bool
 	// TailEpoch counts the starts at which the end of the log could not be verified, from 1.
 	TailEpoch uint64
-	// UnboundedEpoch is the TailEpoch of the last start that found the log to have lost records.
+	// UnboundedEpoch is the TailEpoch of the last start that found the log to have lost unknown records.
 	UnboundedEpoch uint64
 	// Stopped is set by a clean shutdown, which acted on no log record after LastLSN.
 	Stopped bool

@@ -409,3 +409,9 @@
   replacement: 'range n.store.ListFiles(partition)[:0] {'
   package: incident
   test: TestDamagedQuarantineItemKeepsItsTables
+- name: short_log_is_not_unbounded
+  file: node/identity.go
+  text: 'if replay.UnidentifiedLoss {'
+  replacement: 'if replay.UnidentifiedLoss || isShort {'
+  package: incident
+  test: TestImageThatLosesItsCatchUpIsStillAWitness
