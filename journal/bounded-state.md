@@ -46,7 +46,8 @@ The first sketch trusted the committed point everywhere and kept every approval,
 donor decide what to donate, but a donor may hold an old record, so the receiver decides.
 
 A property test replays up to 80 failovers and approvals against the unpruned history. The random simulation ran 20,000
-schedules with the shipped limits, and 20,000 with both limits set to 1. Two seeds failed in both runs, for other causes.
+schedules with the shipped limits, and 20,000 with both limits set to 1. Two seeds failed in both runs, whatever
+the limits. A later run of 20,000 other seeds with the shipped limits passed.
 
 ## Histories
 
