@@ -115,6 +115,7 @@ func TestOneBadSectorDamagesOnlyItsPayloads(t *testing.T) {
 	original := disk.FS()
 	records := buildSampleLog(t, original)
 	image := disk.Snapshot()
+	lastLSN := records[len(records)-1].LSN
 	for _, name := range append(listTestFiles(t, original, kindSide), listTestFiles(t, original, kindSegment)...) {
 		for index := range name.sectorCount {
 			address := sectorAddress{name, index}
@@ -127,9 +128,11 @@ func TestOneBadSectorDamagesOnlyItsPayloads(t *testing.T) {
 					expected[i].Payload, expected[i].Damaged = nil, true
 				}
 			}
+			// A missing copy of the last frame is also what a torn write leaves, and Open rewrites it.
+			isLastCopy := header.frame.getLast() == lastLSN && index >= header.frame.copyStart
 			for _, mode := range append([]string{modeOtherFile}, fault.Modes...) {
 				t.Run(fmt.Sprintf("file=%d/sector=%d/%s", name.number, index, mode), func(t *testing.T) {
-					checkBadSector(t, restoreImage(image), mode, address, expected, isUsed)
+					checkBadSector(t, restoreImage(image), mode, address, expected, isUsed && !isLastCopy)
 				})
 			}
 		}
@@ -219,6 +222,16 @@ func TestOpenStoresTheMissingCopy(t *testing.T) {
 	corruptSectors(t, fs, fault.ModeZero, frames[1])
 	_, visited, _ := openLog(t, fs, Options{})
 	requireRecords(t, []Record{records[0], {LSN: 2, Header: records[1].Header, Damaged: true}}, visited)
+}
+
+// An image of a running node lacks the last copy, which the node's mark proves to have been synced since.
+func TestOpenStoresTheMissingCopyOfAFrameThatIsKnownToBePrepared(t *testing.T) {
+	fs, _, _, _ := buildSingleRecordFrames(t, 2)
+	log, _, replay := openLog(t, fs, Options{Expected: Expectation{MinLastLSN: 2, IsEndKnown: true}})
+	requireReplay(t, Replay{LastLSN: 2}, replay)
+	_, damagedCount, err := log.Verify()
+	require.NoError(t, err)
+	require.Zero(t, damagedCount)
 }
 
 func TestUnreadableTailAndCopyAreALoss(t *testing.T) {

@@ -95,7 +95,7 @@ type replayer struct {
 	incompleteFrameCount int
 	// next is the ordinal of the next expected record.
 	next LSN
-	// tail is the retained frames above prepared. Their copies may be incomplete without any damage.
+	// tail is the retained frames that no sector proves to be prepared. Their copies may be incomplete without any damage.
 	tail []*scannedFrame
 }
 
@@ -144,6 +144,7 @@ func (r *replayer) replaySideFile(name fileName) error {
 func (r *replayer) replaySegments(names []fileName, minLastLSN LSN) error {
 	// A frame stays undecided until a sector proves it prepared, or all segments are scanned.
 	var undecided []*scannedFrame
+	var sectorPrepared LSN
 	for _, name := range names {
 		file, frames, err := r.reader.scanFile(r.fs, name, r.getStoredName(name))
 		if err != nil {
@@ -153,27 +154,31 @@ func (r *replayer) replaySegments(names []fileName, minLastLSN LSN) error {
 			continue
 		}
 		r.segments = append(r.segments, file)
-		r.prepared = max(r.prepared, file.prepared)
+		sectorPrepared = max(sectorPrepared, file.prepared)
 		undecided = append(undecided, frames...)
-		for len(undecided) > 0 && undecided[0].getLast() <= r.prepared {
+		for len(undecided) > 0 && undecided[0].getLast() <= sectorPrepared {
 			if err := r.retainFrame(undecided[0], classifyFrame(undecided[0], true), true); err != nil {
 				return err
 			}
 			undecided[0], undecided = nil, undecided[1:]
 		}
 	}
-	r.checkEnd(minLastLSN)
-	r.skipLostRecords(r.prepared)
+	r.prepared = max(r.prepared, sectorPrepared)
 	for _, f := range undecided {
-		result := classifyFrame(f, false)
-		if result == verdictTorn || f.first > r.next {
+		result := classifyFrame(f, f.getLast() <= r.prepared)
+		if result == verdictTorn || f.first > max(r.next, r.prepared+1) {
 			break
 		}
+		// Open rewrites a missing copy, so it is no damage.
 		if err := r.retainFrame(f, result, false); err != nil {
 			return err
 		}
-		r.tail = append(r.tail, f)
+		if result != verdictLost {
+			r.tail = append(r.tail, f)
+		}
 	}
+	r.checkEnd(minLastLSN)
+	r.skipLostRecords(r.prepared)
 	r.checkUnreadableTail()
 	r.checkSegmentEnds()
 	return nil
@@ -209,15 +214,15 @@ func (r *replayer) checkUnreadableTail() {
 }
 
 // retainFrame makes the frame part of its file, and visits its records unless they are below the cut.
-func (r *replayer) retainFrame(f *scannedFrame, result verdict, provenPrepared bool) error {
+func (r *replayer) retainFrame(f *scannedFrame, result verdict, needsCopy bool) error {
 	f.file.markPrepared(f.frame)
 	if f.getLast() < r.next {
 		return nil
 	}
 	r.skipLostRecords(f.first - 1)
 	r.hasDamagedFrame = r.hasDamagedFrame || result != verdictIntact
-	f.file.lacksLastCopy = result == verdictIntact && slices.Contains(f.copyValid, false)
-	if result != verdictIntact || provenPrepared && slices.Contains(f.copyValid, false) {
+	f.file.lacksLastCopy = needsCopy && result == verdictIntact && slices.Contains(f.copyValid, false)
+	if result != verdictIntact || needsCopy && slices.Contains(f.copyValid, false) {
 		r.DamageFound, f.file.damaged = true, true
 		r.incompleteFrameCount++
 	}
