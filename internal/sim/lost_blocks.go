@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/admin"
@@ -18,7 +19,7 @@ func (s *schedule) loseBlock(former *Node) {
 	s.countFault("lost block", former.Address())
 	if s.random.IntN(2) == 0 {
 		former.Kill()
-		s.runDuringFaults(s.drawDuration(0, 4*time.Second), former.Start)
+		s.runDuringFaults(s.drawDuration(0, 7*time.Second), former.Start)
 	} else {
 		s.withholdTables(former, s.now+s.drawDuration(time.Second, 8*time.Second))
 	}
@@ -35,7 +36,7 @@ func (s *schedule) loseBlock(former *Node) {
 			s.startScrub()
 		}
 		if s.random.IntN(3) != 0 {
-			s.approveRepeatedly(former, s.random.IntN(6))
+			s.approveRepeatedly(former, s.random.IntN(12))
 		}
 	})
 }
@@ -69,30 +70,37 @@ func (s *schedule) damageSharedBlocks(spared *Node) {
 	}
 }
 
-// approveRepeatedly approves what is reported, count more times. Once former has missed an approval,
+// approveRepeatedly reads every key and approves what is reported, count more times. Once former has missed a deletion,
 // it may kill or wipe the other nodes.
 func (s *schedule) approveRepeatedly(former *Node, count int) {
-	s.runDuringFaults(s.drawDuration(200*time.Millisecond, time.Second), func() {
+	s.runDuringFaults(s.drawDuration(100*time.Millisecond, 700*time.Millisecond), func() {
+		for index := range s.keyCount {
+			key := fmt.Sprintf("key%d", index)
+			s.Send(s.clients.routes[proto.PartitionForKey([]byte(key), s.Config.Partitions)].Node, proto.OperationGet, key)
+		}
 		s.approveLoss(former)
-		s.sendRequests(4)
-		if s.hasMissedApproval(former) && s.random.IntN(2) == 0 {
+		if s.hasMissedDeletion(former) && s.random.IntN(2) == 0 {
 			s.Coverage["missed approval"]++
 			fail := [...]func(*Node){s.killNode, s.wipeNode}[s.random.IntN(2)]
-			for _, node := range s.Nodes {
-				if node != former {
-					fail(node)
+			s.runDuringFaults(20*time.Millisecond, func() {
+				for _, node := range s.Nodes {
+					if node != former {
+						fail(node)
+					}
 				}
-			}
-		} else if count > 0 {
+			})
+		}
+		if count > 0 {
 			s.approveRepeatedly(former, count-1)
 		}
 	})
 }
 
-// hasMissedApproval reports whether node runs with a copy whose checkpoint lacks an approval of its record.
-func (s *schedule) hasMissedApproval(node *Node) bool {
+// hasMissedDeletion reports whether a record has a deletion, and node is down or its checkpoint lacks that.
+func (s *schedule) hasMissedDeletion(node *Node) bool {
 	for partition := range proto.PartitionID(s.Config.Partitions) {
-		if r := node.GetReplica(partition); r != nil && len(r.GetManifest().AcceptedBlocks) < len(s.GetRecord(partition).AcceptedBlocks) {
+		record, r := s.GetRecord(partition), node.GetReplica(partition)
+		if record != nil && len(record.Deletions) > 0 && (r == nil || r.GetManifest().DeletionSequence+1 < record.GetNextDeletionSequence()) {
 			return true
 		}
 	}
