@@ -60,6 +60,13 @@ one, and its diagnosis says so.
 | The index was lost between an approval and its deletion. The block then had the keys of the whole file, and unreported keys became absent | Only a block with known keys is deleted or becomes a gap |
 | Copies find different blocks below a lost page, so followers rejected each checkpoint of a primary that held back. The old approval hid this by ending it | A block within the keys of another of its file is no further loss |
 
+Seed 273438 of a million found one more. A copy that had lost the deleted block counted it as its own damage, stopped holding back,
+and quarantined keys that it could have rebuilt. Its diagnosis had also omitted the lost block of the install that it was switching
+to. A deleted block no longer counts, and evidence lists such an install's blocks.
+
+With the guard for copies with another checkpoint removed, the first bias missed the returning key in 3,000 schedules: writes replaced
+the keys before anyone read them. It now reads every key around an approval, and finds it in one of 4,000.
+
 ## The single damage list
 
 Done: the approved half of the list, as `Record.Deletions`. It removed `isBehindApproval`, approvals inside compactions and the exception for approved

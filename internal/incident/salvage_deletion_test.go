@@ -195,3 +195,22 @@ func TestPartitionRestartsEmptyAfterAnApproval(t *testing.T) {
 		require.Nil(s.t, s.diagnosePartition(0).Loss)
 	})
 }
+
+// C has lost the approved block too, and misses its deletion. The table that the deletion writes is then lost.
+func TestDeletedBlockDoesNotPreventHoldingBack(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		writes := s.writeTable(60)
+		s.loseBlock(0)
+		s.Run(time.Second)
+		s.dropReplica(s.c)
+		s.approveLostBlocks()
+		s.waitForIdleDisks()
+		s.loseBlock(2)
+		s.startNodes(s.c)
+		s.waitUntil("c is the primary", func() bool { return getRole(s.c) == proto.RolePrimary })
+		s.Run(2 * s.Config.Settings.Lease)
+		require.Zero(s.t, s.runTask(proto.TaskScrub).BlocksUnrepairable)
+		s.requireAbsent(writes[0])
+		s.requireValues(writes[10:]...)
+	})
+}

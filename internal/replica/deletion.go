@@ -43,10 +43,8 @@ func (r *Replica) listDeletions() []deletion {
 			}
 		}
 	}
-	for _, pending := range slices.Backward(r.tables.installs) {
-		if pending.decree <= r.committed {
-			return r.appendUnrecordedDeletions(slices.Clip(cache.deletions), pending.manifest)
-		}
+	if installed := r.findCommittedInstall(); installed != nil {
+		return r.appendUnrecordedDeletions(slices.Clip(cache.deletions), installed)
 	}
 	return cache.deletions
 }
@@ -56,7 +54,7 @@ func (r *Replica) listDeletions() []deletion {
 func (r *Replica) appendUnrecordedDeletions(deletions []deletion, installed *proto.Manifest) []deletion {
 	own := r.log.manifest
 	for _, block := range own.ListMissedApprovals(installed) {
-		if slices.ContainsFunc(deletions, func(known deletion) bool { return table.ContainsBlock(known.blocks, block) }) {
+		if isDeleted(deletions, block) {
 			continue
 		}
 		gapIndex := slices.IndexFunc(own.Gaps, func(gap proto.Gap) bool { return gap.Lost.Compare(block) == 0 && !gap.Accepted })
@@ -69,6 +67,10 @@ func (r *Replica) appendUnrecordedDeletions(deletions []deletion, installed *pro
 		deletions = append(deletions, deletion{[]proto.LostBlock{block}, installed.Position.Decree, isApplicable})
 	}
 	return deletions
+}
+
+func isDeleted(deletions []deletion, block proto.LostBlock) bool {
+	return slices.ContainsFunc(deletions, func(known deletion) bool { return table.ContainsBlock(known.blocks, block) })
 }
 
 // findFile returns the checkpoint's file id, or nil.

@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/pinecrest-freight/salvor/internal/proto"
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/proto"
+)
 
 // maxEvidenceKeys bounds the keys that one replica contributes to a loss report.
 const maxEvidenceKeys = 1000
@@ -19,7 +23,7 @@ func (r *Replica) GetEvidence(epoch proto.Epoch, member proto.Member) proto.Evid
 		Committed:          log.getPrefixPosition(min(count, log.countThrough(r.committed))),
 		Tail:               r.env.Identity.GetTail(r.tailEpoch),
 		PrimaryBallot:      r.primaryBallot,
-		LostBlocks:         r.getLostBlocks(),
+		LostBlocks:         r.listReportedBlocks(),
 		AcceptedBlockCount: len(log.manifest.AcceptedBlocks),
 		Run:                r.env.Identity.Run,
 	}
@@ -37,6 +41,16 @@ func (r *Replica) GetEvidence(epoch proto.Epoch, member proto.Member) proto.Evid
 		}
 	}
 	return evidence
+}
+
+// listReportedBlocks returns the lost blocks of the checkpoint, and those of the install that is about to replace it.
+func (r *Replica) listReportedBlocks() []proto.LostBlock {
+	lost := r.getLostBlocks()
+	if installed := r.findCommittedInstall(); installed != nil && r.record != nil && !r.mustHoldBack(installed) {
+		lost = append(lost, r.env.Tables.GetLostBlocks(r.partition, installed)...)
+		slices.SortStableFunc(lost, proto.LostBlock.Compare)
+	}
+	return slices.CompactFunc(lost, func(a, b proto.LostBlock) bool { return a.Compare(b) == 0 })
 }
 
 func (r *Replica) getLostBlocks() []proto.LostBlock {

@@ -37,7 +37,9 @@ func (r *Replica) mustHoldBack(manifest *proto.Manifest) bool {
 	if !r.addsLostBlocks(manifest) || r.hasInapplicableDeletion() {
 		return false
 	}
-	return !hasFurtherBlocks(r.getLostBlocks(), r.env.Tables.GetLostBlocks(r.partition, manifest))
+	// The replica's next flush removes the deleted blocks.
+	remaining := slices.DeleteFunc(r.getLostBlocks(), func(block proto.LostBlock) bool { return isDeleted(r.listDeletions(), block) })
+	return !hasFurtherBlocks(remaining, r.env.Tables.GetLostBlocks(r.partition, manifest))
 }
 
 // replacesData reports whether a checkpoint at the decree through replaces tables or writes of the replica.

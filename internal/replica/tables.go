@@ -147,6 +147,16 @@ func (r *Replica) trackInstall(entry *proto.Entry) {
 	r.tables.installs = append(r.tables.installs, install{entry.Decree, manifest})
 }
 
+// findCommittedInstall returns the manifest of the newest committed install that has not been applied, or nil.
+func (r *Replica) findCommittedInstall() *proto.Manifest {
+	for _, pending := range slices.Backward(r.tables.installs) {
+		if pending.decree <= r.committed {
+			return pending.manifest
+		}
+	}
+	return nil
+}
+
 func (r *Replica) dropInstallsAfter(keep proto.Decree) {
 	r.cancelInstallFetch()
 	r.tables.installs = slices.DeleteFunc(r.tables.installs, func(candidate install) bool { return candidate.decree > keep })

@@ -196,3 +196,9 @@
   replacement: 'stored.Sequence > own.DeletionSequence && r.record.LostThrough == 0'
   package: incident
   test: TestApprovedKeyStaysAbsentAfterALossOfDecrees
+- name: deleted_block_is_no_further_loss
+  file: replica/salvage.go
+  text: 'return isDeleted(r.listDeletions(), block)'
+  replacement: 'return false'
+  package: incident
+  test: TestDeletedBlockDoesNotPreventHoldingBack
