@@ -248,7 +248,7 @@ func (c *cluster) waitForAlarm(texts ...string) {
 }
 
 func (c *cluster) recordSeals() {
-	for partition := range uint64(partitionCount) {
+	for partition := range min(c.record.PartitionCount, partitionCount) {
 		var history struct {
 			Seals []struct {
 				Epoch         uint64

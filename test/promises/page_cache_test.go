@@ -37,7 +37,8 @@ func (c *cluster) restartUntilSuccess(arguments ...string) {
 		c.runCommand(nil, "recover")
 		exitCode, output := c.runCommand(nil, arguments...)
 		status := c.getStatus()
-		return exitCode == 0 && status.Partitions["healthy"] == partitionCount, fmt.Sprint(output, status.Partitions, status.Alarms)
+		return exitCode == 0 && status.Partitions["healthy"] == int(c.record.PartitionCount),
+			fmt.Sprint(output, status.Partitions, status.Alarms)
 	})
 }
 
@@ -62,32 +63,28 @@ func runBadSectorsInOneFolio(c *cluster) {
 	assert.Zero(c.t, scrub.Repaired, "blocks that a second scrub repaired")
 }
 
-// runFailedTableSyncs fails the sync of a table on both backups, restarts them without a reboot, and then leaves only
-// what their devices hold.
+// runFailedTableSyncs has two replicas in turn fetch the same table with a failed sync, and restart without a reboot.
+// It then leaves only what their devices hold. With more than one partition, the two would fail on different tables.
 func runFailedTableSyncs(c *cluster) {
-	for _, options := range []string{"", "--partial", "--no-space"} {
-		id := c.random.Uint64N(partitionCount)
+	c.stopLoad() // Otherwise the failure could hit a flush, and not the fetch.
+	for index, options := range []string{"", "--partial", "--no-space"} {
+		id, replicas := c.choosePartition()
+		keys := c.generateKeys(fmt.Sprint(bulkKeyPrefix, index, ":"), id, bulkKeyCount/8)
+		c.tableKeys = append(c.tableKeys, keys...)
+		c.requireSuccess("PUT", keys, c.nodes...)
 		c.requireExitCode(0, nil, "checkpoint")
-		primary := c.waitForState(id, "healthy").Primary
-		others := strings.Join(c.getOtherNodes(primary), " ")
-		c.runLocal("sync-fail --files table", options, others)
-		c.writeBulkKeysWithRestarts(id)
-		c.runCommand(nil, "checkpoint", "--wait", "2s")
-		c.runLocal("kill", others)
-		c.restartUntilSuccess("checkpoint", "--wait", "5s")
+		for _, node := range replicas[:2] {
+			c.runLocal("kill", node)
+			c.waitUntilDown(node)
+			c.runLocal("wipe", node)
+			c.runLocal("sync-fail --files table", options, node)
+			c.restartUntilSuccess("status")
+		}
 		c.runLocal("power-cut nodes")
-		c.runLocal("wipe", primary)
+		c.runLocal("wipe", replicas[2])
 		c.restoreService()
 		c.requireExitCode(0, nil, "scrub", "--wait", "1m")
 	}
-}
-
-// writeBulkKeysWithRestarts adds keys to the partition while processes may exit.
-func (c *cluster) writeBulkKeysWithRestarts(id uint64) {
-	keys := c.generateKeys(bulkKeyPrefix, id, bulkKeyCount/4)
-	c.tableKeys = append(c.tableKeys, keys...)
-	c.executeOnKeys(c.chooseNode(), "PUT", keys)
-	c.runLocal("start all")
 }
 
 // runFailedLogSyncs fails one sync of every log, the members' too. The processes restart on pages that their devices

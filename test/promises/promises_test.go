@@ -94,7 +94,7 @@ var scenarios = []scenario{
 	{name: "buffered_write_of_paused_node", run: runBufferedWriteOfPausedNode, isShort: true},
 	{name: "refused_transaction", run: runRefusedTransaction},
 	{name: "bad_sectors_in_one_folio", run: runBadSectorsInOneFolio},
-	{name: "failed_table_syncs", run: runFailedTableSyncs, isShort: true},
+	{name: "failed_table_syncs", run: runFailedTableSyncs, partitionCount: 1, isShort: true},
 	{name: "failed_log_syncs", run: runFailedLogSyncs},
 	{name: "cached_bad_sectors", run: runCachedBadSectors, isShort: true},
 	{name: "sync_without_space", run: runSyncWithoutSpace},

@@ -33,7 +33,7 @@ func (c *cluster) closeWindowAfterProbes(window refusalWindow, node string) {
 }
 
 func (c *cluster) choosePartition() (id uint64, replicas []string) {
-	id = c.random.Uint64N(partitionCount)
+	id = c.random.Uint64N(c.record.PartitionCount)
 	replicas = c.waitForState(id, "healthy").Replicas
 	c.random.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	return id, replicas

@@ -107,8 +107,8 @@
   test: TestPowerCutAtEveryStepLosesNoPreparedRecord
 - name: sync_log_rename
   file: wal/catalog.go
-  text: 'l.fs.SyncDirectory(directory)'
-  replacement: 'error(nil)'
+  text: 'return l.fs.SyncDirectory(directory)'
+  replacement: 'return nil'
   package: wal
   test: TestPowerCutDuringReclaimOnAFullDiskLosesNothing
 - name: sync_log_directory_at_open
