@@ -25,8 +25,12 @@ import (
 // sourceRoot is the directory to which the table's files and packages are relative.
 const sourceRoot = "../../internal"
 
-// mutantTimeoutFlag ends a mutant that hangs. Its test then counts as failed.
-const mutantTimeoutFlag = "-test.timeout=4m"
+const (
+	// timeoutFlag ends a mutant that hangs. Its test then counts as failed.
+	timeoutFlag = "-test.timeout=4m"
+	// parallelFlag makes the memory of a test independent of the core count.
+	parallelFlag = "-test.parallel=4"
+)
 
 var (
 	appliesMutations = flag.Bool("apply", false, "build each mutant and run its test")
@@ -106,13 +110,13 @@ func TestNamedTestFailsWithoutGuard(t *testing.T) {
 		output, err := runOriginal.(func() ([]byte, error))()
 		require.NoError(t, err, "%s fails with the guard: %s", row.Test, output)
 		built := buildMutant(t, row, row.Package)
-		output, err = built.newCommand(t.Context(), selection, mutantTimeoutFlag).CombinedOutput()
+		output, err = built.newCommand(t.Context(), selection, timeoutFlag, parallelFlag).CombinedOutput()
 		if err != nil {
 			require.Regexp(t, failedTest, string(output), "the test binary failed, and no test did: %v", err)
 			t.Log(failedTest.FindString(string(output)))
 			return
 		}
-		output, _ = built.newCommand(t.Context(), "-test.failfast", mutantTimeoutFlag).CombinedOutput()
+		output, _ = built.newCommand(t.Context(), "-test.failfast", timeoutFlag, parallelFlag).CombinedOutput()
 		t.Errorf("%s passes without the guard; failures in package %s: %q",
 			row.Test, row.Package, failedTest.FindAllString(string(output), -1))
 	})

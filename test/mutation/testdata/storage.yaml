@@ -90,7 +90,7 @@
 - name: checksum_of_raft_payload
   file: consensus/frame_scan.go
   text: 'xxh3.Hash(content[frameHeaderSize:][:frame.Length]) != frame.PayloadChecksum'
-  replacement: 'false'
+  replacement: 'xxh3.Hash(content[frameHeaderSize:][:frame.Length]) == 0'
   package: consensus
   test: TestOneBadSectorAfterAPowerCutLosesNothing
 - name: checksum_of_raft_header
