@@ -63,6 +63,20 @@ Each of these is fixed, and has a test.
 One wrong guess: the merge test first required each bad block to be sent once. A peer's request and the scrub can
 find the same block at nearly the same time, and the second then fetches it again. The test compares sets.
 
+## On the page cache model
+
+`-full` passes its 21,499 cases in 340 s with 6 threads. These are new or larger:
+
+| Sweep | Cases | Outcome |
+| --- | --- | --- |
+| 350 sectors, the log's catalog among them, as above, and under cached pages on a running or killed node | 8,400 | All repaired |
+| One unreadable sector on each copy, in one folio | 64 | 60 repaired. 4 lose the one block that is bad everywhere |
+| A failed fsync of a table or the log on two copies (`EIO` or `ENOSPC`, partial or unreadable), then a restart without a reboot | 1,280 | The devices hold every write, without a scrub. No node exits after `ENOSPC` |
+| No descriptors on one to three nodes for up to 8 s | 120 | No exit and no damage |
+
+They found that zeroed sectors passed for an older segment ([log-catalog.md](log-catalog.md)), and that an offline
+inspection gave a short log its old generation. The sweep itself kept every case's cluster until its end, and took 86 GB.
+
 ## Real processes
 
 Three nodes held one partition with default settings, on one shared virtual disk of the same machine, with the

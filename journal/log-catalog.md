@@ -43,3 +43,23 @@ A table is verified on the device before it is published if a sync of it has fai
 or if an earlier run wrote it. Reading back every fetched table would double the I/O of each checkpoint.
 
 A scrub that finds a bad sector first tries the page cache, which may hold the only good copy in the cluster.
+
+# Cost
+
+Milliseconds for each operation, three alternating runs at a load average of 18 to 33:
+
+| Benchmark | 96aa0f9 | With the catalog and the device read |
+| --- | --- | --- |
+| `ConcurrentCommit`, 1 record | 0.22, 0.21, 0.32 | 0.22, 0.17, 0.28 |
+| `ConcurrentCommit`, 100 | 0.26, 0.26, 0.41 | 0.28, 0.24, 0.31 |
+| `ConcurrentCommit`, 5,000 | 3.0, 2.6, 3.7 | 4.0, 2.6, 3.5 |
+| `Open`, almost empty | 0.51, 0.48, 0.39 | 1.4, 1.4, 1.8 |
+| `Open`, 630,000 records | 119, 110, 117 | 133, 117, 133 |
+
+Commits are within the noise. Start-up is slower by 1 ms, and by about a tenth with a full log. The likely cause, not
+profiled, is the device read of the catalog and of the last segment's gap. Erasing with a recognizable pattern instead of
+zeros would make the read of the gap unnecessary; it is not built.
+
+The first version replaced the catalog atomically, with two more journal commits for each segment. With preallocation on
+the committing goroutine and a saturated disk, 5,000 records took 9.6 ms a step (median of five) against 7.2 ms on 96aa0f9,
+and 8.5 ms with the catalog overwritten in place, which is what ships.
