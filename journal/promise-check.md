@@ -4,8 +4,8 @@ The drills and the simulation share code and assumptions with the product. `test
 written from the documents, and uses only the `salvor` binary, its own RESP client and Porcupine.
 
 ```sh
-go test ./test/promises -duration 1s -timeout 30m -v    # one pass: about 9 minutes if nothing fails
-go test ./test/promises -duration 1s -run 'TestPromises/./upgrade' -previous-binary "$PWD/salvor-old" -v
+go test ./test/promises -duration 1ms -clusters 6 -timeout 0 -previous-binary "$PWD/salvor-old" -v   # one pass
+go test ./test/promises -duration 1ms -clusters 6 -timeout 0 -short                                 # what CI runs
 go test ./test/promises -duration 2m -run 'TestPromises/auto/lost_blocks' -seed 7 -v
 ```
 
@@ -37,18 +37,40 @@ go test ./test/promises -duration 2m -run 'TestPromises/auto/lost_blocks' -seed 
 | `decommission` | Not every partition is healthy while the node is a replica. A rebuild at 20 kB/s survives a power cut, and the node's disk is then wiped without a loss |
 | Mass recovery | 7 of 8 nodes lose power with 1,200 partitions, three times. A node, the leader or both fail in a different stage of each recovery. Every third copy returns without an approval, and a last power cut falls among the handoffs |
 | Overload | A node is paused, and one is killed or loses power, while the nodes refuse for an overload. Each large write has its own key, which is read back whatever its outcome |
-| Upgrade | The data of an earlier binary reads whole and scrubs clean, after a stop and after a power cut |
+| Upgrade | The data of an earlier binary reads whole and scrubs clean, after a stop, a kill and a power cut |
 | Salvage | A copy that reaches the last write of a damaged table is in `waiting_for`, also once replaced. When it returns, every key reads without an approval or an alarm, also after six crashes, and after its disk is wiped |
 | A stale copy of a lost block | The same keys answer `DAMAGED` after its return, also if an earlier binary wrote the table. `status` has an alarm, and the export has the last value that the copy saw of each key |
 | A missed approval | Every read after the approval finds the block's keys absent, also from the returning copy as the lone reader, or as a primary on a slow link. A replaced copy is deleted |
+| An approved key never returns | The same after every copy that applied the approval is wiped, and the loss of their decrees is approved too |
+| `UNKNOWN` (56) | Such a write, or `DEL`, never takes effect over a write that starts after the reply, or later in its pipeline. Every scenario is checked. One overwrites each key as soon as a node that is cut off has answered |
+| A paused node (56) | A write that was sent and abandoned during the pause is never read, whether or not its connection had been accepted |
+| Exactly once, with the original receipt | After eight rounds of faults, `inspect --export` shows each acknowledged write at exactly the ballot and decree of its receipt, no write at two decrees, and no refused write |
+| One faulty node gives no `UNKNOWN` | None through the other nodes while the busiest primary is killed, paused, without power, or cut off: fully, one way, from the nodes, or from the members |
+| A refused `MULTI` or `SELECT` (55) | Each command up to `EXEC`, `DISCARD` or `SELECT 0` fails, and changes no key |
+| One sector costs one block (37) | Different sectors of one table are unreadable on all copies, and one in each log and member. Every key reads, and a second scrub repairs nothing |
+| A failed fsync (38, 41) | Two replicas resume a fetch, or all logs are replayed, from pages that the device lacks. A power cut then loses nothing. After `ENOSPC` every node rejoins without a restart |
+| Scrub reads the device (39) | It repairs sectors under cached pages, and finds nothing after the eviction |
+| An image with memory (40) | A node's directory and mark are restored together after further writes, and the others lose power |
+| Descriptors (43) | With 1,124 idle connections under a limit of 1,024, or with no descriptor for files, no node exits and no damage is reported |
+| File mistakes (45) | The identity, the log, its newest segments, tables and Raft files are deleted, truncated or replaced by older versions on two copies, which start without the third. No write is lost, a refusal names the file, and after the undo those two serve alone. Files are also deleted under running nodes. Unrelated files stay |
+| The cluster file is not trusted (46, 47) | No stale read from a primary that is cut off, after nodes and members restart with other leases in their files. Another partition count is refused with both values. Reordered and deleted lines change no generation |
+| `settings set lease` (46) | No stale read when the lease is shortened or extended while a primary is cut off, also across an election |
+| Empty mount points (48, 49) | Nothing is served from them, and the intact disks then need no approval |
+| A cloned directory (50) | The clone exits with 1 each time, `status` has an alarm, and the original keeps its process and generation |
+| A local error (51) | The primary with unreadable tables is replaced. `status` and `scrub` name the error, and count no damage |
+| `recommission` (52) | Leaving fewer than three nodes is refused. Decommissioning a whole write set, up or down, is undone without an approval |
+| A former copy (53) | It supplies a block that nobody had read, and that is bad on all three replicas |
+| Export (54) | `inspect --export`, and the quarantine of the decommissioned nodes, have the last value of every key of an approved loss |
+| Rolling upgrade | Restarting each member and `upgrade finalize` fail no request. `status` has each process's version |
 
 Not checked: that a salvaging copy becomes the primary, the export of an item with its own damage, an approval whose tables
 are gone, P7, `ok-to-stop`, the rebuild's rate and deadline, TLS, the Go client, `--trust-fsync`, `--restored`, clock jumps,
-and the memory and connection limits of RESP.
+the memory limits of RESP, a suspended host (42), the units (44), unknown entry kinds and two cluster versions (57), the size
+of the metadata (58), `SCAN` cursors above 8,192 partitions, certificates, and the web page.
 
 ## Method
 
-Each of 38 scenarios runs in auto and in manual mode, on a fresh cluster of 8 nodes, 4 racks and 24 partitions
+Each of 75 scenarios runs in auto and in manual mode, on a fresh cluster of 8 nodes, 4 racks and 24 partitions
 (1,200 in `mass_recovery`), with a 6 s isolation timeout and a 512 KiB memory table. Ten connections per node send pipelines of one to five commands on
 Zipf-distributed keys, at most about 3,400 operations per second in all. The load is closed-loop; half of the
 connections time out after 1 s, so that requests keep arriving at a blocked node. The seed selects the faults, but not
@@ -56,7 +78,7 @@ their timing.
 
 Porcupine's search is exponential in the concurrent writes of one key, and a failover blocks dozens on the hottest
 key. Those keys therefore use the zone test of Gibbons and Korach. A unit test compares it with Porcupine on 5,000
-random histories, and 28 doctored records each have to produce their violation.
+random histories, and 37 doctored records each have to produce their violation.
 
 ## Counts
 
@@ -215,3 +237,40 @@ precondition, and the strict form of the second remains as `late_return_of_repla
 lease and the refusal. The same 38 scenarios, unchanged, were run again by the product's author on aa51f0a, with seed
 2145860299 and e420841 as the previous binary, beside a simulation run: 76 clusters, 3,784,462 operations, 177 approvals and
 no violation.
+
+## Sixth check
+
+37 scenarios and 6 rules of the checker were added for incidents 37 to 56 and for exactly-once writes. They were written from
+the issue, the documents and the commands' help. Scenarios now run in parallel, and `-binary` checks another build.
+
+Each new rule has a doctored record. The scenarios were also run on stores that have the fault, in auto mode:
+
+| Store | Scenario | Result |
+| --- | --- | --- |
+| 96aa0f9 | `unknown_write_of_isolated_node`, `buffered_write_of_paused_node`, `single_node_faults` | `unknown_write_applied_late`, `buffered_write_applied`, and `UNKNOWN` after each of the four faults |
+| | `log_mistakes`, `segment_mistakes`, `all_mount_points_empty`, `refused_transaction`, `approval_outlives_its_copies` | Lost writes or wrong answers |
+| | `identity_mistakes`, `raft_log_mistakes`, `image_with_memory`, `empty_mount_points`, `reordered_cluster_file`, `former_copy_of_unread_block` | Service does not return without an approval |
+| | `cloned_directory`, `recommission` | The clone is not refused; every node can be decommissioned |
+| | `table_mistakes`, `table_directory_mistakes`, `raft_state_mistakes`, `unrelated_files` | Pass |
+| With the page cache model, before the fixes | `cached_bad_sectors`, `sync_without_space`, `unreadable_tables`, `exhausted_descriptors`, `failed_log_syncs` | Fail |
+| A retry ignores the stored receipt | `writes_are_logged_once` | `write_logged_twice`, `receipt_differs_from_log` |
+| The leader ignores the former lease, or uses its file's | `lease_changes`, `edited_cluster_file` | Stale reads |
+| A failed read is not repeated on the device | `bad_sectors_in_one_folio` | Service does not return |
+| The device is never read, and the cache is never evicted | `failed_table_syncs` | `DAMAGED`. Its first two versions passed: the failures hit flushes, and then different tables |
+
+`failed_log_syncs` depends on timing: it failed on one of three stores without their reads of the device.
+
+Defects that the check found in changes that had passed their own tests:
+
+| Defect | Scenario |
+| --- | --- |
+| A primary that was cut off from the nodes, but not from the members, was replaced after 3.1 s. The partition then reopened with it in the write set, and stalled again. 14 writes through other nodes ended `UNKNOWN`, and 21 after a fix of the first half | `partial_cuts_of_one_node` |
+| The approval of a block was a log entry, so an approved loss of decrees undid it, and 201 keys returned | `approval_outlives_its_copies` |
+| A copy that had missed that entry did not rejoin within 60 s on a slow link | `missed_approval_with_slow_link` |
+
+Runs that did not pass for other reasons:
+
+- `writes_are_logged_once` counted the void entries of the quarantine, which `inspect --export` also prints. It now reads `source`.
+- `approval_outlives_its_copies` waited for the copy on the slow link to rejoin. `missed_approval_with_slow_link` requires that.
+- For five minutes other tests used all of the machine's memory, and commands took up to 2 minutes. Nine runs timed out, and no
+  record had a violation.
