@@ -41,7 +41,7 @@ assembler reported completion before its tail epoch was durable, and a process c
 
 **In CI.** CI skipped the table, and it decayed without a sign: after the changes for incidents 37 to 58, three of 100 older
 mutants no longer failed their test. One had been caught only by the timing of an incident, and now has a
-direct test. The whole table of 294 mutants took 56 minutes of CPU time, so CI runs it with half as many mutants as cores.
+direct test. The whole table of 295 mutants took 56 minutes of CPU time, so CI runs it with half as many mutants as cores.
 
 One mutant looped and allocated 29 GB. A mutant now gets 4 GiB, four subtests at once and 4 minutes. Running out of memory does not
 count as caught, because an unmutated test can do that too: the sweep of file mistakes took 3.2 GB with 32 subtests at once.
