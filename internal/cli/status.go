@@ -82,7 +82,9 @@ func printClusterSummary(output io.Writer, status *admin.Status) {
 	printVersions(table, status)
 	if len(status.Nodes) <= maxListedNames {
 		for _, node := range status.Nodes {
-			fmt.Fprintf(table, "RESP on %s\t%s (rack %s)\n", node.Name, node.ClientAddress, node.Rack)
+			if node.ClientAddress != "" {
+				fmt.Fprintf(table, "RESP on %s\t%s (rack %s)\n", node.Name, node.ClientAddress, node.Rack)
+			}
 		}
 	}
 	table.Flush()

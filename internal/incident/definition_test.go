@@ -284,3 +284,80 @@ func TestNodeIsRefusedWithBothValuesNamed(t *testing.T) {
 		})
 	}
 }
+
+func TestIncident50CopyLosesToTheRunningNodeUnderANewLeader(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.waitForIdleDisks()
+		registered := s.GetState().GetNode(s.a.ID).Address.Run
+		s.DeposeLeader(0)
+		s.cutFromMeta(s.a)
+		s.ElectLeader()
+		s.Run(time.Millisecond)
+		s.Heal()
+		duplicate := s.StartCopy(s.a) // It connects first, because the running node retries only after 50 ms.
+		defer duplicate.Kill()
+		s.waitUntil("the copy is refused", func() bool { return !duplicate.IsRunning() })
+		require.Equal(s.t, registered, s.GetState().GetNode(s.a.ID).Address.Run)
+	})
+}
+
+// runSecondBootstrap returns the disks of a cluster with the same ID, in which key has another value.
+func runSecondBootstrap(s *scenario, key string) (disks []fault.Image) {
+	other := sim.NewCluster(sim.Options{Seed: s.seed + 1000})
+	defer other.Close()
+	require.True(s.t, other.RunUntil(waitTimeout, other.IsHealthy))
+	require.True(s.t, other.Put(key).IsOK())
+	other.Run(time.Second)
+	for _, node := range other.Nodes {
+		disks = append(disks, node.Unmount())
+	}
+	return disks
+}
+
+func TestIncident49DiskOfAnotherBootstrapIsRefused(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write := s.writeKey()
+		intact := s.c.Unmount()
+		s.c.Restore(runSecondBootstrap(s, write.Key)[s.c.ID])
+		s.c.Start()
+		s.waitUntil("the node is refused", func() bool { return !s.c.IsRunning() })
+		require.ErrorContains(s.t, s.c.ExitErr, "different bootstraps")
+		require.Len(s.t, s.listAlarms(), 1)
+		require.Empty(s.t, s.GetState().Rollback)
+		s.c.Restore(intact)
+		s.startNodes(s.c)
+		s.requireValues(write)
+		s.verifyLosslessRecovery()
+	})
+}
+
+func TestRebuildRefusesAnEmptyOrForeignDisk(t *testing.T) {
+	variants := map[string]bool{"are empty": false, "different bootstraps": true}
+	for expected, isForeign := range variants {
+		runScenario(t, sim.Options{}, func(s *scenario) {
+			write := s.writeKey()
+			s.stopNodes(s.Nodes...)
+			intact := s.c.Unmount()
+			if isForeign {
+				s.c.Restore(runSecondBootstrap(s, write.Key)[s.c.ID])
+			}
+			s.RollBack(0)
+			s.ElectLeader()
+			for _, node := range s.Nodes {
+				node.Start()
+			}
+			s.Run(time.Second)
+			_, err := s.RebuildMeta()
+			require.ErrorContains(t, err, expected)
+
+			s.c.Restore(intact)
+			s.c.Start()
+			s.Run(time.Second)
+			result, err := s.RebuildMeta()
+			require.NoError(t, err)
+			require.Equal(t, admin.MetaRebuild{Complete: 1}, result)
+			s.waitUntilHealthy()
+			s.requireValues(write)
+		})
+	}
+}

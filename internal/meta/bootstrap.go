@@ -23,7 +23,13 @@ var ErrNotBootstrapped = errors.New("the metadata service is empty. For a new cl
 // Bootstrap stores the definition in file unless there is one, and calls done once the partitions exist.
 func (l *Leader) Bootstrap(file *config.Cluster, done func(admin.Bootstrap, error)) {
 	if l.definition.newest == nil && !l.halted {
+		if file.Partitions != l.file.Partitions {
+			done(admin.Bootstrap{}, fmt.Errorf("the cluster file of the metadata leader has %d partitions, and this one has %d",
+				l.file.Partitions, file.Partitions))
+			return
+		}
 		definition := newDefinition(file, l.state, l.getCommonMemberVersion())
+		definition.Origin = max(l.stamp, unrecordedOrigin+1)
 		l.proposeDefinition(definition)
 		l.command.Addresses = listFileAddresses(file, definition)
 	}

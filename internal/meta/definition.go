@@ -8,6 +8,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
+// unrecordedOrigin is the Origin of every cluster that format version 1 created.
+const unrecordedOrigin = 1
+
 // definitionState is the leader's view of changes to the cluster's definition.
 type definitionState struct {
 	// newest is the last definition that this leader proposed, or else the stored one. It is nil before a bootstrap.
@@ -20,7 +23,7 @@ type definitionState struct {
 // its index in file if that is unused.
 func newDefinition(file *config.Cluster, state *State, version proto.ClusterVersion) *proto.Definition {
 	definition := &proto.Definition{
-		Version: version, Partitions: file.Partitions, Recovery: file.Recovery, Settings: file.Settings,
+		Version: version, Partitions: file.Partitions, Recovery: file.Recovery, Settings: file.Settings, Origin: unrecordedOrigin,
 		NodeNames: make([]string, max(len(state.Nodes), len(file.Nodes))),
 	}
 	for index := range state.Nodes {

@@ -113,7 +113,7 @@ func (l *Leader) abortOperations() {
 func (l *Leader) CheckReady(partition *proto.PartitionID) error {
 	switch {
 	case l.state.Rollback != "":
-		return fmt.Errorf("%w: %s; run `salvor meta rebuild`", ErrRolledBack, l.state.Rollback)
+		return fmt.Errorf("%w: %s; check that every data directory is mounted, and if so run `salvor meta rebuild`", ErrRolledBack, l.state.Rollback)
 	case !l.halted && l.definition.newest == nil && l.now-l.startedAt >= settleTimeout:
 		return ErrNotBootstrapped
 	case l.state.Definition == nil:

@@ -40,6 +40,7 @@ func (l *Leader) Rebuild(gone []string, done func(admin.MetaRebuild, error)) {
 	isComplete := func() bool { return len(dumps)+len(gone) >= len(l.connections) && len(listSilent()) == 0 }
 	l.startOperation(taskTimeout, &operation{isComplete: isComplete, finish: func(err error) {
 		l.dumps = nil
+		maps.DeleteFunc(dumps, func(name string, _ *proto.RecordDump) bool { return slices.Contains(gone, name) })
 		definition := l.mergeDefinitions(dumps)
 		for _, name := range gone {
 			if _, found := definition.FindNode(name); !found {
@@ -50,15 +51,13 @@ func (l *Leader) Rebuild(gone []string, done func(admin.MetaRebuild, error)) {
 			err = fmt.Errorf("a rebuild needs the records of every node, and %s did not answer; "+
 				"start them, or pass --gone for those that are lost for good", strings.Join(silent, ", "))
 		}
-		if err != nil {
-			done(result, err)
-			return
-		}
 		indexed := make([]*proto.RecordDump, len(definition.NodeNames))
 		for node, name := range definition.NodeNames {
-			if !slices.Contains(gone, name) {
-				indexed[node] = dumps[name]
-			}
+			indexed[node] = dumps[name]
+		}
+		if err := cmp.Or(err, checkDumps(definition, indexed)); err != nil {
+			done(result, err)
+			return
 		}
 		l.command.Rebuild, result = l.mergeDumps(definition, indexed)
 		// Applying the rebuild replaces this Leader, which ends the operation.
@@ -86,6 +85,46 @@ func (l *Leader) mergeDefinitions(dumps map[string]*proto.RecordDump) *proto.Def
 	merged := *newest
 	merged.FormerLease, merged.FormerIsolationTimeout = lease, isolationTimeout
 	return &merged
+}
+
+// checkDumps refuses the disks whose use in a rebuild could not be undone. dumps is indexed as in mergeDumps.
+func checkDumps(definition *proto.Definition, dumps []*proto.RecordDump) error {
+	hasCopy, nodeOfRun := make(map[proto.NodeID]bool), make(map[proto.RunID]proto.NodeID)
+	for _, dump := range dumps {
+		if dump == nil {
+			continue
+		}
+		for _, record := range dump.Records {
+			for _, holder := range record.Copies {
+				hasCopy[holder.Node], nodeOfRun[holder.Run] = true, holder.Node
+			}
+		}
+	}
+	var empty []string
+	namesByOrigin := make(map[uint64][]string)
+	for index, dump := range dumps {
+		node, name := proto.NodeID(index), definition.NodeNames[index]
+		switch {
+		case dump == nil:
+		case len(dump.Records) > 0:
+			origin := cmp.Or(dump.Definition.GetOrigin(), definition.Origin)
+			namesByOrigin[origin] = append(namesByOrigin[origin], name)
+			if recorded, isKnown := nodeOfRun[dump.Address.Run]; isKnown && dump.Address.Run != 0 && recorded != node {
+				return fmt.Errorf("the records name %s as node %d, and the cluster file as node %d; "+
+					"restart the members with the nodes in their original order", name, recorded, node)
+			}
+		case hasCopy[node] && dump.Definition.GetOrigin() != definition.Origin:
+			empty = append(empty, name)
+		}
+	}
+	if len(namesByOrigin) > 1 {
+		return fmt.Errorf("the nodes belong to different bootstraps of this cluster ID, in the groups %v; check their mounts",
+			slices.SortedFunc(maps.Values(namesByOrigin), slices.Compare))
+	} else if len(empty) > 0 {
+		return fmt.Errorf("the data directories of %s are empty; check their mounts, or pass --gone if their data is lost for good",
+			strings.Join(empty, ", "))
+	}
+	return nil
 }
 
 // mergeDumps builds a state from the dumps, which are indexed by node and nil for a node that is gone.
@@ -147,6 +186,10 @@ func (l *Leader) mergeDumps(definition *proto.Definition, dumps []*proto.RecordD
 		// Any later record would have reached one of this record's copies first.
 		isComplete := !slices.ContainsFunc(partition.Record.Copies, func(holder proto.Copy) bool {
 			return !slices.Contains(holders[index], holder.Node)
+		})
+		// An earlier rebuild that lacked a copy left a write set of no disk's generation.
+		isComplete = isComplete && !slices.ContainsFunc(partition.Record.WriteSet, func(member proto.Member) bool {
+			return member.Generation == 0 && !partition.Record.Sealed
 		})
 		partition.Record = rebuildRecord(partition.Record, isComplete)
 		if isComplete {

@@ -9,8 +9,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
-// duplicateAlarmPeriod is how long the refusal of a second process of a node is reported.
-const duplicateAlarmPeriod = 10 * time.Minute
+// refusalAlarmPeriod is how long the refusal of a second process or a foreign disk is reported.
+const refusalAlarmPeriod = 10 * time.Minute
 
 // challenge is a request to register that waits, because the registered run may be alive.
 type challenge struct {
@@ -18,6 +18,31 @@ type challenge struct {
 	// sequence is the registered run's newest heartbeat at the first request. Only a run that is still alive can
 	// receive the renewal of a later one.
 	sequence uint64
+}
+
+// refuseRun tells run to end.
+func (l *Leader) refuseRun(connection Connection, run proto.RunID, reason string) {
+	l.driver.SendNode(connection.ID, &proto.Registered{Run: run, Refusal: reason})
+}
+
+func (l *Leader) raiseRefusalAlarm(name, text string) {
+	l.logger.Error("alarm", "node", name, "text", text)
+	if session := l.findSession(name); session != nil {
+		session.refusalAlarm, session.refusalAlarmUntil = text, l.now+refusalAlarmPeriod
+	}
+}
+
+// checkOrigin refuses a run whose disk belongs to another bootstrap, and reports whether it did not. The revisions and
+// generations of such a disk say nothing about this cluster. Until the partitions exist, it counts as a rollback instead.
+func (l *Leader) checkOrigin(connection Connection, run proto.RunID, origin uint64) bool {
+	if origin == 0 || len(l.partitions) == 0 || origin == l.cluster.Origin {
+		return true
+	}
+	const reason = "the node's data directory and the metadata belong to different bootstraps of this cluster ID; " +
+		"check the mounts of the node and of the members"
+	l.raiseRefusalAlarm(connection.Name, reason)
+	l.refuseRun(connection, run, reason)
+	return false
 }
 
 // checkRollback halts the leader if its log lacks a revision that the named node has seen. A deposed leader also
@@ -34,11 +59,12 @@ func (l *Leader) checkRollback(name string, seen proto.Revision) {
 
 // handleRegister stores a registration, answers it, or leaves it to the node's next attempt.
 func (l *Leader) handleRegister(connection Connection, request proto.Register) {
-	refuse := func(reason string) {
-		l.driver.SendNode(connection.ID, &proto.Registered{Run: request.Address.Run, Refusal: reason})
-	}
+	refuse := func(reason string) { l.refuseRun(connection, request.Address.Run, reason) }
 	if request.Address.Name != connection.Name {
 		refuse(fmt.Sprintf("the connection belongs to %s, not %s", connection.Name, request.Address.Name))
+		return
+	}
+	if !l.checkOrigin(connection, request.Address.Run, request.Origin) {
 		return
 	}
 	l.checkRollback(connection.Name, request.Newest)
@@ -66,11 +92,11 @@ func (l *Leader) handleRegister(connection Connection, request proto.Register) {
 }
 
 // isChallenge reports whether request would end a run that may be alive. The disk of that run itself waits only for
-// the end of its connection, so a restart costs no time.
+// the end of its connection, or until a new leader would have heard from it, so a restart costs little time.
 func (l *Leader) isChallenge(request *proto.Register) bool {
 	session, stored := l.getSession(request.Address.Node), l.state.GetNode(request.Address.Node)
 	if request.LastRun == stored.Address.Run {
-		return session.live && !session.disconnected
+		return session.live && !session.disconnected || session.presumed && !request.FollowsStop && l.now-l.startedAt < settleTimeout
 	}
 	_, takesEffect := stored.getGeneration(request)
 	return takesEffect && session.mayBeAlive()
@@ -79,6 +105,10 @@ func (l *Leader) isChallenge(request *proto.Register) bool {
 // handleChallenge refuses request once the registered run has renewed its lease since the first attempt.
 func (l *Leader) handleChallenge(connection Connection, request *proto.Register) {
 	session := l.getSession(request.Address.Node)
+	if !session.live {
+		session.challenge = challenge{} // The run's sequence is unknown until its first heartbeat.
+		return
+	}
 	if session.challenge.connection != connection.ID {
 		session.challenge = challenge{connection.ID, session.sequence}
 	}
@@ -87,9 +117,9 @@ func (l *Leader) handleChallenge(connection Connection, request *proto.Register)
 		l.scheduleAssignment(session)
 		return
 	}
-	session.duplicateUntil = l.now + duplicateAlarmPeriod
 	registered := l.state.GetNode(session.node).Address
-	l.logger.Error("refused a second process of a running node", "node", connection.Name, "address", request.Address.Address)
+	l.raiseRefusalAlarm(connection.Name, "a second process tried to register as this node while it was running, and was refused; "+
+		"stop the duplicate, which may run on a copy of the data directory")
 	l.driver.SendNode(connection.ID, &proto.Registered{
 		Run: request.Address.Run, Current: registered.Run,
 		Refusal: fmt.Sprintf("another process of %s is running at %s, and keeps that identity", connection.Name, registered.Address),
@@ -108,7 +138,7 @@ func (l *Leader) finishRegistration(request *proto.Register) {
 		session.isCurrent, session.changed, session.startup, session.registeredAt = false, nil, request.Startup, l.now
 		l.markDead(session)
 		session.left, session.renewalReceived, session.unreceivedCount = false, 0, 0
-		session.connection, session.sequence, session.challenge = 0, 0, challenge{}
+		session.connection, session.sequence, session.challenge, session.refusalAlarmUntil = 0, 0, challenge{}, 0
 	}
 	l.answerRegistration(connection, request)
 }

@@ -52,8 +52,9 @@ type session struct {
 	// sequence is the newest renewal that the run has asked for.
 	sequence  uint64
 	challenge challenge
-	// duplicateUntil is when the alarm about a second process of the node ends.
-	duplicateUntil time.Duration
+	// refusalAlarm tells, until refusalAlarmUntil, why a process of the node was refused.
+	refusalAlarm      string
+	refusalAlarmUntil time.Duration
 	// drainingRun is the run whose drain this leader has proposed.
 	drainingRun proto.RunID
 	// requestedRenewal is the newest heartbeat that awaits a leadership confirmation.
@@ -194,8 +195,9 @@ func (l *Leader) expireSessions() {
 
 // handleHeartbeat takes the session of connection's node, which is nil for an unknown name.
 func (l *Leader) handleHeartbeat(connection Connection, session *session, heartbeat *proto.Heartbeat) {
-	refuse := func(reason string) {
-		l.driver.SendNode(connection.ID, &proto.Registered{Run: heartbeat.Run, Refusal: reason})
+	refuse := func(reason string) { l.refuseRun(connection, heartbeat.Run, reason) }
+	if !l.checkOrigin(connection, heartbeat.Run, heartbeat.Origin) {
+		return
 	}
 	l.checkRollback(connection.Name, heartbeat.Applied)
 	switch {

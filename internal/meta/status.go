@@ -56,9 +56,8 @@ func (l *Leader) GetStatus() admin.Status {
 			Generation: node.Generation, Decommissioned: node.Decommissioned, TableBytes: session.stats.TableBytes,
 			Draining: l.isDraining(session.node), Software: admin.Software(node.Software),
 		})
-		if l.now < session.duplicateUntil {
-			status.Alarms = append(status.Alarms, name+": a second process tried to register as this node while it was running, "+
-				"and was refused; stop the duplicate, which may run on a copy of the data directory")
+		if l.now < session.refusalAlarmUntil {
+			status.Alarms = append(status.Alarms, name+": "+session.refusalAlarm)
 		}
 		if report := session.report; report != nil {
 			added := &status.Nodes[len(status.Nodes)-1]

@@ -181,7 +181,7 @@ func (n *Node) sendHeartbeat(now time.Duration) {
 func (n *Node) newHeartbeat(replicas []*replica.Replica) *proto.Heartbeat {
 	heartbeat := &proto.Heartbeat{
 		Run: n.identity.current.Run, Renewed: n.lease.renewed,
-		Applied: n.lease.applied, Resume: n.lease.resume, Stats: n.getStats(),
+		Applied: n.lease.applied, Resume: n.lease.resume, Stats: n.getStats(), Origin: n.identity.current.Definition.GetOrigin(),
 	}
 	for _, r := range replicas {
 		heartbeat.Changes = r.AppendChanges(heartbeat.Changes)

@@ -103,7 +103,8 @@ func (n *Node) sendRegistration() {
 	request := &proto.Register{
 		Address: n.options.Address, LastRun: identity.LastRun, Replaces: n.identity.replaces,
 		Stored: n.identity.phase == phaseCompleting, Newest: n.identity.newest, Startup: n.identity.startup,
-		Software: proto.GetSoftware(), PartitionCount: n.options.PartitionCount,
+		Software: proto.GetSoftware(), PartitionCount: n.options.PartitionCount, Origin: identity.Definition.GetOrigin(),
+		FollowsStop: n.identity.stored.Stopped && n.identity.phase == phaseRegistering,
 	}
 	request.Address.Run = identity.Run
 	n.driver.SendMeta(request)

@@ -1277,8 +1277,8 @@ func (z Decree) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Revision.Term)
@@ -1298,6 +1298,7 @@ func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.FormerLease)
 	o = msgp.AppendDuration(o, z.FormerIsolationTimeout)
+	o = msgp.AppendUint64(o, z.Origin)
 	return
 }
 
@@ -1425,6 +1426,14 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Origin, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -1443,7 +1452,7 @@ func (z *Definition) Msgsize() (s int) {
 	for za0001 := range z.NodeNames {
 		s += msgp.StringPrefixSize + len(z.NodeNames[za0001])
 	}
-	s += msgp.DurationSize + msgp.DurationSize
+	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size
 	return
 }
 
@@ -2906,8 +2915,8 @@ func (z Generation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint64(o, z.Renewed)
@@ -2948,6 +2957,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Origin)
 	return
 }
 
@@ -3115,6 +3125,14 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Origin, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -3143,6 +3161,7 @@ func (z *Heartbeat) Msgsize() (s int) {
 	} else {
 		s += z.Rebuild.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -6379,8 +6398,8 @@ func (z Redirect) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -6404,6 +6423,8 @@ func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt(o, z.PartitionCount)
+	o = msgp.AppendUint64(o, z.Origin)
+	o = msgp.AppendBool(o, z.FollowsStop)
 	return
 }
 
@@ -6548,6 +6569,22 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Origin, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FollowsStop, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FollowsStop")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -6562,7 +6599,7 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Register) Msgsize() (s int) {
-	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Int64Size + msgp.Int64Size + z.Software.Msgsize() + msgp.IntSize
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Int64Size + msgp.Int64Size + z.Software.Msgsize() + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -29,6 +29,16 @@ type Definition struct {
 	NodeNames []string
 	// FormerLease and FormerIsolationTimeout are longer periods of earlier Settings that a renewal may still grant, or 0.
 	FormerLease, FormerIsolationTimeout time.Duration
+	// Origin tells apart the bootstraps that used one cluster ID. It is nonzero.
+	Origin uint64
+}
+
+// GetOrigin returns Origin, or 0 if the receiver is nil.
+func (d *Definition) GetOrigin() uint64 {
+	if d == nil {
+		return 0
+	}
+	return d.Origin
 }
 
 // FindNode returns the ID of the storage node with the given name. The receiver may be nil.

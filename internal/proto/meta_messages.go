@@ -30,6 +30,8 @@ type Heartbeat struct {
 	Stats    NodeStats
 	// Rebuild accompanies each request for a renewal.
 	Rebuild *RebuildReport
+	// Origin is that of the node's definition.
+	Origin uint64
 }
 
 // Assignment brings a node from revision index After to Revision.

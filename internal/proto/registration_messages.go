@@ -25,6 +25,10 @@ type Register struct {
 	Software Software
 	// PartitionCount is that of the node's cluster file.
 	PartitionCount int
+	// Origin is that of the disk's definition, or 0.
+	Origin uint64
+	// FollowsStop is set when the disk shows that LastRun stopped cleanly.
+	FollowsStop bool
 }
 
 // Registered answers Register, and a Heartbeat of a run that is not the registered one.
