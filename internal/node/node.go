@@ -198,6 +198,7 @@ func (n *Node) Tick() {
 		n.driver.RequestSync()
 	}
 	if n.isActive() {
+		n.env.TickCount++
 		for _, r := range n.replicas {
 			r.Tick(now)
 		}

@@ -6,6 +6,10 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/proto"
 )
 
+// damageTickPeriod is the number of ticks between two calls of tickDamage while no table of the node has a lost block. Each
+// call costs several cache misses, which a node with hundreds of replicas would otherwise spend most of its idle time on.
+const damageTickPeriod = 10
+
 // damageState carries the knowledge of lost blocks across a restart, so that the metadata service keeps the
 // partition's former copies.
 type damageState struct {

@@ -62,6 +62,8 @@ type Environment struct {
 	StallTimeout     time.Duration
 	IsolationTimeout time.Duration
 
+	// TickCount is the number of the node's ticks.
+	TickCount uint64
 	// CatchUpWindow, if positive, lowers the entry bytes in flight to a learner, to leave the link to live writes.
 	CatchUpWindow int64
 

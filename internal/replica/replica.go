@@ -264,7 +264,9 @@ func (r *Replica) Flush() {
 
 // Tick repeats unanswered messages and detects stalled followers.
 func (r *Replica) Tick(now time.Duration) {
-	r.tickDamage()
+	if r.env.Tables.HasLostBlocks() || (r.env.TickCount+uint64(r.partition))%damageTickPeriod == 0 {
+		r.tickDamage()
+	}
 	r.maybeDeleteRetiredCopy()
 	switch {
 	case r.primary != nil:

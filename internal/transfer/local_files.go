@@ -32,6 +32,9 @@ type accessState struct {
 // The error ends by itself once its cause is removed.
 func (m *Manager) GetLocalError() error { return m.access.failure }
 
+// HasLostBlocks reports whether any table has a lost block.
+func (m *Manager) HasLostBlocks() bool { return len(m.lostFiles) > 0 }
+
 // noteResult takes the result of each call to the store.
 func (m *Manager) noteResult(err error) {
 	if err != nil && m.access.failure == nil && table.IsLocalError(err) {
@@ -69,7 +72,7 @@ func (m *Manager) checkAccess(now time.Duration) {
 }
 
 // RepairChangedFiles starts to repair those files of manifest that a check has found deleted or truncated, and
-// those that the node lacked at its start. The host calls it at each tick, while other nodes keep manifest's files.
+// those that the node lacked at its start. The host calls it periodically, while other nodes keep manifest's files.
 func (m *Manager) RepairChangedFiles(partition proto.PartitionID, manifest *proto.Manifest) {
 	p := m.getPartition(partition)
 	if !p.isListingChecked {
