@@ -14,9 +14,16 @@ func runRollingRestart(c *cluster) {
 	for _, index := range c.random.Perm(nodeCount) {
 		node := c.nodes[index]
 		c.requireExitCode(0, nil, "drain", node, "--wait", "1m")
-		for _, listed := range c.getStatus().Nodes {
-			assert.Equal(c.t, listed.Name == node, listed.Draining, "draining flag of %s during the drain of %s", listed.Name, node)
-		}
+		// The previous node is draining until it registers, and a drain that shares no partition with it does not wait for that.
+		c.waitUntil("status names exactly "+node+" as draining", func() (bool, any) {
+			var draining []string
+			for _, listed := range c.getStatus().Nodes {
+				if listed.Draining {
+					draining = append(draining, listed.Name)
+				}
+			}
+			return slices.Equal(draining, []string{node}), draining
+		})
 		stopTime := c.getTime()
 		c.runLocal(c.chooseOne("stop", "kill"), node)
 		c.runLoadFor(100, 600)
