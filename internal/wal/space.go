@@ -20,8 +20,6 @@ const (
 	spareCount = 2
 	// minSegmentSectorCount is 64 KiB.
 	minSegmentSectorCount = 16
-	// preferredSegmentSectorCount is 1 MiB. Each new segment costs five syncs, whatever its size.
-	preferredSegmentSectorCount = 256
 )
 
 var zeros [16 * vfs.SectorSize]byte
@@ -83,11 +81,11 @@ func (l *Log) classifyError(err error) error {
 	return l.recordFailure(err)
 }
 
-// getSegmentSectorCount returns the size of a new segment: 1 MiB to 8 MiB at the default MaxSize.
+// getSegmentSectorCount returns the size of a new segment: 512 KiB to 8 MiB at the default MaxSize.
 // It follows the size of the log, because Open reads the spares too, and the size of the batches,
 // because the reserve must hold those that are in flight. It requires l.mutex.
 func (l *Log) getSegmentSectorCount() int {
-	count := max(l.usedSectorCount/8, 4*l.peakBatchSectorCount, preferredSegmentSectorCount)
+	count := max(l.usedSectorCount/8, 4*l.peakBatchSectorCount, l.maxSectorCount/512)
 	return max(min(count, l.maxSectorCount/32), minSegmentSectorCount)
 }
 
