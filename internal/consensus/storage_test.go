@@ -158,7 +158,8 @@ func TestDamageIsNeverTakenForTheEndOfTheLog(t *testing.T) {
 		model.corrupt(t, rapid.IntRange(2, 12).Draw(t, "sectorCount"))
 		model.reload(t)
 		state := model.state.getSaved()
-		require.True(t, model.holds(model.entries) || state.Disk != diskValid || state.Floor == getLastPosition(model.entries),
+		isDistrusted := state.Disk == diskStale || state.Disk == diskIncomplete
+		require.True(t, model.holds(model.entries) || isDistrusted || state.Floor == getLastPosition(model.entries),
 			"log ends at %v with floor %v, expected %v", model.log.getLast(), state.Floor, getLastPosition(model.entries))
 	})
 }

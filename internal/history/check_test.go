@@ -71,6 +71,10 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		"stale read":       {NotLinearizable, []Operation{newPut(1, 0, 1), newPut(2, 2, 3), newGet(1, 4, 5), newFinalGet(2, 6)}},
 		"stale absence":    {NotLinearizable, []Operation{newPut(1, 0, 1), newGet(0, 2, 3), newFinalGet(1, 6)}},
 		"read before put":  {NotLinearizable, []Operation{newGet(1, 0, 1), newPut(1, 2, 3)}},
+		"unknown put visible and then not": {NotLinearizable, []Operation{
+			newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), Unknown), newGet(2, 4, 5), newGet(1, 6, 7)}},
+		"unknown delete applied twice": {NotLinearizable, []Operation{
+			setOutcome(newDelete(0, 1), Unknown), newPut(1, 2, 3), newGet(0, 4, 5), newPut(2, 6, 7), newGet(0, 8, 9)}},
 		"unanswered put visible and then not": {NotLinearizable, []Operation{
 			newPut(1, 0, 1), setOutcome(newPut(2, 2, 3), NoReply), newGet(2, 4, 5), newGet(1, 6, 7)}},
 		"unanswered delete applied twice": {NotLinearizable, []Operation{
@@ -256,6 +260,11 @@ func TestIncident56CheckerFindsLateWritesAsASearchDoes(t *testing.T) {
 
 func TestHotKeyWithHighConcurrencyIsDecided(t *testing.T) {
 	operations := simulateRegister(rand.New(rand.NewPCG(1, 2)), 150_000, 1, 2000)
+	for index := range operations {
+		if operation := &operations[index]; operation.Outcome == NoReply && index%2 == 0 {
+			operation.Outcome = Unknown
+		}
+	}
 	require.NoError(t, Check(operations, Options{}).GetError())
 
 	early := slices.IndexFunc(operations, func(operation Operation) bool { return operation.Kind == Put && operation.Outcome == OK })

@@ -34,6 +34,9 @@ func TestLossReportToleratesExactlyItsLosses(t *testing.T) {
 			decrees, []Operation{before, setDecree(newDelete(20, 21), 20), after, newGet(0, 42, 43)}, NotLinearizable, nil,
 		},
 		"observed unknown put": {
+			decrees, []Operation{before, setOutcome(newPut(2, 20, 21), Unknown), newGet(2, 22, 23), newFinalGet(1, 50)}, "", nil,
+		},
+		"observed unanswered put": {
 			decrees, []Operation{before, setOutcome(newPut(2, 20, 21), NoReply), newGet(2, 22, 23), newFinalGet(1, 50)}, "", nil,
 		},
 		"no receipt, inside":      {decrees, []Operation{before, newDelete(20, 21), newFinalGet(1, 50)}, "", []string{"delete "}},

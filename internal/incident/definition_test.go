@@ -361,3 +361,18 @@ func TestRebuildRefusesAnEmptyOrForeignDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoverFollowsNodesThatRestartedWithTheLeader(t *testing.T) {
+	runScript(t, sim.Options{Manual: true}, func(s *scenario) {
+		s.DeposeLeader(0)
+		s.killNodes(s.Nodes...)
+		s.ElectLeader()
+		s.Run(quietPeriod / 4)
+		for _, node := range s.Nodes {
+			node.Start()
+		}
+		result, err := s.Recover()
+		require.NoError(s.t, err)
+		require.Len(s.t, result.Recovered, 1)
+	})
+}

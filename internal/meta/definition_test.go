@@ -53,3 +53,9 @@ func TestBootstrapRefusesAnotherPartitionCountThanTheLeadersFile(t *testing.T) {
 	require.ErrorContains(t, refusal, "has 8 partitions, and this one has 16")
 	require.True(t, service.leader.command.isEmpty())
 }
+
+func TestRebuildRefusesVersion1DisksBesideAnotherBootstrap(t *testing.T) {
+	foreign, records := &proto.Definition{NodeNames: []string{"a", "b"}, Origin: 7}, []*proto.Record{{}}
+	dumps := []*proto.RecordDump{{Records: records}, {Records: records, Definition: foreign}}
+	require.ErrorContains(t, checkDumps(foreign, dumps), "groups [[a] [b]]")
+}

@@ -186,7 +186,8 @@ func (l *Leader) tick() {
 func (l *Leader) flush() {
 	l.now = l.driver.Now()
 	if !l.settled && l.state.Definition != nil {
-		l.settled = l.now-l.definition.changedAt >= bootstrapTimeout || l.bootstrapped && l.now-l.startedAt >= settleTimeout ||
+		l.settled = l.now-l.definition.changedAt >= bootstrapTimeout ||
+			l.bootstrapped && l.now-l.startedAt >= settleTimeout && l.registerRestartedNodes() ||
 			!slices.ContainsFunc(l.sessions, func(s *session) bool { return !s.live })
 	}
 	if len(l.proposals) < maxProposalCount || len(l.dirty) >= maxPlanCount && len(l.proposals) < maxBacklogProposalCount {

@@ -107,7 +107,7 @@ func checkDumps(definition *proto.Definition, dumps []*proto.RecordDump) error {
 		switch {
 		case dump == nil:
 		case len(dump.Records) > 0:
-			origin := cmp.Or(dump.Definition.GetOrigin(), definition.Origin)
+			origin := cmp.Or(dump.Definition.GetOrigin(), unrecordedOrigin) // Only a disk of format version 1 has none.
 			namesByOrigin[origin] = append(namesByOrigin[origin], name)
 			if recorded, isKnown := nodeOfRun[dump.Address.Run]; isKnown && dump.Address.Run != 0 && recorded != node {
 				return fmt.Errorf("the records name %s as node %d, and the cluster file as node %d; "+

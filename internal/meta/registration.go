@@ -18,6 +18,8 @@ type challenge struct {
 	// sequence is the registered run's newest heartbeat at the first request. Only a run that is still alive can
 	// receive the renewal of a later one.
 	sequence uint64
+	// deferred replaces the other fields while the leader has not heard from the registered run.
+	deferred func()
 }
 
 // refuseRun tells run to end.
@@ -106,11 +108,11 @@ func (l *Leader) isChallenge(request *proto.Register) bool {
 func (l *Leader) handleChallenge(connection Connection, request *proto.Register) {
 	session := l.getSession(request.Address.Node)
 	if !session.live {
-		session.challenge = challenge{} // The run's sequence is unknown until its first heartbeat.
+		session.challenge = challenge{deferred: func() { l.handleRegister(connection, *request) }}
 		return
 	}
 	if session.challenge.connection != connection.ID {
-		session.challenge = challenge{connection.ID, session.sequence}
+		session.challenge = challenge{connection: connection.ID, sequence: session.sequence}
 	}
 	if session.renewalReceived <= session.challenge.sequence {
 		session.probe = true // A machine that has rebooted answers by resetting the connection.
@@ -124,6 +126,20 @@ func (l *Leader) handleChallenge(connection Connection, request *proto.Register)
 		Run: request.Address.Run, Current: registered.Run,
 		Refusal: fmt.Sprintf("another process of %s is running at %s, and keeps that identity", connection.Name, registered.Address),
 	})
+}
+
+// registerRestartedNodes repeats the requests that waited for settleTimeout, and reports whether they are all answered.
+// Until then the leader would take their nodes' earlier runs to be alive.
+func (l *Leader) registerRestartedNodes() (isDone bool) {
+	isDone = true
+	for _, session := range l.sessions {
+		if repeat := session.challenge.deferred; repeat != nil && session.presumed {
+			session.challenge = challenge{}
+			repeat()
+		}
+		isDone = isDone && (!session.presumed || session.registering == 0)
+	}
+	return isDone
 }
 
 // finishRegistration follows an applied registration.

@@ -25,6 +25,7 @@
   replacement: 'if true {'
   package: incident
   test: TestIncident02LastReplicaWithLostTailTruncatesNobody
+  simulation: caught
 - name: rule_verified_tail_suffices
   file: recovery/decide.go
   text: 'case len(verified) > 0:'
@@ -59,12 +60,14 @@
   replacement: 'ends[0], ends[0]'
   package: incident
   test: TestIncident32LongestWitnessWins
+  simulation: caught
 - name: rule_second_lowest
   file: recovery/decide.go
   text: 'RuleTwoWitnesses, ends[1],'
   replacement: 'RuleTwoWitnesses, ends[0],'
   package: recovery
   test: TestDamagedDecisions
+  simulation: missed
 - name: rule_rebuilt_needs_all_copies
   file: recovery/decide.go
   text: 'len(survivors) < len(record.Copies)'
@@ -96,24 +99,28 @@
   replacement: '&& false'
   package: incident
   test: TestIncident02LastReplicaWithLostTailTruncatesNobody
+  simulation: caught
 - name: tail_mark_matches
   file: node/identity.go
   text: 'max(expected.MinLastLSN, lsn)'
   replacement: 'expected.MinLastLSN'
   package: node
   test: TestTailIsVerifiedOnlyByAMatchingMarkOrMarker
+  simulation: caught
 - name: tail_marker_matches
   file: node/identity.go
   text: 'MinLastLSN: wal.LSN(stored.LastLSN), '
   replacement: ''
   package: node
   test: TestTailIsVerifiedOnlyByAMatchingMarkOrMarker
+  simulation: missed
 - name: tail_mark_names_run
   file: node/identity.go
   text: '(run == stored.Run || run == stored.LastRun)'
   replacement: 'true'
   package: node
   test: TestTailIsVerifiedOnlyByAMatchingMarkOrMarker
+  simulation: missed
 - name: tail_mark_of_last_run
   file: node/identity.go
   text: ' || run == stored.LastRun'

@@ -46,6 +46,12 @@
   replacement: 'true'
   package: table
   test: TestGapBehindAMergeTakesItsPosition
+- name: hold_back_after_approval
+  file: replica/salvage.go
+  text: '!r.addsLostBlocks(manifest) || r.hasInapplicableDeletion()'
+  replacement: '!r.addsLostBlocks(manifest)'
+  package: incident
+  test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables
 - name: surplus_copy_follows_while_blocks_are_lost
   file: meta/plan_open.go
   text: 'memberCount >= proto.ReplicaCount && !hasLostBlocks'
