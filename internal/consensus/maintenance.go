@@ -12,6 +12,9 @@ const (
 	// twice, so they bound the commands in memory to 16 and 64 MiB.
 	minSnapshotLogSize = 32 << 20
 	maxSnapshotLogSize = 128 << 20
+	// busyLogGrowth is the growth in one maintenanceInterval from which a snapshot waits for maxSnapshotLogSize. It would
+	// otherwise compete with a mass recovery for the disk.
+	busyLogGrowth = 256 << 10
 	// maxCompactSnapshotSize is the size above which a received snapshot may predate the bounds on the state, and is
 	// replaced once the state machine has restored it.
 	maxCompactSnapshotSize = 256 << 20
@@ -28,13 +31,16 @@ func (i *instance) maintainStorage() {
 	defer ticker.Stop()
 	defer scrubTimer.Stop()
 	var snapshotFailedAt time.Time
+	var logSize int64
 	for {
 		select {
 		case <-ticker.C:
 			i.checkFloor()
 			i.progress.advanceRequiredIndex()
 			i.state.raiseLogEnd(i.machine.getApplied())
-			if !i.needsSnapshot() || time.Since(snapshotFailedAt) < snapshotRetryInterval {
+			previousLogSize := logSize
+			logSize = i.log.getFileSize()
+			if !i.needsSnapshot(logSize, logSize-previousLogSize) || time.Since(snapshotFailedAt) < snapshotRetryInterval {
 				continue
 			}
 			if err := i.raft.Snapshot().Error(); err != nil && !errors.Is(err, raft.ErrNothingNewToSnapshot) && i.ctx.Err() == nil {
@@ -54,10 +60,13 @@ func (i *instance) maintainStorage() {
 	}
 }
 
-func (i *instance) needsSnapshot() bool {
+func (i *instance) needsSnapshot(logSize, growth int64) bool {
 	maxLogSize := min(max(i.snapshots.size.Load(), minSnapshotLogSize), maxSnapshotLogSize)
+	if growth >= busyLogGrowth {
+		maxLogSize = maxSnapshotLogSize
+	}
 	hasAppliedEntries := i.machine.getApplied().Index > i.snapshots.getPosition().Index
-	return i.log.getFileSize() >= maxLogSize && hasAppliedEntries || i.snapshots.needsReplacement.Load()
+	return logSize >= maxLogSize && hasAppliedEntries || i.snapshots.needsReplacement.Load()
 }
 
 // scrubFiles reads the files from the device, and has each one that lacks a copy written again from memory.
