@@ -274,3 +274,17 @@ Runs that did not pass for other reasons:
 - `approval_outlives_its_copies` waited for the copy on the slow link to rejoin. `missed_approval_with_slow_link` requires that.
 - For five minutes other tests used all of the machine's memory, and commands took up to 2 minutes. Nine runs timed out, and no
   record had a violation.
+- `rolling_upgrade`, once: the test was wrong. It read `status` 13 ms before the previous node had registered, after a drain that
+  shares no partition with that node. It now waits until `status` names exactly the draining node.
+
+Two passes of all 75 scenarios ran with 96aa0f9 as the previous binary, six clusters at once on a shared 32-core machine:
+
+| Commit, seed | Size | Result |
+| --- | --- | --- |
+| f687041, 3590434961 | 150 clusters, 7,493,004 operations, 167 approvals, 502 s | No violation in any record. `rolling_upgrade` failed in both modes on timeouts of its 1 s clients, while other tests had slowed the median write from 5 ms to about 170 ms |
+| 6461b10, 3788252402 | 150 clusters, 7,574,352 operations, 203 approvals, 489 s | 148 passed. The other two found the defects below |
+
+| Defect at 6461b10 | Scenario |
+| --- | --- |
+| Two members were killed, and their `raft/log` was replaced by the version with which their last run had started. Neither noticed. The third member, which had missed a drop, became the leader, and the dropped replica served stale values | `raft_log_mistakes` |
+| A node that `meta rebuild --gone` had named registered again, and then exited as "decommissioned while it was unreachable" | `metadata_loss_with_gone_node` |
