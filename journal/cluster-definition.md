@@ -36,17 +36,23 @@ registered IDs. Requiring `bootstrap` there would teach operators to run it on c
 **Former disks.** The node's record keeps the last run of its 8 newest earlier generations, and of any that a write set
 names. A disk that continues one resumes it. New generations count from the highest ever used.
 
-**A second process.** A registration that would end a live run waits. It is refused only once that run has reported
-the renewal of a heartbeat that is newer than the request: a late heartbeat of a dead process must not refuse its real
+**A second process.** A registration that would end a live run waits. It is refused only once that run has echoed
+a nonce that was sent after the request: a late heartbeat of a dead process must not refuse its real
 successor, because a refused copy gives up its continuity. The leader probes the run meanwhile, so a machine that has
-rebooted resets the connection at once.
+rebooted resets the connection at once. The first proof, a renewal newer than the request, failed in one schedule of a million
+(seed 630608 at 73c3175): a paused leader read the dead run's queued heartbeats, which another leader had renewed.
 
 | Which runs a continuing disk waits for | Cost |
 | --- | --- |
-| Connected ones (chosen) | None. A copy whose first start falls in the moment of a leader change wins, and counts as a lying disk; the original is then refused with the alarm |
-| Also those that a new leader only presumes alive | A whole lease, 1.5 s, after each power event that takes the metadata leader. Not measured; it follows from the rule |
+| Connected ones | None, but a copy that started during a leader change won in 2 of 4 tries on real processes |
+| Also, for the leader's first 300 ms, those that it only presumes alive (chosen) | `recover` after a kill of every process takes 0.4 to 0.6 s instead of 0.1 to 0.2 s, measured before the leader repeated the waiting requests itself. A disk that stopped cleanly does not wait |
+| Those that it presumes alive, for a whole lease | 1.5 s after each power event that takes the metadata leader. Not measured; it follows from the rule |
 
-Any other disk waits for both, since that is rare.
+Any other disk waits for the whole lease, since that is rare.
+
+**A second bootstrap.** An operator who bootstraps on empty mount points makes a second cluster with the same ID, whose
+generations and revisions collide with the real ones. A review mixed the two and got the wrong cluster's values as proven.
+Each bootstrap now has a random origin. A node or a rebuild with another origin is refused before anything is stored.
 
 **Unknown fields.** The generated decoders skipped them. Refusing every unknown field would forbid rolling upgrades,
 because an array encodes all of its fields. So a zero field is accepted and any other is refused, and a new field stays

@@ -94,3 +94,62 @@ func TestStopEndsDespiteAStalledDisk(t *testing.T) {
 		require.ErrorContains(s.t, s.c.ExitErr, "without a clean-shutdown marker")
 	})
 }
+
+// waitUntilRemovalIsProposed decommissions the unreachable node a, and holds the commit that forgets its copy.
+func (s *scenario) waitUntilRemovalIsProposed() {
+	s.waitForWriteSet(s.b, s.c)
+	s.decommissionNode(s.a)
+	s.waitUntil("the members verify their copies", func() bool { return s.GetRecord(0).Verification != 0 })
+	s.HoldCommits(true)
+	s.Run(time.Second)
+	require.Positive(s.t, s.CountProposals())
+}
+
+func TestServerThatReturnsWhileItsCopyIsBeingForgottenLearnsOfItsSuccessor(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
+		s.Isolate(s.a.Address())
+		s.waitUntilRemovalIsProposed()
+		s.Heal()
+		s.waitUntil("the former primary has a lease", s.a.HasLease)
+		require.Equal(s.t, proto.RoleNone, getRole(s.a))
+	})
+}
+
+func TestRunThatRegistersWhileItsCopyIsBeingForgottenKeepsRunning(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
+		s.a.Kill()
+		s.waitForWriteSet(s.b, s.c)
+		s.decommissionNode(s.a)
+		s.waitUntil("the members verify their copies", func() bool { return s.GetRecord(0).Verification != 0 })
+		s.HoldCommits(true)
+		heartbeats := interceptMessages[*proto.Heartbeat](s, s.b.Address(), sim.Meta, sim.Hold, nil)
+		s.a.Start()
+		s.Run(quietPeriod)
+		heartbeats.fate = sim.Deliver
+		s.Release()
+		s.Run(quietPeriod)
+		s.HoldCommits(false)
+		s.waitUntil("the copy is forgotten", func() bool { return s.GetRecord(0).FindCopy(s.a.ID) == nil })
+		s.requireNever(time.Second, "the new run has ended", func() bool { return !s.a.IsRunning() })
+	})
+}
+
+func TestLateHeartbeatsOfADeadRunDoNotRefuseItsSuccessor(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		// The heartbeats that another leader renewed reach this one after the run has ended.
+		heartbeats := interceptMessages[*proto.Heartbeat](s, s.c.Address(), sim.Meta, sim.Deliver, nil)
+		s.Run(time.Second)
+		late := *heartbeats.matches[len(heartbeats.matches)-1]
+		connection := s.GetConnection(s.c)
+		s.cutPower(s.c)
+		requests := interceptMessages[*proto.Register](s, s.c.Address(), sim.Meta, sim.Deliver, nil)
+		s.c.Start()
+		s.waitUntil("the next run asks to register", requests.hasMatched)
+		s.GetLeader().HandleNodeMessage(s.GetConnection(s.c), requests.matches[0])
+		late.Sequence, late.Renewed = late.Sequence+2, late.Sequence+1
+		s.GetLeader().HandleNodeMessage(connection, &late)
+		s.GetLeader().HandleNodeMessage(s.GetConnection(s.c), requests.matches[0])
+		s.waitUntil("the next run has a lease", s.c.HasLease)
+		require.EqualValues(s.t, 1, s.getGeneration(s.c))
+	})
+}

@@ -152,6 +152,7 @@ func (l *Leader) handleRecordChanged(record *proto.Record) {
 	}
 	state := &l.partitions[record.Partition]
 	state.proposed, state.round, state.changedAt = false, nil, l.now
+	l.removeForgottenCopies(record)
 	state.stages.noteRecord(record, l.now)
 	l.countState(record.Partition)
 	l.scheduleBalancing()

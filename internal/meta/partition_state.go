@@ -28,6 +28,8 @@ type partitionState struct {
 	requests []receivedRequest
 	// round collects the evidence of the current epoch.
 	round *evidenceRound
+	// forgotten lists the nodes whose copies the change in flight removes.
+	forgotten []proto.NodeID
 	// provenBy lists the runs that together hold the sealed position, if proven is set.
 	provenBy []proto.Copy
 	proven   bool

@@ -74,8 +74,19 @@ func (l *Leader) retireFormerCopies(next *proto.Record, isSurplus bool) bool {
 // forgetCopy removes node's copy from next.
 func (l *Leader) forgetCopy(next *proto.Record, node proto.NodeID) {
 	next.Copies = slices.DeleteFunc(next.Copies, func(holder proto.Copy) bool { return holder.Node == node })
-	session := l.getSession(node)
-	if index, found := slices.BinarySearch(session.partitions, next.Partition); found {
-		session.partitions = slices.Delete(session.partitions, index, index+1)
+	state := &l.partitions[next.Partition]
+	state.forgotten = append(state.forgotten, node)
+}
+
+// removeForgottenCopies follows the record that forgetCopy changed. Until that is applied, a node that returns must still
+// be sent the partition's record with its first renewal.
+func (l *Leader) removeForgottenCopies(record *proto.Record) {
+	state := &l.partitions[record.Partition]
+	for _, node := range state.forgotten {
+		session := l.getSession(node)
+		if index, found := slices.BinarySearch(session.partitions, record.Partition); found && record.FindCopy(node) == nil {
+			session.partitions = slices.Delete(session.partitions, index, index+1)
+		}
 	}
+	state.forgotten = nil
 }

@@ -15,9 +15,9 @@ const refusalAlarmPeriod = 10 * time.Minute
 // challenge is a request to register that waits, because the registered run may be alive.
 type challenge struct {
 	connection uint64
-	// sequence is the registered run's newest heartbeat at the first request. Only a run that is still alive can
-	// receive the renewal of a later one.
-	sequence uint64
+	// nonce is sent to the registered run. Only a run that outlives the request can echo it; a late heartbeat of a dead one cannot.
+	nonce    uint64
+	isEchoed bool
 	// deferred replaces the other fields while the leader has not heard from the registered run.
 	deferred func()
 }
@@ -104,7 +104,7 @@ func (l *Leader) isChallenge(request *proto.Register) bool {
 	return takesEffect && session.mayBeAlive()
 }
 
-// handleChallenge refuses request once the registered run has renewed its lease since the first attempt.
+// handleChallenge refuses request once the registered run has answered a message that followed the first attempt.
 func (l *Leader) handleChallenge(connection Connection, request *proto.Register) {
 	session := l.getSession(request.Address.Node)
 	if !session.live {
@@ -112,9 +112,9 @@ func (l *Leader) handleChallenge(connection Connection, request *proto.Register)
 		return
 	}
 	if session.challenge.connection != connection.ID {
-		session.challenge = challenge{connection: connection.ID, sequence: session.sequence}
+		session.challenge = challenge{connection: connection.ID, nonce: l.newReplyID()}
 	}
-	if session.renewalReceived <= session.challenge.sequence {
+	if !session.challenge.isEchoed {
 		session.probe = true // A machine that has rebooted answers by resetting the connection.
 		l.scheduleAssignment(session)
 		return
@@ -154,7 +154,7 @@ func (l *Leader) finishRegistration(request *proto.Register) {
 		session.isCurrent, session.changed, session.startup, session.registeredAt = false, nil, request.Startup, l.now
 		l.markDead(session)
 		session.left, session.renewalReceived, session.unreceivedCount = false, 0, 0
-		session.connection, session.sequence, session.challenge, session.refusalAlarmUntil = 0, 0, challenge{}, 0
+		session.connection, session.challenge, session.refusalAlarmUntil = 0, challenge{}, 0
 	}
 	l.answerRegistration(connection, request)
 }

@@ -49,9 +49,7 @@ type session struct {
 	waiters []proto.PartitionID
 	// connection is the run's newest connection, and registering that of the registration in flight, or 0.
 	connection, registering uint64
-	// sequence is the newest renewal that the run has asked for.
-	sequence  uint64
-	challenge challenge
+	challenge               challenge
 	// refusalAlarm tells, until refusalAlarmUntil, why a process of the node was refused.
 	refusalAlarm      string
 	refusalAlarmUntil time.Duration
@@ -212,7 +210,10 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 	case connection.ID < session.connection:
 		return
 	}
-	session.connection, session.sequence = connection.ID, max(session.sequence, heartbeat.Sequence)
+	session.connection = connection.ID
+	if heartbeat.Nonce != 0 && heartbeat.Nonce == session.challenge.nonce {
+		session.challenge.isEchoed = true
+	}
 	if heartbeat.Renewed > session.renewalReceived {
 		session.renewalReceived, session.unreceivedCount = heartbeat.Renewed, 0
 	}
@@ -296,7 +297,7 @@ func (l *Leader) flushSession(session *session) {
 	if (session.live || session.renewal != 0) && !l.halted && session.assignmentDue && !isExpelled {
 		definition := l.state.Definition
 		assignment := &proto.Assignment{
-			Run: run, After: session.sent, Revision: l.state.Applied, Renewal: session.renewal, Probe: session.probe,
+			Run: run, After: session.sent, Revision: l.state.Applied, Renewal: session.renewal, Probe: session.probe, Nonce: session.challenge.nonce,
 			Budget: l.getBudget(session.node), Lease: definition.Settings.Lease, IsolationTimeout: definition.Settings.IsolationTimeout,
 		}
 		if session.sent < definition.Revision.Index {

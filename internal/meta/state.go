@@ -138,7 +138,9 @@ func (s *State) applyChange(change Change) {
 	partition := &s.Partitions[record.Partition]
 	if partition.Record != nil {
 		for _, holder := range partition.Record.Copies {
-			if node := s.GetNode(holder.Node); holder.Role != proto.RoleRetired && record.FindCopy(holder.Node) == nil {
+			// A run that registered after the previous record has never held a role in the partition.
+			node := s.GetNode(holder.Node)
+			if holder.Role != proto.RoleRetired && record.FindCopy(holder.Node) == nil && node.Index <= partition.Record.Revision.Index {
 				node.ExpelledRun = node.Address.Run
 			}
 		}

@@ -23,6 +23,7 @@ type leaseState struct {
 	expiresAt, isolatedAt time.Duration
 
 	nextHeartbeatAt, nextProgressAt time.Duration
+	nonce                           uint64
 	// reportDue is set when the leader awaits a heartbeat.
 	reportDue bool
 	// resume is set when an Assignment may have been lost.
@@ -81,7 +82,7 @@ func (n *Node) handleAssignment(assignment *proto.Assignment) {
 	if assignment.Run != n.identity.current.Run {
 		return
 	}
-	lease.reportDue = lease.reportDue || assignment.Probe
+	lease.reportDue, lease.nonce = lease.reportDue || assignment.Probe, assignment.Nonce
 	if assignment.After > lease.applied.Index {
 		lease.reportDue, lease.resume = true, true
 		return
@@ -180,7 +181,7 @@ func (n *Node) sendHeartbeat(now time.Duration) {
 
 func (n *Node) newHeartbeat(replicas []*replica.Replica) *proto.Heartbeat {
 	heartbeat := &proto.Heartbeat{
-		Run: n.identity.current.Run, Renewed: n.lease.renewed,
+		Run: n.identity.current.Run, Renewed: n.lease.renewed, Nonce: n.lease.nonce,
 		Applied: n.lease.applied, Resume: n.lease.resume, Stats: n.getStats(), Origin: n.identity.current.Definition.GetOrigin(),
 	}
 	for _, r := range replicas {

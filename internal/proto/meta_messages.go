@@ -32,6 +32,8 @@ type Heartbeat struct {
 	Rebuild *RebuildReport
 	// Origin is that of the node's definition.
 	Origin uint64
+	// Nonce is that of the newest Assignment.
+	Nonce uint64
 }
 
 // Assignment brings a node from revision index After to Revision.
@@ -50,6 +52,8 @@ type Assignment struct {
 	Lease, IsolationTimeout time.Duration
 	// Definition is nil unless it changed after After.
 	Definition *Definition
+	// Nonce is nonzero once another process has asked to register as the node. Its echo shows that this run is alive.
+	Nonce uint64
 }
 
 // FenceItem fences one partition at Ballot. Ballot 0 only asks for evidence.

@@ -228,3 +228,8 @@ func (l *metaLeader) handleNodeMessage(run *nodeRun, message proto.Message) {
 func (l *metaLeader) handleDisconnect(run *nodeRun) {
 	l.service.GetLeader().HandleDisconnect(l.getConnection(run))
 }
+
+// GetConnection returns the present leader's connection from the running node.
+func (c *Cluster) GetConnection(node *Node) meta.Connection {
+	return c.meta.leader.getConnection(node.run)
+}

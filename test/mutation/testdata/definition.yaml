@@ -88,3 +88,39 @@
   replacement: ''
   package: meta
   test: TestIncident57MemberRefusesALaterClusterVersion
+- name: refusal_needs_an_echoed_nonce
+  file: meta/session.go
+  text: 'heartbeat.Nonce != 0 && heartbeat.Nonce == session.challenge.nonce'
+  replacement: 'true'
+  package: incident
+  test: TestLateHeartbeatsOfADeadRunDoNotRefuseItsSuccessor
+- name: new_leader_waits_for_the_running_node
+  file: meta/registration.go
+  text: ' || session.presumed && !request.FollowsStop && l.now-l.startedAt < settleTimeout'
+  replacement: ''
+  package: incident
+  test: TestIncident50CopyLosesToTheRunningNodeUnderANewLeader
+- name: leader_settles_after_the_restarted_nodes
+  file: meta/leader.go
+  text: ' && l.registerRestartedNodes()'
+  replacement: ''
+  package: incident
+  test: TestRecoverFollowsNodesThatRestartedWithTheLeader
+- name: disk_of_another_bootstrap_is_refused
+  file: meta/registration.go
+  text: 'origin == l.cluster.Origin'
+  replacement: 'true'
+  package: incident
+  test: TestIncident49DiskOfAnotherBootstrapIsRefused
+- name: rebuild_refuses_empty_and_foreign_disks
+  file: meta/rebuild.go
+  text: 'cmp.Or(err, checkDumps(definition, indexed))'
+  replacement: 'err'
+  package: incident
+  test: TestRebuildRefusesAnEmptyOrForeignDisk
+- name: copy_is_forgotten_once_that_is_stored
+  file: meta/plan_retirement.go
+  text: 'state.forgotten = append(state.forgotten, node)'
+  replacement: "state.forgotten = append(state.forgotten, node)\n\tl.removeForgottenCopies(next)"
+  package: incident
+  test: TestServerThatReturnsWhileItsCopyIsBeingForgottenLearnsOfItsSuccessor
