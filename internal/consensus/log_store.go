@@ -28,8 +28,11 @@ type logStore struct {
 	// failedAt is the time of the last failed write, or nil.
 	failedAt atomic.Pointer[time.Time]
 
-	// writeMutex serializes changes. It guards base, file and frames.
+	// writeMutex serializes changes. It guards base, olderEnd, file and frames.
 	writeMutex sync.Mutex
+	// olderEnd bounds the position at which the log would end if its file were one from before this run: the later of
+	// the log's end at the start and the newest snapshot.
+	olderEnd position
 	// base is the position after which the file's entries begin.
 	base position
 	// file is nil while the file on disk is damaged, obsolete or of an old format. The next write replaces it, so a
@@ -79,7 +82,7 @@ func (s *logStore) reset(base position) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.closeFile()
-	s.base = base
+	s.base, s.olderEnd = base, getLaterPosition(s.olderEnd, base)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.entries = []*raft.Log{
@@ -224,9 +227,29 @@ func (s *logStore) StoreLogs(batch []*raft.Log) error {
 		if err := s.frames.appendFrame(s.file, last, encodeEntries(batch)); err != nil {
 			return err
 		}
+		if err := s.recordEnd(last); err != nil {
+			return err
+		}
 		s.insertBatch(batch)
 		return nil
 	})
+}
+
+// recordEnd saves last, the durable end of the log, as LogEnd if the saved LogEnd would not expose a file from before
+// this run. That takes one write of the state file for each run and each snapshot.
+func (s *logStore) recordEnd(last position) error {
+	if comparePositions(s.state.getSaved().LogEnd, s.olderEnd) > 0 || comparePositions(last, s.olderEnd) <= 0 {
+		return nil
+	}
+	return s.state.raiseLogEnd(last)
+}
+
+// raiseOlderEnd must be called before a file from before this run can appear to end at reached.
+func (s *logStore) raiseOlderEnd(reached position) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.olderEnd = getLaterPosition(s.olderEnd, reached)
+	return s.recordEnd(s.getLast())
 }
 
 // DeleteRange compacts a prefix that a snapshot covers. The library deletes a suffix only immediately

@@ -37,7 +37,7 @@ func (i *instance) maintainStorage() {
 		case <-ticker.C:
 			i.checkFloor()
 			i.progress.advanceRequiredIndex()
-			i.state.raiseLogEnd(i.machine.getApplied())
+			_ = i.state.raiseLogEnd(i.machine.getApplied()) // the next tick repeats it
 			previousLogSize := logSize
 			logSize = i.log.getFileSize()
 			if !i.needsSnapshot(logSize, logSize-previousLogSize) || time.Since(snapshotFailedAt) < snapshotRetryInterval {

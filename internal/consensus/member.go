@@ -118,7 +118,7 @@ func (m *Member) runUntilStopped() {
 		m.handOver()
 	}
 	if m.hasJoined.Load() && m.Err() == nil {
-		m.state.raiseLogEnd(m.log.getLast())
+		_ = m.state.raiseLogEnd(m.log.getLast()) // a lower LogEnd is valid too
 	}
 }
 

@@ -28,6 +28,7 @@ type snapshot struct {
 type snapshotStore struct {
 	fileSystem vfs.FS
 	state      *stateStore
+	log        *logStore
 	fail       func(error)
 
 	// position is nil if there is no snapshot.
@@ -106,7 +107,11 @@ func (s *snapshotStore) Open(string) (*raft.SnapshotMeta, io.ReadCloser, error) 
 func (s *snapshotStore) Create(
 	_ raft.SnapshotVersion, index, term uint64, _ raft.Configuration, _ uint64, _ raft.Transport,
 ) (raft.SnapshotSink, error) {
-	return &snapshotSink{store: s, position: position{Term: term, Index: index}}, nil
+	sink := &snapshotSink{store: s, position: position{Term: term, Index: index}}
+	if err := s.log.raiseOlderEnd(sink.position); err != nil {
+		return nil, err
+	}
+	return sink, nil
 }
 
 // snapshotSink writes a snapshot frame by frame.

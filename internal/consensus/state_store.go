@@ -205,14 +205,14 @@ func (s *stateStore) prepareLogEnd(last position) error {
 	return s.update(func(state *memberState) {
 		state.Term = s.term.Load()
 		if comparePositions(state.LogEnd, last) > 0 {
-			state.LogEnd = position{}
+			state.LogEnd = last
 		}
 	})
 }
 
-// raiseLogEnd records that the log holds reached, which is committed or which no append can follow in this run.
-func (s *stateStore) raiseLogEnd(reached position) {
-	_ = s.update(func(state *memberState) { state.LogEnd = getLaterPosition(state.LogEnd, reached) }) // a lower LogEnd is valid too
+// raiseLogEnd records that the log holds reached, which is committed or which no concurrent append can replace.
+func (s *stateStore) raiseLogEnd(reached position) error {
+	return s.update(func(state *memberState) { state.LogEnd = getLaterPosition(state.LogEnd, reached) })
 }
 
 func (s *stateStore) GetUint64(key []byte) (uint64, error) {

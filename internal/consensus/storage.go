@@ -33,11 +33,8 @@ func openStorage(config Config, fail func(error)) (storage, error) {
 	if err != nil {
 		return storage{}, err
 	}
-	return storage{
-		state:     state,
-		log:       &logStore{fileSystem: config.FS, state: state, fail: fail},
-		snapshots: &snapshotStore{fileSystem: config.FS, state: state, fail: fail},
-	}, nil
+	log := &logStore{fileSystem: config.FS, state: state, fail: fail}
+	return storage{state: state, log: log, snapshots: &snapshotStore{fileSystem: config.FS, state: state, log: log, fail: fail}}, nil
 }
 
 // load reads the snapshot and the log, records what they have lost, and starts a new run. It replaces no file that
@@ -71,7 +68,10 @@ func (s storage) load(config Config) (snapshot, error) {
 	if lost.unbounded != nil {
 		config.Logger.Warn("Raft files are incomplete; recovering from the other members unless the files are put back", "error", lost.unbounded)
 	}
-	return value, s.state.update(func(state *memberState) { s.startRun(state, lost, config.Restored) })
+	if err := s.state.update(func(state *memberState) { s.startRun(state, lost, config.Restored) }); err != nil {
+		return snapshot{}, err
+	}
+	return value, s.log.raiseOlderEnd(getLaterPosition(s.state.getSaved().LogEnd, lost.floor))
 }
 
 // loadLog leaves the log store with the readable entries that continue the snapshot.

@@ -106,3 +106,15 @@
   replacement: ''
   package: consensus
   test: TestIncident58MemberIsNotCurrentUntilItHasCaughtUp
+- name: raft_log_from_before_a_short_run
+  file: consensus/log_store.go
+  text: 'return s.state.raiseLogEnd(last)'
+  replacement: 'return nil'
+  package: consensus
+  test: TestIncident45LogFromBeforeAShortRunIsRecognised
+- name: raft_older_log_behind_a_snapshot
+  file: consensus/snapshot_store.go
+  text: 's.log.raiseOlderEnd(sink.position)'
+  replacement: 's.log.raiseOlderEnd(position{})'
+  package: consensus
+  test: TestIncident45LogFromBeforeAShortRunIsRecognised
