@@ -163,6 +163,14 @@ func (r *Replica) newJob() (*tableJob, proto.FileID) {
 	return &tableJob{offer: proto.Offer{ID: state.lastSequence}}, proto.FileID{Ballot: r.grantBallot, Sequence: state.lastSequence}
 }
 
+// getJobOutput returns the tables of offer that its job wrote, which have the identifiers that newJob reserved. A
+// repeated job replaces only these: the other tables are those of the primary's checkpoint.
+func (r *Replica) getJobOutput(offer *tableFetch) *proto.Manifest {
+	return &proto.Manifest{Files: slices.DeleteFunc(slices.Clone(offer.manifest.Files), func(file proto.TableFile) bool {
+		return file.ID.Ballot != r.grantBallot || file.ID.Sequence < offer.id || file.ID.Sequence >= offer.id+transfer.ReservedSequenceCount
+	})}
+}
+
 func (r *Replica) startFlush() {
 	primary, count := r.primary, r.log.countThrough(r.committed)
 	job, fileID := r.newJob()

@@ -60,7 +60,7 @@ func (r *Replica) sendAck() {
 	ack.Partition, ack.Ballot, ack.Prepared, ack.Received = r.partition, r.grantBallot, r.prepared, r.log.getIntactEnd()
 	ack.Since, ack.DamagedThrough = r.grant.Since, r.log.getDamagedThrough()
 	for _, offer := range r.tables.offers {
-		if offer.done && r.addsLostBlocks(&proto.Manifest{Files: offer.manifest.Files}) {
+		if offer.done && r.addsLostBlocks(r.getJobOutput(offer)) {
 			ack.Damaged = append(ack.Damaged, offer.id)
 		} else if offer.done {
 			ack.Fetched = append(ack.Fetched, offer.id)

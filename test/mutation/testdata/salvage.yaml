@@ -208,3 +208,9 @@
   replacement: 'return false'
   package: incident
   test: TestDeletedBlockDoesNotPreventHoldingBack
+- name: inherited_table_does_not_damage_an_offer
+  file: replica/follower.go
+  text: 'r.addsLostBlocks(r.getJobOutput(offer))'
+  replacement: 'r.addsLostBlocks(&proto.Manifest{Files: offer.manifest.Files})'
+  package: incident
+  test: TestLostBlockOfAnInheritedTableDoesNotBlockFlushes
