@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -263,4 +264,20 @@ func TestRestoredMajorityGivesWayToTheMoreRecentLog(t *testing.T) {
 	g.start("m0", "m1")
 	g.commit("after the restore")
 	g.waitForConvergence()
+}
+
+// The election in TestRestoredMajorityGivesWayToTheMoreRecentLog can have the right result by chance.
+func TestStartedMemberWithAnOlderLogDoesNotCampaignAtFirst(t *testing.T) {
+	g := startGroup(t, 1)
+	g.commit("first")
+	process := g.getProcess("m0")
+	g.kill("m0")
+	stopped := process.instance.Load()
+	stopped.log.failedAt.Store(nil)
+	stopped.joinedAt, stopped.latestLog = time.Now().Add(time.Hour), stopped.log.getLast()
+	require.True(t, stopped.isEligible())
+	stopped.latestLog.Index++
+	require.False(t, stopped.isEligible())
+	stopped.joinedAt = time.Now().Add(-2 * electionTimeout)
+	require.True(t, stopped.isEligible())
 }

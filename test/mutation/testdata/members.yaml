@@ -99,7 +99,7 @@
   text: 'time.Since(i.joinedAt) > electionTimeout'
   replacement: 'true'
   package: consensus
-  test: TestRestoredMajorityGivesWayToTheMoreRecentLog
+  test: TestStartedMemberWithAnOlderLogDoesNotCampaignAtFirst
 - name: raft_behind_is_not_ready
   file: consensus/progress.go
   text: ' && m.machine.getApplied().Index >= required'
