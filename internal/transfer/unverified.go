@@ -19,9 +19,11 @@ func (p *partitionState) markVerified(key table.FileKey) {
 	p.unverified = slices.DeleteFunc(p.unverified, func(other table.FileKey) bool { return other == key })
 }
 
+// needsFetch also holds for a complete file whose fetch has yet to record its lost blocks.
 func (m *Manager) needsFetch(partition proto.PartitionID, file *proto.TableFile) bool {
 	key := table.GetKey(partition, file)
-	return m.store.GetPresence(key) != proto.FileComplete || slices.Contains(m.getPartition(partition).unverified, key)
+	return m.fileFetches[key] != nil || m.store.GetPresence(key) != proto.FileComplete ||
+		slices.Contains(m.getPartition(partition).unverified, key)
 }
 
 // IsFetched reports whether a Fetch of manifest has nothing to copy or to read. It performs no I/O.

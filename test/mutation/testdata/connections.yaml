@@ -51,7 +51,7 @@
   text: 'sinceLast >= lateAge && c.client.isAbandoned(lateAge)'
   replacement: 'sinceLast >= lateAge && false'
   package: resp
-  test: TestUnreadCommandsOfClosedClientDoNotRun
+  test: TestOldCommandOfClosedClientDoesNotRun
 - name: late_write_of_closed_client
   file: resp/key_order.go
   text: '&& p.client.isAbandoned(0)'

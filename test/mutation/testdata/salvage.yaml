@@ -214,3 +214,9 @@
   replacement: 'r.addsLostBlocks(&proto.Manifest{Files: offer.manifest.Files})'
   package: incident
   test: TestLostBlockOfAnInheritedTableDoesNotBlockFlushes
+- name: fetch_ends_with_its_lost_blocks_recorded
+  file: transfer/unverified.go
+  text: 'm.fileFetches[key] != nil || '
+  replacement: ''
+  package: transfer
+  test: TestFileIsNotFetchedBeforeItsLostBlocksAreKnown
