@@ -92,3 +92,21 @@ file is what tells a torn header from a lost frame, so the reserve would need se
 All of it, alternately on 32 idle cores, with TLS: 4bb1eab took 2.86, 3.77 and 3.12 s, and e12191d 2.22, 1.96 and 1.88 s.
 In waves without TLS the p99 went from 1.42, 2.24 and 1.54 s to 1.34, 2.17 and 0.89 s, which is within the range. The
 seed that had failed at 1,000 nodes passes with the scenario unchanged.
+
+## The cost of cluster version 2
+
+`bench/outage.yaml`, time to writable in seconds, alternately with 96aa0f9 on an idle 32-core machine. Single runs vary by
+more than any of the changes, so no row shows a gain by itself.
+
+| Change | Runs | 96aa0f9 | Candidate |
+| --- | --- | --- | --- |
+| None (3fde7f2) | 3 | 1.95 (1.69-2.66) | 2.16 (2.04-2.28) |
+| None (24da96b), on a disturbed host | 6 | 2.31 (1.99-13.67) | 2.45 (2.02-6.57) |
+| Idle replicas check for damage once a second; first log segments of 1 MiB (631a093) | 5 | 1.92 (1.62-2.17) | 2.19 (1.70-2.54) |
+| Segments as before; no Raft snapshot while the log is busy (73c3175) | 5 | 2.06 (1.97-2.22) | 2.20 (1.87-2.33) |
+| The same code on this path (9f264e2) | 9 | 1.96 (1.68-3.10) | 2.06 (1.74-2.68) |
+
+Profiles put the nodes' CPU time at 154 s against 131 s. The log's catalog took 5.2 s of it, and the ticks 9.1 s against 4.3 s.
+Larger segments were meant to spread the catalog's syncs, but every start reads the spares, and they were reverted. The
+members' bounded state had lowered the snapshot threshold from four times the state to once, which a mass recovery reaches.
+The whole drill still takes 9% more CPU time, and three copies return 0.5 s later.

@@ -288,3 +288,7 @@ Two passes of all 75 scenarios ran with 96aa0f9 as the previous binary, six clus
 | --- | --- |
 | Two members were killed, and their `raft/log` was replaced by the version with which their last run had started. Neither noticed. The third member, which had missed a drop, became the leader, and the dropped replica served stale values | `raft_log_mistakes` |
 | A node that `meta rebuild --gone` had named registered again, and then exited as "decommissioned while it was unreachable" | `metadata_loss_with_gone_node` |
+
+Both were fixed: a member now records its log's end before it acknowledges a run's first entry, and a run that registered
+after a record is not expelled by it. All 150 clusters then passed on 3748635 (seed 2783912124), and again after the last
+change to the store, on 744f862 (seed 3816512601).

@@ -42,3 +42,21 @@ Afterwards, seeds 0 to 999,999 passed on 2a85f64 and on 62642ff, and seeds 1,000
 one timeout. The first of those runs passed although reviews then found faults in its salvage: random schedules almost
 never lose one block on every member while a former copy has its keys. `TestRandomSalvages` does so on purpose, and passed
 20,000 seeds on 0ddda6e.
+
+**With the page cache and operators' mistakes.** Each pass is seeds 0 to 999,999, about 2.5 minutes on 320 cores.
+
+| Commit | Failures | Cause |
+| --- | --- | --- |
+| 48205f5 | 9 | A short log was marked unbounded on top of its new generation, so an honest witness was lost |
+| | 1 | A deleted block kept a replica from holding back |
+| | 1 | An image of a running node lacked the copy of its last frame, which then counted as damage |
+| 73c3175 | 1 (630608) | Queued heartbeats of a dead run refused its successor as a copy (`cluster-definition.md`) |
+| | 1 (104963) | A backup rejected every flush for a lost block in a table that the flush had only inherited |
+| 3748635, 744f862 | 0 | |
+
+Two faults of the released code came from elsewhere, while a million schedules passed. Seed 13 of a scripted incident gave
+a lease, without the new record, to a decommissioned primary whose removal was in flight. And a table counted as fetched
+before its lost blocks were recorded, so a replica whose role changed in between discarded the only copy of those keys.
+The second was found by reading, after one upgrade test on two cores left a key `DAMAGED`. A unit test reproduces the race;
+160 repetitions of that upgrade test did not, so it is likely and not proven that this was the same fault. The schedules
+accept any reported block loss on damaged disks, so they cannot see an avoidable one.
