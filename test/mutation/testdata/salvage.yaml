@@ -85,7 +85,7 @@
 - name: hold_back_only_without_further_damage
   file: replica/salvage.go
   text: 'return !hasFurtherBlocks('
-  replacement: 'return r.primary != nil || !hasFurtherBlocks('
+  replacement: 'return true || !hasFurtherBlocks('
   package: incident
   test: TestHoldingBackWithAnUndetectedBadBlock
 - name: export_marks_damaged_entries
