@@ -10,18 +10,18 @@ trap '"$salvor" local down --dir "$directory" >/dev/null; kill "${direct_pids[@]
 # run_local COMMAND ARGUMENT... runs `salvor local` on the cluster.
 run_local() { "$salvor" local "$1" --dir "$directory" "${@:2}" >/dev/null; }
 
-# restart_without_fault_layer replaces the local cluster's processes by ones that this script starts.
+# restart_without_fault_layer replaces the local cluster's processes by ones that this script starts. Nodes get NODE_FLAG.
 restart_without_fault_layer() {
 	run_local down
 	local data name node_directories=("$directory"/n*/data)
-	local thread_count=$(($(nproc) / ${#node_directories[@]}))
+	local thread_count=${NODE_THREADS:-$(($(nproc) / ${#node_directories[@]}))}
 	for data in "$directory"/[mn]*/data; do
 		name=$(basename "$(dirname "$data")")
 		if [[ $name == m* ]]; then
 			"$salvor" meta --cluster "$SALVOR_CLUSTER" --name "$name" --data-dir "$data" &>>"$directory/$name/log" &
 		else
 			GOMAXPROCS=$((thread_count > 2 ? thread_count : 2)) "$salvor" node --cluster "$SALVOR_CLUSTER" --name "$name" \
-				--data-dir "$data" &>>"$directory/$name/log" &
+				--data-dir "$data" ${NODE_FLAG:+"$NODE_FLAG"} &>>"$directory/$name/log" &
 		fi
 		direct_pids+=($!)
 	done
@@ -61,6 +61,14 @@ get_disk_bytes() {
 	for pid in $(list_pids "$1"); do cat "/proc/$pid/io"; done |
 		awk '/^write_bytes/ {bytes += $2} /^cancelled_write_bytes/ {bytes -= $2} END {printf "%.0f\n", bytes}'
 }
+
+# get_context_switches PATTERN prints how often their threads have blocked.
+get_context_switches() {
+	for pid in $(list_pids "$1"); do cat "/proc/$pid"/task/*/status; done | awk '/^voluntary_ctxt/ {count += $2} END {print count}'
+}
+
+# get_tcp_segments prints the number of TCP segments that the machine has sent.
+get_tcp_segments() { awk '$1 == "Tcp:" {count = $12} END {print count}' /proc/net/snmp; }
 
 get_time() { date +%s.%N; }
 

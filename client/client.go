@@ -9,19 +9,18 @@ package client
 import (
 	"context"
 	"fmt"
-	"iter"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/credentials"
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/router"
-	"github.com/pinecrest-freight/salvor/internal/transport"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/router"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
 )
 
 // Size limits, in bytes.
 const (
-	MaxKeySize   = proto.MaxKeySize
-	MaxValueSize = proto.MaxValueSize
+	MaxKeySize   = model.MaxKeySize
+	MaxValueSize = model.MaxValueSize
 )
 
 // Every error of a request matches one of these with errors.Is, and its text begins with the RESP prefix.
@@ -29,7 +28,7 @@ const (
 var (
 	// ErrUnavailable means that the partition has no proven replica.
 	ErrUnavailable = router.ErrUnavailable
-	// ErrReadOnly means that the partition has one live replica, and refuses writes.
+	// ErrReadOnly means that the partition has one usable replica and refuses writes, or has full disks and refuses new values.
 	ErrReadOnly = router.ErrReadOnly
 	// ErrTryAgain means that the request met overload, or ended before a node could serve it.
 	ErrTryAgain = router.ErrTryAgain
@@ -87,49 +86,29 @@ func (c *Client) PartitionCount() int { return c.partitionCount }
 
 // PartitionForKey returns the partition that holds key.
 func (c *Client) PartitionForKey(key []byte) int {
-	return int(proto.PartitionForKey(key, c.partitionCount))
+	return int(model.PartitionForKey(key, c.partitionCount))
 }
 
 // Get returns the value of key, and whether key exists.
 func (c *Client) Get(ctx context.Context, key []byte) (value []byte, found bool, err error) {
-	result := c.executeRequest(ctx, Request{Operation: OperationGet, Key: key})
+	result := c.Execute(ctx, Request{Operation: OperationGet, Key: key})
 	return result.Value, result.Found, result.Err
 }
 
 // Exists reports whether key exists.
 func (c *Client) Exists(ctx context.Context, key []byte) (bool, error) {
-	result := c.executeRequest(ctx, Request{Operation: OperationExists, Key: key})
+	result := c.Execute(ctx, Request{Operation: OperationExists, Key: key})
 	return result.Found, result.Err
 }
 
 // Put sets key to value, and returns once at least two replicas hold the write durably.
 func (c *Client) Put(ctx context.Context, key, value []byte) (Receipt, error) {
-	result := c.executeRequest(ctx, Request{Operation: OperationSet, Key: key, Value: value})
+	result := c.Execute(ctx, Request{Operation: OperationSet, Key: key, Value: value})
 	return result.Receipt, result.Err
 }
 
 // Delete removes key, and reports whether it existed.
 func (c *Client) Delete(ctx context.Context, key []byte) (existed bool, receipt Receipt, err error) {
-	result := c.executeRequest(ctx, Request{Operation: OperationDelete, Key: key})
+	result := c.Execute(ctx, Request{Operation: OperationDelete, Key: key})
 	return result.Found, result.Receipt, result.Err
-}
-
-// Scan yields all keys, by partition and then in byte order. A key that exists throughout the scan is
-// yielded exactly once. The scan ends with an error at the first partition that it cannot read.
-func (c *Client) Scan(ctx context.Context) iter.Seq2[[]byte, error] {
-	return func(yield func([]byte, error) bool) {
-		for cursor := (router.Cursor{}); int(cursor.Partition) < c.partitionCount; {
-			keys, next, err := c.router.Scan(ctx, cursor, proto.MaxScanLimit)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, key := range keys {
-				if !yield(key, nil) {
-					return
-				}
-			}
-			cursor = next
-		}
-	}
 }

@@ -14,8 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/client"
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func saveClusterFile(t testing.TB, cluster *routertest.Cluster) string {
@@ -66,7 +67,7 @@ func TestInvalidRequestsReachNoNode(t *testing.T) {
 	store := openClient(t, cluster)
 	for _, request := range []client.Request{
 		{},
-		{Operation: client.Operation(proto.OperationScan)},
+		{Operation: client.Operation(wire.OperationScan)},
 		{Operation: client.OperationGet, Key: make([]byte, client.MaxKeySize+1)},
 		{Operation: client.OperationSet, Value: make([]byte, client.MaxValueSize+1)},
 		{Operation: client.OperationDelete, Value: []byte("value")},
@@ -82,13 +83,13 @@ func TestInvalidRequestsReachNoNode(t *testing.T) {
 
 func TestSubmitCopiesKeyAndValue(t *testing.T) {
 	cluster := routertest.Start(t, 1)
-	cluster.SetRoute(0, proto.RouteReconfiguring, 0)
+	cluster.SetRoute(0, wire.RouteReconfiguring, 0)
 	store := openClient(t, cluster)
 	buffer, results := []byte("keyvalue"), make(chan client.Result, 1)
 	store.Submit(client.Request{Operation: client.OperationSet, Key: buffer[:3], Value: buffer[3:]},
 		func(result client.Result) { results <- result })
 	clear(buffer)
-	cluster.SetRoute(0, proto.RouteWritable, 0)
+	cluster.SetRoute(0, wire.RouteWritable, 0)
 	require.NoError(t, routertest.Receive(t, results).Err)
 	value, _, err := store.Get(t.Context(), []byte("key"))
 	require.NoError(t, err)
@@ -114,9 +115,9 @@ func TestScanYieldsEachKeyOnce(t *testing.T) {
 
 func TestScanStopsAtUnavailablePartition(t *testing.T) {
 	cluster := routertest.Start(t, 8)
-	cluster.SetRoute(4, proto.RouteUnavailable, 0)
+	cluster.SetRoute(4, wire.RouteUnavailable, 0)
 	store := openClient(t, cluster)
-	for _, partition := range []proto.PartitionID{3, 5} {
+	for _, partition := range []model.PartitionID{3, 5} {
 		_, err := store.Put(t.Context(), cluster.FindKey(partition), nil)
 		require.NoError(t, err)
 	}
@@ -127,6 +128,15 @@ func TestScanStopsAtUnavailablePartition(t *testing.T) {
 	}
 	require.Equal(t, [][]byte{cluster.FindKey(3), nil}, keys)
 	require.ErrorIs(t, lastErr, client.ErrUnavailable)
+
+	var skipped []int
+	keys = nil
+	for key, err := range store.ScanAvailable(t.Context(), func(partition int) { skipped = append(skipped, partition) }) {
+		require.NoError(t, err)
+		keys = append(keys, key)
+	}
+	require.Equal(t, [][]byte{cluster.FindKey(3), cluster.FindKey(5)}, keys)
+	require.Equal(t, []int{4}, skipped)
 }
 
 func TestOpenReportsItsFailure(t *testing.T) {
@@ -148,8 +158,8 @@ func TestOpenReportsItsFailure(t *testing.T) {
 func BenchmarkSubmit(b *testing.B) {
 	cluster := routertest.Start(b, 48_000)
 	for _, node := range cluster.Nodes {
-		response := &proto.Response{Ballot: routertest.Ballot, Decree: 1 << 20}
-		node.Intercept(func(*proto.Request) *proto.Response { return response })
+		response := &wire.Response{Ballot: routertest.Ballot, Decree: 1 << 20}
+		node.Intercept(func(*wire.Request) *wire.Response { return response })
 	}
 	store := openClient(b, cluster)
 	request := client.Request{Operation: client.OperationSet, Value: make([]byte, 256)}

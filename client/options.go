@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/router"
+	"github.com/pinecrest-freight/salvor/internal/network/router"
 )
 
 // Defaults of the options.

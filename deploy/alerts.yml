@@ -4,17 +4,17 @@ groups:
     rules:
       - alert: SalvorPartitionsDead
         expr: salvor_partitions{state="dead"} > 0
-        for: 30s
+        for: 10s
         labels: {severity: page}
         annotations: {summary: "{{ $value }} partitions serve nothing. Run: salvor diagnose"}
       - alert: SalvorPartitionsReadOnly
         expr: salvor_partitions{state="read_only"} > 0
-        for: 2m
+        for: 10s
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} partitions have one live copy and refuse writes. Run: salvor status"}
+        annotations: {summary: "{{ $value }} partitions have one usable copy and refuse writes. Run: salvor status"}
       - alert: SalvorNoMetadataLeader
         expr: absent(salvor_meta_leader == 1)
-        for: 15s
+        for: 5s
         labels: {severity: page}
         annotations: {summary: "No metadata leader. Nodes stop serving after isolation_timeout. Start the members"}
       - alert: SalvorBlocksLost
@@ -23,9 +23,19 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $value }} partitions need a block that no reachable copy has. Run: salvor diagnose"}
       - alert: SalvorAlarm
-        expr: salvor_alarms > 0
+        expr: salvor_alarms_by_severity{severity="critical"} > 0
         labels: {severity: page}
         annotations: {summary: "The cluster has raised an alarm. Run: salvor status"}
+      - alert: SalvorWarning
+        expr: salvor_alarms_by_severity{severity="warning"} > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The cluster has {{ $value }} warnings. Run: salvor status"}
+      - alert: SalvorNoSpaceForRebuild
+        expr: salvor_conditions{kind="rebuild_lacks_space"} > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The live nodes lack the space for the missing copies. Run: salvor rebuild estimate"}
       - alert: SalvorPartitionsDegraded
         expr: salvor_partitions{state="degraded"} > 0
         for: 30m
@@ -59,4 +69,4 @@ groups:
       - alert: SalvorCertificateExpires
         expr: salvor_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}
-        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run: salvor issue"}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run: salvor issue --replace"}

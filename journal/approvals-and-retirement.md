@@ -72,7 +72,7 @@ the keys before anyone read them. It now reads every key around an approval, and
 Done: the approved half of the list, as `Record.Deletions`. It removed `isBehindApproval`, approvals inside compactions and the exception for approved
 blocks in holding back; verification removed `isKnownWhole`.
 
-Not done: holding back, `ChangeWholeCopy`, `preferPrimary`, `lostBlocksUntil`, `damageState` and `unverified` remain. The design:
+Holding back, `ChangeWholeCopy`, `preferPrimary`, `lostBlocksUntil`, `damageState` and `unverified` remained. The design to remove them:
 
 1. Table format 2 gives each record its decree. A deletion becomes (range, decree), which every copy can apply, so the
    refusal and the second lost block go, and so does the digest.
@@ -84,3 +84,5 @@ Not done: holding back, `ChangeWholeCopy`, `preferPrimary`, `lostBlocksUntil`, `
 4. The primary asks quarantines and former copies for a listed range. A copy that proves the position writes a table; the
    primary fetches it and logs an import, which fills only versions at or below that position, and none that a deletion covers.
 5. The report then carries the range, so a repair no longer looks up keys through `runWithRepair`.
+
+Table format 2 has the decrees of step 1. [Steps 3 to 5](one-salvage.md) were built in another form, and steps 1 and 2 were not.

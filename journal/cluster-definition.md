@@ -27,8 +27,10 @@ leader does not know it, so the stored bound is needed anyway. Failure detection
 nodes send a heartbeat every 3 s until they learn of the change.
 
 **Bootstrap in two steps.** The command stores the definition, nodes register, and then the leader creates the partitions.
-Creating them in the same entry would open most partitions with whichever two nodes came first. The wait of up to
-10 s also lets a node with data show that the cluster is not new, before an empty partition exists.
+Creating them in the same entry would open most partitions with whichever two nodes came first. The first version stored
+the definition at once, and waited 10 s for a node with data to object. Two nodes on empty mount points thus became a second
+cluster, and a node that had lost only its log had no revision to object with. The leader now asks every node what it holds, and
+stores nothing before all have answered.
 
 **No step for a cluster of 96aa0f9.** Its first new leader stores the definition from its file, once, and keeps the
 registered IDs. Requiring `bootstrap` there would teach operators to run it on clusters that hold data.

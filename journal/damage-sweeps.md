@@ -8,7 +8,7 @@ every sector and every assignment of damage.
 
 ## Choice
 
-The sweeps in `internal/damage` run on the simulation. A case costs about 60 ms of CPU, where a cluster of real
+The sweeps in `internal/testing/damage` run on the simulation. A case costs about 60 ms of CPU, where a cluster of real
 processes takes 0.5 s to restart. Each case builds its own cluster from a seed, so it replays alone. The default
 sample takes 2.9 s on 2 cores. `-full` takes 146 s with 20 threads on a busy 32-core AMD EPYC.
 

@@ -26,7 +26,7 @@ Records go through `pwrite`, not `mmap`, so the same code runs over the in-memor
 
 ## Cost
 
-`go test -bench . -benchtime 400ms ./internal/fault`, three runs, ext4, 32 cores shared with other work
+`go test -bench . -benchtime 400ms ./internal/testing/fault`, three runs, ext4, 32 cores shared with other work
 (load average 44 at the end). Rows with a sync are dominated by that noise.
 
 | Operation | Plain | With the layer |

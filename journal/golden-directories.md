@@ -42,3 +42,13 @@ cluster recovers, but a wrong value fails the test at once.
 
 **Not covered.** A high-water mark names its boot, so no archive has one. TLS is off, because certificates expire.
 `upgrade_after_kill` of the promise check covers the mark.
+
+## 877d2b1, and the rolling upgrade
+
+The same generator wrote nine archives of 877d2b1 (1.5 MB). It only had to run `bootstrap`.
+
+Archives cannot show what two programs send each other, so `TestRollingUpgrade` builds 877d2b1 from the history, behind a flag
+that `.ci/run` passes. The earlier test ran the current source against itself with a higher version constant, which cannot find a
+field that was not gated. The released program answers a message that it cannot decode by closing the connection, without a log
+line, and a retry can hide that. So each order also runs against a build whose decoder panics instead. One order takes about
+70 s on a busy machine.

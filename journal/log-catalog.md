@@ -63,3 +63,12 @@ zeros would make the read of the gap unnecessary; it is not built.
 The first version replaced the catalog atomically, with two more journal commits for each segment. With preallocation on
 the committing goroutine and a saturated disk, 5,000 records took 9.6 ms a step (median of five) against 7.2 ms on 96aa0f9,
 and 8.5 ms with the catalog overwritten in place, which is what ships.
+
+# An unreadable catalog
+
+Falling back to the listing was wrong: with the active segment deleted too, two such logs sealed below acknowledged writes.
+Refusing to start was rejected, since no operator can undo bad sectors. The log now skips one LSN, as for an accepted loss, unless
+a marker or a mark shows its end. An unreadable tail does the same: a start used to erase it before any file recorded the loss.
+
+A second catalog file would have separated the copies without a new cluster version, but 877d2b1 would let it go stale after a
+rollback. The copies stay in one file, with a gap of an odd number of sectors, so the size shows the layout.

@@ -1,11 +1,11 @@
 # Mass recovery
 
-The first whole version (tag `baseline`, 9eb5feb) needed about 10 s for 400 local nodes, against a floor of 0.5 s.
+The first whole version (commit 9eb5feb) needed about 10 s for 400 local nodes, against a floor of 0.5 s.
 `bench/outage.yaml`, alternately on 32 idle cores:
 
 | Version | Time to writable, s |
 | --- | --- |
-| `baseline` | 11.56, 8.48, 10.47 |
+| 9eb5feb | 11.56, 8.48, 10.47 |
 | 402f270 | 3.31, 3.45, 2.87 (floor 0.45-0.57) |
 | c9cade7, measured separately | 3.47, 3.44, 2.18 |
 
@@ -21,7 +21,7 @@ Stage medians at 402f270 were: fence 455-876 ms, seal 85-216, assemble 375-511, 
 A later profile showed polled `status` scans taking about 40% of the leader's loop. c9cade7 counts
 incrementally, and by then completion waited for two more syncs for correctness. The net change is within the range.
 
-Small clusters never had the problem: at `baseline`, `drill power-event` with 40 nodes took 0.833, 0.795 and
+Small clusters never had the problem: at 9eb5feb, `drill power-event` with 40 nodes took 0.833, 0.795 and
 0.789 s, of which 0.6 s is the gaps between waves, with a per-partition p99 of 0.213, 0.185 and 0.181 s.
 
 Growth was still worse than linear on one machine: 0.2 s at 40 nodes, 3.4 s at 400, and 23 and 31 s at 1,000.
@@ -76,7 +76,8 @@ Lowering the machine's sync budget from 12,000 a second to 8,000 (2.86, 2.39 s a
 waves 2.70, 2.91, 4.09 against 3.16, 2.49, 3.28) did not help. What remains is the Raft commit: its log grows, so each
 sync also commits the file system's journal, and waits 100 to 400 ms behind 400 nodes' syncs.
 
-**A preallocated Raft log** (tag `preallocated-raft-log`: 128 MiB of zeros in each new log file), five runs each, alternately,
+**A preallocated Raft log** (`preallocated-raft-log`: 128 MiB of zeros in each new log file; its tag was not kept, so the code is
+not in the history), five runs each, alternately,
 with TLS:
 
 | | Growing log, 42c73ce | Preallocated |
@@ -110,3 +111,50 @@ Profiles put the nodes' CPU time at 154 s against 131 s. The log's catalog took 
 Larger segments were meant to spread the catalog's syncs, but every start reads the spares, and they were reverted. The
 members' bounded state had lowered the snapshot threshold from four times the state to once, which a mass recovery reaches.
 The whole drill still takes 9% more CPU time, and three copies return 0.5 s later.
+
+## Cluster version 3: the halving was missed
+
+`bench/outage.yaml` with a lease of 1.5 s, after `direct-opening.md`. Remote marks, admission of copies and the commit cycle arrived
+between that measurement and the first row. Rows are single runs unless they list several, on machines whose disks gave between
+20,000 and 55,000 writes a second, so only the last row is a fair comparison.
+
+| Version | Writable, s | Three copies, s |
+| --- | --- | --- |
+| Third copies wait for the last partition; planning overlaps Raft commits; one group commit for an assembly | 2.83 | 10.6 |
+| f9f7547, with the cuts below and direct log writes under the fault layer | 2.22, 1.87 | 7.7, 6.0 |
+| The same with `mark_holders: 0` | 2.26 | 6.5 |
+| A: f9f7547, and a returning node is fenced without a planning | 2.14 | 6.9 |
+| B: A, but third copies start once fewer than 256 partitions advance | 2.63 | 5.7 |
+| C: B with buffered log writes | 2.89 | 7.0 |
+| A with buffered log writes, which ships | 2.12, 1.83, 1.74 | 6.9, 9.3, 9.2 |
+| 877d2b1, alternately with that | 2.27, 2.66, 2.32 | 4.3, 3.9, 3.9 |
+
+CPU time until writable, from whole-machine profiles before and after f9f7547:
+
+| Change | Before | After |
+| --- | --- | --- |
+| The list of nodes in the cluster file is parsed without the YAML library | 2.2 s | 0.5 s |
+| A burst of quarantine items waits for 2 s after a start | 3.4 s | Under 0.3 s |
+| A node's report of its copies is compared by difference, on the leader's loop | 280 ms | 70 ms |
+| The whole loop, also with no decision without evidence and with routes checked while cached | 1.57 s | 0.97 s |
+
+Grouping timers by deadline removed 30 ms of heap operations. Prefetching the partitions' records and fencing without a planning
+showed no gain in the loop's total, in one profile on a disturbed host.
+
+**Direct writes under the fault layer** (f9f7547, reverted) halved the CPU time of the log's syncs, because they bypass the block
+layer's write throttle. But the 250 logs were then read from the one disk, and the median replay took 170 to 280 ms against 70.
+The median partition was writable after 1.43 s in B and 1.17 s in C.
+
+**Three copies** take more than twice as long as at 877d2b1, and the cause was not isolated. They took 2.6 to 2.8 s with direct
+openings alone. Neither the marks nor the longer deferral explains it alone. In one run, 21,800 partitions stayed degraded for 1.6 s
+while the drill wrote to all 48,000, and the last 3,300 took 2 s more. Exempting copies under 64 KiB from admission, which the three
+runs of the shipped row included, did not help and was dropped.
+
+Without that exemption, 68104da took 1.99 and 7.3 s, and 2.07 and 8.0 s with `mark_holders: 0`. When the last partition became
+writable, 28,000 and 32,000 were degraded, against 13,000 during the outage. So about half of the recovered partitions open before
+their third copy has answered, and each then costs two more records, behind the drill's writes to every partition.
+
+`direct-opening.md` has the causes and the fix.
+
+**Left to try.** A Raft log that is preallocated and written directly, so that commits pass the throttle. No sync for a copy of a
+record or a revision alone. Planning on several threads.

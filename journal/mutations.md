@@ -23,7 +23,7 @@ Of the 52, 3 are redundant. The rest got tests, most of which drive one replica,
 **What failed.** A refactoring made the new node tests panic with every guard in place, and a mutant would then have
 counted as caught. Each test now has to pass without its mutation first.
 
-**The simulation alone** catches 46 of 89 protocol mutants in 3,000 schedules, 44 of them in the first 1,000. So the
+**The simulation alone**, before `simulation-bias.md`, caught 46 of 89 protocol mutants in 3,000 schedules, 44 of them in the first 1,000. So the
 misses need other schedules more than more of them:
 
 | Missed | Why, by reading the simulation | What would reach them |

@@ -34,3 +34,53 @@ Alternately on 32 idle cores, without the fault layer:
 | 900,000 offered, 12 nodes on tmpfs | 898,000, 897,000, 897,000 | 899,000, 899,000, 898,000 |
 
 Below the peak the linger gained no CPU time: 56,000 to 57,600 writes per CPU-second on tmpfs before, and 55,500 to 55,700 after.
+
+## The regression of 877d2b1
+
+With four nodes and 400 RESP connections that send pipelines of 1,000 small `SET`s, goodput had fallen by a third, and up to
+57,000 writes ended `UNKNOWN`. Unless stated, the figures below are single runs on a busy machine.
+
+| Cause | Change |
+| --- | --- |
+| A heap limit just above the live heap of an overload | No limit. The collector's percentage follows the allocation rate, from 50 to 200 |
+| A node accepted 32 MiB, which is 90,000 small writes and seconds of work | Also at most 16,384 requests, and 16 MiB of large ones |
+| A queued write was sent just before its timeout | After half of its timeout in an overload it ends with `TRYAGAIN` |
+| The smallest window of 64 calls was 64 MiB of large writes | Each 32 KiB counts as one more call |
+
+These were measured only together: from 52,850 writes/s with 111,442 `UNKNOWN`, to 230,647 with none.
+
+**Early refusals can be the overload.** With 1 MiB values, clients that resend at once made the nodes read and discard 1.5 to
+2.4 GB/s: 36 and 59 writes/s, against 70 from eight connections. That version waited 250 ms for memory before refusing, which
+left the router's refusals unpaced. A node now refuses at most 128 MiB/s, and delays the connections that cause more: 83
+and 54 writes/s, against 45.
+
+**Side files.** While checkpoints lag, most of what a reclamation passes is still needed. One node wrote 825 MB of side files and
+spares in 11 s. With a log that may grow to twice its size meanwhile, it wrote 226 MB, and each write took 4,626 disk bytes instead
+of 7,265.
+
+**Result**, on an idle machine, alternately, `NODE_THREADS=3 bench/overload.sh 100 1000 7 400`: 483,253, 482,353 and 506,652 writes/s in
+58 to 60 CPU-seconds, against 488,204, 519,621 and 500,372 in 71 to 72 on 96aa0f9. Neither had an `UNKNOWN`. Peak memory is 1.1 to 1.2 GB
+against 0.7. A window that grows four times as fast gave 521,592 in one run, too little evidence to change it.
+
+**Dead partitions.** A RESP command held its value until its reply was written, so one write that awaited its outcome pinned 64 MiB
+of finished commands behind it, and four such connections all of a node's memory. Values are now freed at their outcome, or when
+their partition becomes unavailable. A large write then only asks for its outcome, and ends with `TRYAGAIN` if it was not applied.
+
+On real processes, five such pipelines to a frozen write set still took all the memory for about 0.2 s, until the lease ended. A pipeline now stops
+reading unless about as much stays free as it holds.
+
+## Open-loop Go clients at twice the capacity
+
+Four two-thread nodes served 507,000 of 520,000 small writes/s, but at best 408,000 of 1,040,000, on 5 of their 8 threads. A trace on a busy
+machine showed no lagging checkpoint. The pending requests swung between a third of their limit and all of it, so the limit bounded the goodput.
+`bench/open-loop.sh 100 8 9 1040000` on an idle machine, where 520,000 offered gave 515,000:
+
+| Limit on pending requests | A window shrinks to | Writes/s, in thousands |
+| --- | --- | --- |
+| 16,384 | 50% | 341, 462, 467 |
+| 16,384 | 80% | 393, 416, 430 |
+| 32,768 | 80% | 474, 474, 440 |
+| 49,152 (chosen) | 50% | 459, 523, 524 |
+
+The gentler decrease was the first guess, and lost. The higher limit brought back no `UNKNOWN` for 400 RESP pipelines on four busy cores
+(one run: 138,000 writes/s against 100,000, and 1.1 GB against 0.9).

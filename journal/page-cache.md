@@ -21,8 +21,8 @@ A failed buffered write is repeated only if a buffered read of its sectors fails
 journal, or an injected write error, would be retried and hidden. The unwritten bytes of a bad sector become
 zeros: they are lost already, and every format has checksums.
 
-For bytes of an earlier run, `SyncAndEvict` was chosen over direct reads. A direct read leaves the stale page in
-the cache, and a later partial write then stores all of it.
+For bytes of an earlier run, a sync and `FADV_DONTNEED` were first chosen over direct reads, because a direct read leaves the
+stale page in the cache and a later partial write then stores all of it. That was wrong: see the last section.
 
 ## The model
 
@@ -67,3 +67,20 @@ original namespace and receive the connection as a descriptor. Five runs killed 
 
 CPU time of 500 schedules, three alternating runs, on a machine with a load average of 150: 15.0 to 16.3 s with
 failed fsyncs, evictions and denials, and 15.0 to 16.7 s without them.
+
+## Advice is no evidence
+
+Two calls that the proofs relied on are only advice. `FADV_DONTNEED` skips pages that any process has mapped, and ext4
+with `data=journal` accepts `O_DIRECT` and reads the cache. The first lost committed Raft entries, and the second let a
+scrub pass 18 bad sectors.
+
+Eviction is gone from `vfs`, so no argument can rest on it. It had three users. The Raft log is now loaded with direct
+reads of 1 MiB; it writes only whole sectors, so a stale page is harmless. The fallback for file systems that refuse
+`O_DIRECT` is left only for those in memory. A table that an operator puts back is verified by the next fetch.
+
+| Way to know that a direct read reaches the device | Verdict |
+| --- | --- |
+| Parse the mount options | Misses `chattr +j`, fscrypt and defaults in the superblock. Not built |
+| `STATX_DIOALIGN` before each read | Chosen. The file system answers for that inode, with the function that its read path uses |
+| The thread's count of device I/O for each read | A hole needs no I/O, and partial tables have holes. Used once, on a test file, where `statx` is silent |
+| Read the block device through `FIEMAP` | Needs root. Not built |

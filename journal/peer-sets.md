@@ -1,6 +1,7 @@
 # Bounded peer sets against random placement
 
-Each node belongs to 12 triples. The alternative, tag `random-placement` (3dc0e42), gives each partition its own.
+Each node belongs to 12 triples. The alternative, `random-placement`, gives each partition its own. Its code was on a tag that was
+not kept, and is not in the history.
 The first five rows are computed from `placement.Place` for 400 nodes, 8 racks and 48,000 partitions. The rest
 are one run each of `bench/throughput.sh 100 12000 2 25000 6`.
 

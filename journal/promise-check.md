@@ -40,7 +40,7 @@ go test ./test/promises -duration 2m -run 'TestPromises/auto/lost_blocks' -seed 
 | Upgrade | The data of an earlier binary reads whole and scrubs clean, after a stop, a kill and a power cut |
 | Salvage | A copy that reaches the last write of a damaged table is in `waiting_for`, also once replaced. When it returns, every key reads without an approval or an alarm, also after six crashes, and after its disk is wiped |
 | A stale copy of a lost block | The same keys answer `DAMAGED` after its return, also if an earlier binary wrote the table. `status` has an alarm, and the export has the last value that the copy saw of each key |
-| A missed approval | Every read after the approval finds the block's keys absent, also from the returning copy as the lone reader, or as a primary on a slow link. A replaced copy is deleted |
+| A missed approval | Every read after the approval finds the block's keys absent, also from the returning copy as the lone reader, or as a primary on a slow link. A replaced copy is deleted, or goes to quarantine if it rejoins |
 | An approved key never returns | The same after every copy that applied the approval is wiped, and the loss of their decrees is approved too |
 | `UNKNOWN` (56) | Such a write, or `DEL`, never takes effect over a write that starts after the reply, or later in its pipeline. Every scenario is checked. One overwrites each key as soon as a node that is cut off has answered |
 | A paused node (56) | A write that was sent and abandoned during the pause is never read, whether or not its connection had been accepted |
@@ -62,23 +62,49 @@ go test ./test/promises -duration 2m -run 'TestPromises/auto/lost_blocks' -seed 
 | A former copy (53) | It supplies a block that nobody had read, and that is bad on all three replicas |
 | Export (54) | `inspect --export`, and the quarantine of the decommissioned nodes, have the last value of every key of an approved loss |
 | Rolling upgrade | Restarting each member and `upgrade finalize` fail no request. `status` has each process's version |
+| Upgrade with faults | Processes fail while both binaries run and tables merge. All roll back, and then forward. After `upgrade finalize`, a lone survivor is proven |
+| A remote mark proves a lone survivor | The seal has the rule `remote_mark`, and writes resume without an approval, three times in a row with the other copies wiped. The power also fails in each stage of that recovery, and a holder's disk lies |
+| A mark proves nothing else | A survivor that lost synced writes stays `unproven`: after its own restarts, with a wiped or restored holder, with only its former holders, after `mark_holders=0`, and as an image with memory. Random subsets return from six power cuts with one lying disk |
+| Merges (71) | 12 MiB of one partition are overwritten and deleted, and each key is read before each write. Meanwhile copies are replaced, return, are wiped, lose power and fill their disks. Each replica then serves every key alone, and a scrub repairs nothing |
+| An impaired node (70, 74, 75, 77) | A slow disk, a slow link and repeated pauses cost it every role, raise an alarm, and end with its return. Its stale copy is never served. After a one-way cut it stays out, with no `UNKNOWN` elsewhere |
+| The 400 ms lease | No stale read from a primary whose pause or cut ends near the expiry, also together with the leader, or on the leader's side of a cut |
+| No quorum | Service until the isolation timeout, and `UNAVAILABLE` after it. The reports are provisional, name the members, have no token, and no recovery point below a receipt |
+| Zones | Without any one zone, every partition is degraded and writable |
+| A hidden end of the history (59 to 62) | Nothing is served after `meta rebuild --gone` of the last write set, a second `bootstrap`, or the loss of two catalogs with their newest segments |
+| A contradiction (65) | After two lying disks, the third copy stops the partition, also across a power cut. The report and the quarantine have the keys |
+| SIGHUP (67) | No server exits |
+| Conditions are linearizable and exactly once | 24 clients race `IFEQ`, `XX` and `GET` on six keys. A value is replaced at most once and is never observed afterwards, the value of a failed condition is never read, and no `IFEQ` fails on the current value. A lock of `NX` and `DELIFEQ` has one holder, which alone can release it |
+| An expired key never returns | Not to any of seven commands, nor with the older value in its table: after power cuts, elections, `meta rebuild`, approvals and `restore`, and on lone readers, also with every wall clock set back a day |
+| A key expires at most 1 s early and 3 s late | Also with one wall clock wrong by a day, and across outages. It stays after an acknowledged `PERSIST` or `EXPIRE` |
+| `archive sync`, then `restore` | The record continues on the new cluster, so every rule applies across it: after crashes, cuts, approvals, `meta rebuild`, an upgrade, garbage collection, store outages, the repair of a damaged archive, and power cuts during the restore |
+| A restore is a prefix of the history | Each partition has every write that was acknowledged before `--time` or a sync under load, and none that was sent later. Also at the limit of the retention, and after an empty mount point took objects |
+| The archive as a donor | Lost blocks and sealed partitions return without an approval. Otherwise the report starts after the synced writes |
+| Abandoned history never returns | Neither through a later recovery from the archive, nor a restore to the latest point or into the abandoned range |
+| `diagnose --keys` | After every scenario with an approval, and in some before each approval, all receipts and keys of the partition are looked up. No lost one is safe, also after `meta rebuild`, and no kept one matches `receipt` |
+| One damaged entry | The report and its row of `diagnose --csv` have that write alone |
+| `quarantine replay`, `purge` | 25 histories of a key, from the log and from tables, after merges and a power cut. Three replays, of which one is killed, race each other and writes. None overwrites a later write, delete or expiry. A purge keeps unreplayed items |
+| Deletes on a full cluster | They succeed, and writes then resume under the same disk limit |
+| `CLUSTER SLOTS` | After a kill, a power cut or a network cut, each live node has every slot once, on live nodes |
+| `revoke`, `authority` | An operator that was revoked while a member was down stays refused, across power cuts, elections and a rotation |
 
-Not checked: that a salvaging copy becomes the primary, the export of an item with its own damage, an approval whose tables
+Not checked: 63 and 64, which need a real kernel's mounts, 66, the rebuild's space, order and placement (68, 69, 72, 73), 78, any
+bound on latency, that a salvaging copy becomes the primary, the export of an item with its own damage, an approval whose tables
 are gone, P7, `ok-to-stop`, the rebuild's rate and deadline, TLS, the Go client, `--trust-fsync`, `--restored`, clock jumps,
 the memory limits of RESP, a suspended host (42), the units (44), unknown entry kinds and two cluster versions (57), the size
-of the metadata (58), `SCAN` cursors above 8,192 partitions, certificates, and the web page.
+of the metadata (58), `SCAN` cursors above 8,192 partitions, the web page, an S3 store, the archive's lag and request rate,
+the deletion of batches, the Redis libraries, revoked passwords, and clients during a rotation.
 
 ## Method
 
-Each of 75 scenarios runs in auto and in manual mode, on a fresh cluster of 8 nodes, 4 racks and 24 partitions
+Each of 153 scenarios runs in auto and in manual mode, on a fresh cluster of 8 nodes, 4 racks and 24 partitions
 (1,200 in `mass_recovery`), with a 6 s isolation timeout and a 512 KiB memory table. Ten connections per node send pipelines of one to five commands on
 Zipf-distributed keys, at most about 3,400 operations per second in all. The load is closed-loop; half of the
 connections time out after 1 s, so that requests keep arriving at a blocked node. The seed selects the faults, but not
-their timing.
+their timing. A cluster has three mark holders if its scenario needs them, and otherwise none or three at random.
 
 Porcupine's search is exponential in the concurrent writes of one key, and a failover blocks dozens on the hottest
 key. Those keys therefore use the zone test of Gibbons and Korach. A unit test compares it with Porcupine on 5,000
-random histories, and 37 doctored records each have to produce their violation.
+random histories, and 62 doctored records each have to produce their violation.
 
 ## Counts
 
@@ -227,7 +253,7 @@ Review of the replaced `TestPendingInstallDoesNotUndoAnApproval` (original in co
 | --- | --- |
 | The store of 810ddef | Fails: the key is readable |
 | No refusal; or only by a lone reader, only by a primary, or only of writes | Fails in each case |
-| `advanceCheckpoints` flushes behind an approval | **Passes**, as does the rest of `internal/incident`. The copy has no unflushed write, so its checkpoint request does nothing. With `s.writeKeys(1)` after the approval in `missApproval`, it passes on 0ddda6e and fails on this change |
+| `advanceCheckpoints` flushes behind an approval | **Passes**, as does the rest of `internal/testing/incident`. The copy has no unflushed write, so its checkpoint request does nothing. With `s.writeKeys(1)` after the approval in `missApproval`, it passes on 0ddda6e and fails on this change |
 
 It is as strict for reads, and weaker for the original's variant "after a flush as the primary".
 
@@ -292,3 +318,145 @@ Two passes of all 75 scenarios ran with 96aa0f9 as the previous binary, six clus
 Both were fixed: a member now records its log's end before it acknowledges a run's first entry, and a run that registered
 after a record is not expelled by it. All 150 clusters then passed on 3748635 (seed 2783912124), and again after the last
 change to the store, on 744f862 (seed 3816512601).
+
+## Seventh check
+
+35 scenarios were added for cluster version 3 and incidents 59 to 77, from the documents and the commands' help. They were also
+run on stores that have the fault, in auto mode with seed 1:
+
+| Store | Scenario | Result |
+| --- | --- | --- |
+| 877d2b1 | `lost_catalogs`, `gone_nodes_with_later_history`, `asymmetric_cuts` | 211, 309 and 2 violations |
+| | `wiped_backup_during_merges`, `outage_without_quorum` | The copy does not finish; no report |
+| | `unreachable_rebuild_target` | **Passes**: that run does not show incident 70 |
+| Every log reaches its mark | `restarts_of_lying_survivor`, `random_power_cuts_with_lying_disk` | 17 and 20 violations |
+| The mark of a later run counts | `restarts_of_lying_survivor` | **Passes**, so it does not cover that guard |
+| A holder of another generation, or without a mark, counts | `wiped_mark_holder`, `restored_mark_holder` | Over 30 violations each |
+| A mark does not contradict a verified tail | `lone_image_with_memory` | 20 violations |
+| A merge step drops the newer runs | `long_outage_during_merges`, `power_cuts_during_merges` | Over 1,600 violations each |
+| Every merge drops tombstones | `long_outage_during_merges` | 1,318 violations |
+| A lease never expires | `faults_near_lease_expiry`, `leader_in_minority` | Stale reads in both |
+| No isolation timeout | `quorum_loss` | `served_without_proof` |
+
+Two passes ran while the store still changed, seven clusters at once, with 877d2b1 as the previous binary. The 32-core machine had
+load averages of 100 to 230. No record had a violation.
+
+| Commit, seed | Size | Failed clusters |
+| --- | --- | --- |
+| 9101e34, 3859066691 | 154 clusters, 8,906,879 operations, 119 approvals | 5, in the three outdated scenarios below |
+| f6c268f, 2139294235 | 216 clusters, 13,623,360 operations, 159 approvals | 1, `salvage_interrupted` |
+
+**A pruned seal could prevent a salvage** ([since fixed](one-salvage.md)). The former copy had every write of the damaged table, through decree 1,611, but its
+log recorded the committed point 664: that point is saved with later entries or every 5 s. The interruptions added more than three
+seals, so the copy was clipped to 664 and could not salvage. The keys stayed `DAMAGED`. A scenario with eight recoveries reproduced
+it on f6c268f and on 877d2b1. [Bounded state](bounded-state.md) chose that clipping, but its costs omit the salvage, and so did
+`docs/recovery.md`. No answer is wrong, and `return_after_pruned_seal` requires every value in the quarantine export.
+`salvage_interrupted` is unchanged, and can fail again. Neither of the two fixes was built:
+
+- Keep the seal that ended an absent copy's ballot. A record does not store that ballot, and the tests of incidents 58 and 65 rely on such a copy.
+- Salvage from the entries in quarantine too.
+
+Three scenarios were outdated by documented behaviour:
+
+| Scenario | Cause | Replacement |
+| --- | --- | --- |
+| `destroyed_write_set` | `meta rebuild` refuses empty data directories | It requires that refusal, and then passes `--gone` |
+| `late_return_of_replaced_copy` | A returning copy displaces its replacement, so it goes to quarantine and is not deleted | A copy that rejoins needs a complete quarantine, and is read as the lone reader. With `late_return_with_full_disk` it cannot rejoin |
+| `missed_approval_with_slow_link` | At 10 kB/s the node is impaired, and does not rejoin | It accepts that alarm. `missed_approval_before_finalize` is the original, under cluster version 2. A first replacement, with a lease of 1.5 s, passed in one mode and failed in the other |
+
+New scenarios failed in four runs because they were wrong:
+
+- `restored_mark_holder` read `mark_proofs` before the survivor had registered.
+- `upgrade_with_faults` did not lower `replace_lone_after`, which an upgraded cluster keeps at 1 min.
+- A scenario that was then removed expected, twice, that a decommissioned node deletes its former copy. That copy leaves the record,
+  and its files stay on the disk, also after `recommission`.
+
+In one run with the 10 kB/s link, the healthy primary was also impaired for 4 s, as unreachable for the slow node.
+
+**The last passes** ran eleven clusters at once. No record had a violation.
+
+| Commit, seed | Size | Result |
+| --- | --- | --- |
+| 5c1564c, 1577916371, `-short` | 40 clusters, 1,865,977 operations, 6 approvals | All pass. In a first attempt 22 did not start, because `local up` refused `--set mark_holders=3`, which was then the default |
+| ac0a336, 2565586210 | 224 clusters, 12,861,163 operations, 184 approvals, 629 s | All pass |
+| e342c32, 1740052782 | 169 clusters, 9,866,108 operations, 196 approvals | 2 fail. The pass was stopped to free the machine, before most of the new scenarios |
+
+The pass on ac0a336 had 11,887,218 successes, 846,107 refusals, 1,825 `UNKNOWN` and 126,013 operations without a reply. No pass covers
+the later fix of a stale read, 7fcbc28, and no pass had found that defect. The two failures on e342c32 are open:
+
+- `salvage_interrupted`, manual mode: the pruned seal again. The copy was clipped from decree 1,573 to 1,454. That makes 2 of its 8 runs.
+- `long_outage_during_merges`, manual mode: the third copy did not finish in 60 s, under 0.3 MB/s of overwrites and a load average of
+  about 380. The partition was writable, and had the alarm "a copy is slower than the writes that replace its tables". Presumably the
+  rate controller took the machine's latency for its own; its rate was not recorded. The scenario's other 8 runs passed.
+
+## Eighth check
+
+36 scenarios and 19 rules were added for conditions, expiry, the archive, key lookups and replays, by a tester who had written none of
+those. Each rule has a doctored record. The scenarios were also run on stores that have the fault, in auto mode with seed 1:
+
+| Store | Scenario | Result |
+| --- | --- | --- |
+| One `IFEQ` in 16 ignores the value | `conditions_with_failovers` | 59 violations |
+| A retry lacks the previous value; a failed condition awaits no commit | The same | 2 and 20 violations |
+| A merge drops an expired record without a tombstone | The same, and `replay_after_merges` | 43 violations; the replay overwrites expired keys |
+| Reads use the wall clock | Five `expiry_` scenarios | 28 to 165 violations each |
+| `meta rebuild`, or `restore`, drops the cluster time | `expiry_after_metadata_loss`, `expiry_after_restore` | 47 and 89 keys return |
+| The time is the upper median | `expiry_with_one_wrong_clock` | 267 violations |
+| A sync waits for nothing | `restore_after_crashes`, `restore_after_store_outages` | 233 violations; the restore fails |
+| Garbage collection deletes needed tables | `restore_after_garbage_collection` | `archive verify` fails |
+| `--time` is 200 ms late | `restore_to_times` | 110 violations |
+| Seals do not clip the archive | `restore_of_abandoned_history` | **Passes**, so `restore_of_abandoned_end` was added. There the restore does not finish |
+| A lookup is off by one decree, and a replay ignores deletes | `replay_from_log` | `lost_receipt_called_safe`, and deleted keys return |
+
+`damaged_entry`, `deletes_on_full_cluster`, `slots_follow_failures` and `revocation` were run on no such store.
+
+The check found three defects that the tester fixed:
+
+- **`meta rebuild` made lost keys look safe** (`lookup_after_metadata_loss`). It loses the histories, and with them the approved reports.
+  `diagnose --keys` then called every lost receipt safe, `quarantine replay` found nothing and succeeded, and `quarantine purge` deleted
+  the last copies of 125 committed writes. The record still has its approved seals, its last lost decree and its accepted blocks, so
+  those now bound the missing reports. A synthetic approval in the rebuilt history would have been simpler, but every reader of approvals would
+  have had to tell it from a real one. The exact range is not recovered, so those writes can be exported and not replayed.
+- **The repair of an archive could adopt a corrupt table** (`restore_after_repair`, 2 of 3 runs). `archive verify` reads a table through its
+  checkpoint, so it skipped one whose checkpoint was damaged too. The next sync found it listed, and named it in the new checkpoint. A
+  server now reuses only the tables of the newest complete checkpoint, and its own unfinished upload. A failover therefore repeats such an upload.
+  Deleting unnamed tables in `verify` was rejected: it would break each upload in progress.
+- **A seal pruned the seal that its own decision needed** (`random_destruction_with_replacement`, once). A stale copy had the only intact
+  version of 20 entries, and the record's oldest seal showed them to be valid. The approval's seal pruned that one, the copy went to quarantine,
+  and the partition stalled until a second approval lost those entries too. A script showed the same for a proven recovery. From cluster
+  version 3 on, a decision with damaged entries keeps every seal until its record opens.
+
+One violation is **open**. In one run of `random_destruction_with_replacement`, an acknowledged write that was approved as a damaged entry
+was read afterwards (`discarded_write_served`). A later damaged entry of the same report was lost. That fits the case that
+[loss reports](loss-reports.md) leaves: a table with the write is installed after the approval. The run's evidence does not show the install.
+`docs/recovery.md` had promised the previous value, and now states the exception. The rule is unchanged, so the scenario can fail again.
+
+New scenarios failed because they were wrong:
+
+| Runs | Cause |
+| --- | --- |
+| 12 | The reply 0 to `PERSIST` was taken for an absent key |
+| `damaged_entry`, once | It expected one decree. Damage covers a group commit, as documented, so the write is now alone in its own |
+| `restore_after_repair`, 4 times | The store's URL had an unescaped `#` of a repeated test's directory |
+| `lookup_during_destruction`, once | The scrub now covers quarantined tables, and advised a purge for a lost block. The scenario now follows that advice, on corrupted nodes only. Only that node's log had been corrupted; presumably it fell back to a manifest whose table was deleted |
+
+A pass of the earlier scenarios on 4e05417, with seed 3788479246, ran 234 clusters, 13,490,148 operations and 171 approvals at load
+averages of 200 to 400. No record had a violation. Three clusters failed:
+
+- `rolling_upgrade`, manual mode: four pipelined writes of one key took about 300 ms each, and their client timed out after 1 s.
+- `slow_link`, both modes: the node was not named as impaired. In the auto run its link added about 150 ms, while the median write through the
+  other nodes took 160 to 370 ms. The detector requires four times the cluster's noise.
+
+Both scenarios passed in both modes on the same binary with their directories on tmpfs, which avoids the machine's overloaded disk.
+
+**The last pass** ran on 84f3d59, with seed 1472363880, twelve clusters at once and 877d2b1 as the previous binary, at load averages of 200 to 300.
+In 922 s it ran 306 clusters and recorded 18,702,551 operations, with 440 approvals, 160,207 attempted swaps, 18,140 expiring keys and 541,049
+looked-up lines. It found no lost write and no wrong answer. Four clusters failed, and all four are open:
+
+| Scenario | Failure | Cause |
+| --- | --- | --- |
+| `wiped_backup_during_merges`, auto mode | The third copy of 12 MiB fetched 145 MB in 60 s and did not join, at a rate of 3 MB/s under 1.1 MB/s of writes. The partition was writable, and had its alarm | With 30 ms of injected disk latency it fails in 2 of 2 runs, also on c59347f. Presumably each fetch outlasts the 0.5 s between flushes of the 512 KiB memory table, and the primary keeps no entries for the copy |
+| `asymmetric_cuts`, auto mode | Four writes through other nodes ended `UNKNOWN`, which violates the rule for one faulty node | The median write took 0.5 to 0.8 s. The detector's timeout grows with eight times the noise and has no bound, so it took 4.4 s, beyond the requests' 4 s |
+| `slow_link`, both modes | The node was not named as impaired | The median write took 0.2 to 0.9 s for most of the fault, as above |
+
+The last three ran in the same minute. `slow_link` passed in both modes two minutes later, on this binary and on that of c59347f.

@@ -52,3 +52,10 @@ A leader used 5.4% of a core and a follower 2%. Heartbeats every 80 to 120 ms in
 commit timeout of 250 ms instead of 50, brought that to 3.3% and 1%. Sending both heartbeats on one
 100 ms tick gave 3.0%, which is within the noise. Fewer heartbeats would shorten the tolerated stall.
 Followers now apply an idle leader's last entry up to 500 ms late, which nothing waits for.
+
+## Slow disks
+
+Two tests found no leader for a minute on a machine at a load average of 400. With `local limit metas --disk-latency 600ms`, a
+restarted group likewise had none after 30 s: storing the votes outlasted every campaign. The campaign's timeout now doubles with each
+term that elects nobody, and that group had a leader after 32 s, of which 8 were the start (one run each; 13 s both ways at 250 ms).
+A term advances only after a won pre-vote, so an absent quorum never lengthens the first election.

@@ -86,3 +86,5 @@ count is the merged keys and values, so it omits replaced records. The drill is 
 **The model** needed no constant fitted to the drill: with the new controller, steps of 20 ms and the requests' overhead it
 gives 12.7 s. Dropping the priorities when unthrottled moved the time to two copies from 3.7 to 10.5 s (measured: 9.7 to
 12.4), and the total only from 10.5 to 10.6 s (measured: 11.6 to 13.2).
+
+`rebuild-priority.md` has the design that replaced this one.

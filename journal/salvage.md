@@ -67,3 +67,9 @@ still had it in its block cache.
 **Limit.** A copy that missed one write of the lost table salvages nothing, although most of its keys are current. After a
 full compaction under live writes that is the usual case, so the quarantine export is what remains. Proof for single keys
 would need a decree in each record.
+
+Holding back and the private manifests have since been [replaced](one-salvage.md).
+
+**A bad cached page (seed 450499).** A key stayed `DAMAGED` after its approval, and no scrub named a block. The first guess was a lost
+root page. In fact the primary's device had the block intact, and its page cache a bad version. Each read declared the block lost, and each
+scrub, which reads the device, cleared that. A read that fails its digest now tries the device first.

@@ -28,7 +28,7 @@ none did. The cause was not found.
 
 ## The power event again (e420841, TLS on)
 
-The figures are in `docs/performance.md`. At 400 nodes the leader opened all 25,710 partitions within 1.1 s, from 0.9 s
+The figures are in `earlier-figures.md`. At 400 nodes the leader opened all 25,710 partitions within 1.1 s, from 0.9 s
 after the restart, and the last client write followed a second later. Timeouts before the outage fell to 12,000 in all.
 They peaked 11 s into the load and then declined, and none followed the recovery. That fits the tunnels' delay on first
 contact between two machines, which was not tested.

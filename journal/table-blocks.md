@@ -51,4 +51,4 @@ that hides older values until the next full merge.
 
 Modelled on sizes alone, with 10 GB of distinct keys in 1 MB flushes: at most 19 runs, and write
 amplification 6.9. Measured on one goroutine, syncs included: flush 165 to 176 MB/s, merge of four runs 256
-to 349 MB/s. No other policy was measured.
+to 349 MB/s. The policy has since changed (`merge-steps.md`).

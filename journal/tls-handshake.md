@@ -17,7 +17,7 @@ series of 400 handshakes; RSA has one series of 600.
 A first run, which did not alternate the key types, favoured ECDSA (0.62 ms with X25519); the alternating run above
 reversed that. Ed25519 costs about 1 ms more at a process's first use. The choice is Ed25519 with the P-256 exchange,
 which gives up post-quantum secrecy for a third of the handshake. Session tickets are off, because a restarted process
-has none. A whole dial with TCP and the hellos takes 1.0 to 1.2 ms (`go test ./internal/transport -bench SecureHandshake -cpu 1`).
+has none. A whole dial with TCP and the hellos takes 1.0 to 1.2 ms (`go test ./internal/network/transport -bench SecureHandshake -cpu 1`).
 
 ## Order of the handshake
 

@@ -8,7 +8,7 @@
 #define LIE 3
 #define WIPE 4
 
-#define can_lie(n) (lie_count < MAX_LIES && count_nodes(liars & record.write_set & ~get_bit(n)) < LIARS_PER_WRITE_SET)
+#define can_lie(n) (lie_count < MAX_LIES && count_nodes(lossy_disks & record.write_set & ~get_bit(n)) < LOSSY_DISKS_PER_WRITE_SET)
 
 /* A primary sends an entry before its own sync, so it can lose the uncommitted ones. A bad disk can lose any. */
 #define get_durable_decree(n, fault) \
@@ -18,15 +18,16 @@ inline restart_node(n, fault, stored_log) {
   if
   :: fault == LIE ->
     lie_count++;
-    liars = liars | get_bit(n);
-    outside_fault_model = outside_fault_model || count_nodes(liars & record.write_set) > 1
+    lossy_disks = lossy_disks | get_bit(n);
+    outside_fault_model = outside_fault_model || count_nodes(lossy_disks & record.write_set) > 1
   :: fault == WIPE && has_guard(GENERATION) -> record.witnesses = record.witnesses & ~get_bit(n)
   :: else
   fi;
   replicas[n].log = stored_log;
   replicas[n].committed = get_min(replicas[n].committed, get_last_decree(stored_log));
   replicas[n].tail_verified = replicas[n].tail_verified && (fault == CRASH || LIE_KEEPS_MARK && fault == LIE);
-  replicas[n].promised = (fault >= LIE -> 0 : replicas[n].promised);
+  /* A promise is stored only with a later change of the state, so a restart may keep it or lose it. */
+  replicas[n].promised = (fault >= POWER_CUT || CRASH_LOSES_PROMISE -> 0 : replicas[n].promised);
   replicas[n].primary_ballot = 0;
   replicas[n].record_pending = !has_guard(RUN_MATCH);
   drop_role(n);

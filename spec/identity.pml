@@ -28,7 +28,7 @@ mtype = {
 #define REGISTERING 5
 #define REGISTERED 6
 
-/* proto.Identity, the length of the log, and ReplicaState.TailEpoch */
+/* model.Identity, the length of the log, and ReplicaState.TailEpoch */
 typedef Disk {
   unsigned last_run : 3;
   unsigned run_id : 3;

@@ -159,8 +159,13 @@ inline replace_reader(n) {
   replicas[n].record_pending = true
 }
 
+/* listReadyCopies: the evidence of a copy without a role shows that it holds point. */
+#define holds_point(n, point) (has_node(round_answers, n) && \
+  (get_prefix(evidence[n].log, get_last_decree(point)) == (point) || !has_guard(READY_COPY)))
+#define is_ready(n) (is_complete(n) || record.sealed && has_node(record.restarted, n) && holds_point(n, record.seal_position))
+
 /* proposeOpen, with n as the primary. */
-#define can_open_record(n) (is_complete(n) && (!has_server() || record.server == n) && are_leases_over(n))
+#define can_open_record(n) (is_ready(n) && (!has_server() || record.server == n) && are_leases_over(n))
 inline open_record(n, backups) {
   release_all_holders();
   issue_ballot();
@@ -169,12 +174,33 @@ inline open_record(n, backups) {
   record.server = n;
   record.write_set = backups | get_bit(n);
   record.witnesses = record.write_set;
+  lossy_disks = lossy_disks & ~record.write_set;
   record.sealed = false;
   record.decree_limit = get_max(get_last_decree(record.seal_position), record.lost_through) + DECREE_LEAD;
   if
   :: has_guard(EVIDENCE_EPOCH) -> end_round()
   :: else
   fi
+}
+
+/*
+ * planDirectOpen: one Raft entry seals and opens. A primary that is not fenced has had no renewal for a lease, and gets
+ * none between the proposal and its commit.
+ */
+#define is_ready_unsealed(n) (can_seal_proven() && !outside_fault_model && holds_point(n, decision_point))
+hidden byte former_primary;
+inline seal_and_open(n, backups) {
+  former_primary = record.server;
+  seal_proven();
+  if
+  :: can_advance_time() && has_guard(DIRECT_LEASE_WAIT) -> advance_time()
+  :: else
+  fi;
+  if
+  :: !has_guard(RENEWAL_BARRIER) && is_server(former_primary) -> replicas[former_primary].lease = LEASED
+  :: else
+  fi;
+  open_record(n, backups)
 }
 
 /* newLeader: the round, the requests and the renewal times are lost. */

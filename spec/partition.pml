@@ -44,9 +44,12 @@ end:
   :: step(can_fetch_entry(n), fetch_entry(n))
   :: step(can_grant_reader(n), grant_reader(n))
   :: timeout_step(can_replace_reader(n), replace_reader(n))
-  :: step(can_open_record(n) && is_complete(first_peer), open_record(n, get_bit(first_peer)))
-  :: step(can_open_record(n) && is_complete(second_peer), open_record(n, get_bit(second_peer)))
-  :: step(can_open_record(n) && is_complete(first_peer) && is_complete(second_peer), open_record(n, ALL_NODES))
+  :: step(can_open_record(n) && is_ready(first_peer), open_record(n, get_bit(first_peer)))
+  :: step(can_open_record(n) && is_ready(second_peer), open_record(n, get_bit(second_peer)))
+  :: step(can_open_record(n) && is_ready(first_peer) && is_ready(second_peer), open_record(n, ALL_NODES))
+  :: step(is_ready_unsealed(n) && is_ready_unsealed(first_peer), seal_and_open(n, get_bit(first_peer)))
+  :: step(is_ready_unsealed(n) && is_ready_unsealed(second_peer), seal_and_open(n, get_bit(second_peer)))
+  :: step(is_ready_unsealed(n) && is_ready_unsealed(first_peer) && is_ready_unsealed(second_peer), seal_and_open(n, ALL_NODES))
   od
 }
 

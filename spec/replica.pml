@@ -1,4 +1,4 @@
-/* internal/replica, and the handlers of internal/node/heartbeat.go. */
+/* internal/node/replica, and the handlers of internal/node/heartbeat.go. */
 
 hidden byte granted_role, is_same_grant;
 hidden int clipped_log;
@@ -63,7 +63,13 @@ inline find_next_decree(n, source_log) {
 
 inline verify_tail(n) {
   replicas[n].tail_verified = true;
-  liars = liars & ~get_bit(n)
+  lossy_disks = lossy_disks & ~get_bit(n)
+}
+
+/* commitSeal */
+inline commit_seal(n) {
+  replicas[n].committed = (has_guard(MEMBER_COMMIT) -> get_last_decree(replicas[n].log) : replicas[n].committed);
+  verify_tail(n)
 }
 
 /* continueAssembly and maybeFinishAssembly */
@@ -127,6 +133,7 @@ inline apply_record(n, source, renewed_lease) {
     replicas[n].primary = (is_follower(n) -> source.server : 0);
     if
     :: granted_role == LEARNER -> verify_tail(n)
+    :: granted_role == PRIMARY || granted_role == BACKUP -> commit_seal(n)
     :: source.sealed -> replicas[n].target = source.seal_position; continue_assembly(n)
     :: else
     fi
@@ -144,7 +151,8 @@ inline apply_record(n, source, renewed_lease) {
 }
 
 /* handleFence, Fence, GetEvidence and clipEvidence. A sealed record's round has no ballot. */
-#define can_answer_fence(n) (!has_node(round_answers, n) && (round_ballot != 0 || record.sealed && approval_count < MAX_APPROVALS))
+#define can_answer_fence(n) (!has_node(round_answers, n) && \
+  (round_ballot != 0 || record.sealed && (approval_count < MAX_APPROVALS || has_node(record.restarted, n))))
 inline answer_fence(n) {
   if
   :: round_ballot > replicas[n].promised && has_guard(FENCE) -> replicas[n].promised = round_ballot; drop_role(n)

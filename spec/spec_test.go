@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// maxVerifierCount bounds the compilers and verifiers that run at once. Each takes less than 300 MB.
+// maxVerifierCount bounds the compilers and verifiers that run at once. Each takes less than 500 MB.
 const maxVerifierCount = 12
 
 // progressProperty is the property whose violation is an invalid end state, and not an assertion.
@@ -75,7 +75,7 @@ func runVerifier(t *testing.T, checked bound, optimization string, verifierFlags
 		spinArguments = append(spinArguments, "-D"+define)
 	}
 	runCommand("spin", append(spinArguments, "-a", checked.model)...)
-	runCommand("gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=300", "-o", "pan", "pan.c")
+	runCommand("gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=500", "-o", "pan", "pan.c")
 	// -b makes a search that exceeds the depth limit an error.
 	return runCommand("./pan", append(verifierFlags, "-b", "-n", "-w21")...)
 }

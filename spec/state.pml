@@ -35,9 +35,13 @@
 #ifndef LIE_KEEPS_MARK
 #define LIE_KEEPS_MARK 0
 #endif
+/* With 1, a crash loses the promise, as a power cut does. */
+#ifndef CRASH_LOSES_PROMISE
+#define CRASH_LOSES_PROMISE 0
+#endif
 /* The fault model allows one lying disk per write set. */
-#ifndef LIARS_PER_WRITE_SET
-#define LIARS_PER_WRITE_SET 1
+#ifndef LOSSY_DISKS_PER_WRITE_SET
+#define LOSSY_DISKS_PER_WRITE_SET 1
 #endif
 
 mtype = {
@@ -45,7 +49,7 @@ mtype = {
   RUN_MATCH, BALLOT_MATCH, FENCE, PROMISE, FENCE_REPORT, REVISION_ORDER, EVIDENCE_EPOCH,
   DECREE_LIMIT, RANGE_TO_LIMIT, GENERATION, WITNESS, VERIFIED_TAIL, RUNNING_WITNESS, LONGEST_WITNESS, EVIDENCE_CLIP, LOG_CLIP,
   FLOOR, FLOOR_RESET, ASSEMBLY, LEASE_WAIT, READER_LEASE_WAIT, HOLDER_LIST, RENEWAL_REVISION, RENEWAL_SEND_TIME,
-  ASSUMED_RENEWAL, READ_CHECK, ISOLATION_WAIT
+  ASSUMED_RENEWAL, READ_CHECK, ISOLATION_WAIT, READY_COPY, DIRECT_LEASE_WAIT, RENEWAL_BARRIER, MEMBER_COMMIT
 };
 #include "guard.pml"
 
@@ -83,7 +87,7 @@ mtype = {
 #define EXPIRED 1
 #define LEASED 2
 
-/* proto.Record */
+/* model.Record */
 typedef Record {
   unsigned ballot : 4;
   bit sealed;
@@ -147,7 +151,7 @@ typedef Replica {
   unsigned first_late_decree : 3;
 };
 
-/* proto.Evidence after clipping */
+/* model.Evidence after clipping */
 typedef Evidence {
   int log;
   unsigned committed : 3;
@@ -185,9 +189,9 @@ int visible_log;
 unsigned visible_ballot : 4;
 /* Bit d of approved_decrees is set when an approved loss report covers decree d. */
 byte approved_decrees;
-/* liars holds the nodes that lost synced entries and have not been assembled or made a learner since. */
-unsigned liars : 3;
-#define marked_images (LIE_KEEPS_MARK -> liars : 0)
+/* lossy_disks holds the nodes that lost synced entries and have not been assembled, or made a member or a learner, since. */
+unsigned lossy_disks : 3;
+#define marked_images (LIE_KEEPS_MARK -> lossy_disks : 0)
 bit outside_fault_model;
 
 unsigned write_count : 3;

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/pinecrest-freight/salvor/internal/cli"
+	"github.com/pinecrest-freight/salvor/internal/operator/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

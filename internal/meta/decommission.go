@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 // Decommission records that the named nodes are permanently lost. Their copies are replaced without delay. It
@@ -26,9 +26,9 @@ func (l *Leader) Decommission(names []string, done func(error)) {
 			remainingCount++
 		}
 	}
-	if hasEffect && remainingCount < proto.ReplicaCount {
+	if hasEffect && remainingCount < model.ReplicaCount {
 		done(fmt.Errorf("without %s the cluster would have %d nodes, and each partition needs %d; add nodes first",
-			strings.Join(names, ", "), remainingCount, proto.ReplicaCount))
+			strings.Join(names, ", "), remainingCount, model.ReplicaCount))
 		return
 	}
 	l.proposeCommissions(nodes, true, done)
@@ -43,22 +43,22 @@ func (l *Leader) Recommission(names []string, done func(error)) {
 	}
 }
 
-func (l *Leader) proposeCommissions(nodes []proto.NodeID, isDecommissioned bool, done func(error)) {
+func (l *Leader) proposeCommissions(nodes []model.NodeID, isDecommissioned bool, done func(error)) {
 	added, removed := &l.command.Decommissions, &l.command.Recommissions
 	if !isDecommissioned {
 		added, removed = removed, added
 	}
 	*added = append(*added, nodes...)
-	*removed = slices.DeleteFunc(*removed, func(node proto.NodeID) bool { return slices.Contains(nodes, node) })
+	*removed = slices.DeleteFunc(*removed, func(node model.NodeID) bool { return slices.Contains(nodes, node) })
 	l.waitUntilStored(func() bool {
-		return !slices.ContainsFunc(nodes, func(node proto.NodeID) bool { return l.state.GetNode(node).Decommissioned != isDecommissioned })
+		return !slices.ContainsFunc(nodes, func(node model.NodeID) bool { return l.state.GetNode(node).Decommissioned != isDecommissioned })
 	}, done)
 }
 
 // isDecommissionProposed reports whether node is decommissioned once every proposal has been applied.
-func (l *Leader) isDecommissionProposed(node proto.NodeID) bool {
+func (l *Leader) isDecommissionProposed(node model.NodeID) bool {
 	result := l.state.GetNode(node).Decommissioned
-	for _, command := range append(slices.Clip(l.proposals), &l.command) {
+	for _, command := range l.listPendingCommands() {
 		result = (result || slices.Contains(command.Decommissions, node)) && !slices.Contains(command.Recommissions, node)
 	}
 	return result

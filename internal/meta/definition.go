@@ -4,8 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/meta/planner"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // unrecordedOrigin is the Origin of every cluster that format version 1 created.
@@ -14,17 +17,25 @@ const unrecordedOrigin = 1
 // definitionState is the leader's view of changes to the cluster's definition.
 type definitionState struct {
 	// newest is the last definition that this leader proposed, or else the stored one. It is nil before a bootstrap.
-	newest *proto.Definition
+	newest *model.Definition
 	// changedAt is when the stored definition was applied, or when the leadership began.
-	changedAt time.Duration
+	changedAt   time.Duration
+	survey      contentsSurvey
+	relocations relocationState
 }
 
 // newDefinition returns the definition in file. A node that state has registered keeps its ID, and any other takes
 // its index in file if that is unused.
-func newDefinition(file *config.Cluster, state *State, version proto.ClusterVersion) *proto.Definition {
-	definition := &proto.Definition{
+func newDefinition(file *config.Cluster, state *metastate.State, version model.ClusterVersion) *model.Definition {
+	definition := &model.Definition{
 		Version: version, Partitions: file.Partitions, Recovery: file.Recovery, Settings: file.Settings, Origin: unrecordedOrigin,
 		NodeNames: make([]string, max(len(state.Nodes), len(file.Nodes))),
+	}
+	if version < model.MarkVersion {
+		definition.Settings.MarkHolders = 0
+	}
+	if version < model.ArchiveVersion {
+		definition.Settings.Archive, definition.Settings.ArchiveRetention = "", 0
 	}
 	for index := range state.Nodes {
 		definition.NodeNames[index] = state.Nodes[index].Address.Name
@@ -40,7 +51,7 @@ func newDefinition(file *config.Cluster, state *State, version proto.ClusterVers
 }
 
 // listFileAddresses returns the addresses of the nodes that are in both file and definition.
-func listFileAddresses(file *config.Cluster, definition *proto.Definition) (addresses []proto.NodeAddress) {
+func listFileAddresses(file *config.Cluster, definition *model.Definition) (addresses []wire.NodeAddress) {
 	for _, node := range file.Nodes {
 		if id, found := definition.FindNode(node.Name); found {
 			addresses = append(addresses, node.GetAddress(id))
@@ -57,22 +68,23 @@ func (s *Service) loadDefinition() error {
 		s.cluster.Settings.Lease = max(stored.Settings.Lease, stored.FormerLease)
 		s.cluster.Settings.IsolationTimeout = max(stored.Settings.IsolationTimeout, stored.FormerIsolationTimeout)
 	case len(s.state.Partitions) > 0: // Format version 1 left the definition to the cluster file.
-		s.cluster = newDefinition(s.file, s.state, proto.MinClusterVersion)
+		s.cluster = newDefinition(s.file, s.state, model.MinClusterVersion)
 		s.cluster.Partitions = len(s.state.Partitions)
 	default:
-		s.cluster = &proto.Definition{Version: proto.MinClusterVersion, Settings: s.file.Settings}
+		s.cluster = &model.Definition{Version: model.MinClusterVersion, Settings: s.file.Settings}
 	}
-	s.nodeIDs = make(map[string]proto.NodeID, len(s.cluster.NodeNames))
+	s.nodeIDs = make(map[string]model.NodeID, len(s.cluster.NodeNames))
 	for index, name := range s.cluster.NodeNames {
-		s.nodeIDs[name] = proto.NodeID(index)
+		s.nodeIDs[name] = model.NodeID(index)
 	}
 	delete(s.nodeIDs, "")
-	return proto.GetSoftware().CheckVersion(s.cluster.Version)
+	return model.GetSoftware().CheckVersion(s.cluster.Version)
 }
 
 // startDefinition begins a leadership. It stores the definition that a state of format version 1 lacks.
 func (l *Leader) startDefinition() {
 	l.definition = definitionState{newest: l.state.Definition, changedAt: l.now}
+	l.definition.relocations.pending = make(map[model.PartitionID]model.Relocation)
 	if l.state.Definition == nil && l.bootstrapped && !l.halted {
 		l.proposeDefinition(l.cluster)
 		l.command.Addresses = listFileAddresses(l.file, l.cluster)
@@ -85,13 +97,13 @@ func (l *Leader) startDefinition() {
 }
 
 // proposeDefinition stores a copy of next, and returns a function that reports whether that is done.
-func (l *Leader) proposeDefinition(next *proto.Definition) (isStored func() bool) {
+func (l *Leader) proposeDefinition(next *model.Definition) (isStored func() bool) {
 	if l.command.Definition == nil {
-		l.command.Definition = &proto.Definition{}
+		l.command.Definition = &model.Definition{}
 	}
 	proposed := l.command.Definition
 	*proposed = *next
-	proposed.Revision, l.definition.newest = proto.Revision{}, proposed
+	proposed.Revision, l.definition.newest = model.Revision{}, proposed
 	return func() bool { return proposed.Revision.Index != 0 }
 }
 
@@ -99,9 +111,9 @@ func (l *Leader) proposeDefinition(next *proto.Definition) (isStored func() bool
 func (l *Leader) handleDefinitionChanged() {
 	l.definition.changedAt = l.now
 	for node := range l.cluster.NodeNames {
-		session := l.getSession(proto.NodeID(node))
-		if !session.disconnected { // The run may already send its heartbeats at the interval of a longer lease.
-			session.expiresAt = max(session.expiresAt, l.addDrift(max(session.heardAt, l.startedAt), l.cluster.Settings.Lease))
+		session := l.getSession(model.NodeID(node))
+		if session.health != healthDisconnected { // The run may already send its heartbeats at the interval of a longer lease.
+			session.expiresAt = max(session.expiresAt, planner.AddDrift(max(session.heardAt, l.startedAt), l.cluster.Settings.Lease))
 		}
 		l.markNodeDirty(session)
 	}
@@ -109,14 +121,14 @@ func (l *Leader) handleDefinitionChanged() {
 }
 
 // addNode gives the next ID to a node that the definition lacks.
-func (l *Leader) addNode(address proto.NodeAddress) {
+func (l *Leader) addNode(address wire.NodeAddress) {
 	next := *l.definition.newest
 	if _, isProposed := next.FindNode(address.Name); isProposed {
 		return
 	}
 	unusedCount := max(0, len(l.sessions)-len(next.NodeNames)) // A record of format version 1 may refer to such an ID.
 	next.NodeNames = slices.Concat(next.NodeNames, make([]string, unusedCount), []string{address.Name})
-	address.Node, address.Run = proto.NodeID(len(next.NodeNames)-1), 0
+	address.Node, address.Run = model.NodeID(len(next.NodeNames)-1), 0
 	l.command.Addresses = append(l.command.Addresses, address)
 	l.proposeDefinition(&next)
 }

@@ -1,11 +1,15 @@
 package meta
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/meta/detector"
+	"github.com/pinecrest-freight/salvor/internal/meta/planner"
+	"github.com/pinecrest-freight/salvor/internal/meta/report"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
@@ -18,17 +22,15 @@ const (
 	maxBacklogProposalCount = 16
 	// maxPlanCount bounds the partitions that one flush plans, so that heartbeats never wait long.
 	maxPlanCount = 4096
-	// While massRecoveryCount partitions are on their way to being writable, the third copies of writable
-	// ones wait, for at most baseDeferral plus deferralPerPartition for each partition of the cluster.
-	massRecoveryCount    = 256
-	baseDeferral         = 3 * time.Second
-	deferralPerPartition = 100 * time.Microsecond
+	// maxChangeCount is the size of a full entry.
+	maxChangeCount = 2048
 )
 
 // Leader is the volatile state of one leadership. Everything in it can be lost: nodes repeat their requests,
 // and a decision takes effect only once it is in the record.
 type Leader struct {
 	*Service
+	report.Reporter
 	term, stamp uint64
 	// now is the time of the current event.
 	now, startedAt, tickedAt time.Duration
@@ -39,33 +41,43 @@ type Leader struct {
 	sessions   []*session
 	partitions []partitionState
 	// dirty lists the partitions to plan at the next flush, and timers those to plan later.
-	dirty  []proto.PartitionID
-	timers timerHeap
-	// advancingCount counts the partitions with advancing set. deferred lists those that wait for it to fall.
+	dirty  []model.PartitionID
+	timers timerQueue
+	// advancingCount counts the partitions in an advancing phase.
 	advancingCount int
-	deferred       []proto.PartitionID
+	archiveReads   archiveReadState
+	massRecovery   massRecoveryState
 	// stateCounts counts the partitions by their counted state. Only the states other than dead are exact.
-	stateCounts [proto.StateHealthy + 1]int
-	// calmAt is when advancingCount was last below massRecoveryCount.
-	calmAt time.Duration
+	stateCounts [wire.StateHealthy + 1]int
+	// anyLostBlocksUntil bounds every partition's LostBlocksUntil, which spares the status a scan.
+	anyLostBlocksUntil time.Duration
+	// stopped holds the partitions whose records have an unapproved contradiction.
+	stopped map[model.PartitionID]struct{}
 	// command is the next Raft entry, and proposals holds those in flight.
-	command   Command
-	proposals []*Command
+	command   metastate.Command
+	proposals []*metastate.Command
+	// appliedCount counts the proposals that have been applied.
+	appliedCount int
+	planner      planner.Planner
 	// outgoing lists the sessions that have something to send.
 	outgoing []*session
 
 	// connections holds each node's newest connection, whether or not its run is registered.
 	connections map[string]uint64
 	// dumps is not nil while a rebuild collects the nodes' records, by name.
-	dumps map[string]*proto.RecordDump
+	dumps map[string]*wire.RecordDump
 
 	definition definitionState
 	renewals   renewalState
+	time       timeState
 	operations operationState
-	copying    copyingState
+	rebuild    rebuildState
 	handoffs   handoffState
+	marks      markEvidence
+	detector   detector.Detector
+	failures   FailureCounts
 	// progress holds the committed points to save at nextProgressAt.
-	progress       []proto.Progress
+	progress       []wire.Progress
 	nextProgressAt time.Duration
 	// retiredBytesCopied is the bytes copied by runs that have ended.
 	retiredBytesCopied int64
@@ -73,12 +85,13 @@ type Leader struct {
 
 func newLeader(service *Service, term, stamp uint64) *Leader {
 	now := service.driver.Now()
-	l := &Leader{Service: service, term: term, stamp: stamp, now: now, startedAt: now, tickedAt: now, calmAt: now}
+	l := &Leader{Service: service, Reporter: report.NewReporter(service), term: term, stamp: stamp, now: now, startedAt: now, tickedAt: now}
 	l.halted, l.bootstrapped = service.state.Rollback != "", len(service.state.Partitions) > 0
-	l.connections = make(map[string]uint64)
+	l.connections, l.planner = make(map[string]uint64), l.newPlanner()
 	l.startDefinition()
+	l.startClusterTime()
 	for node := range max(len(service.cluster.NodeNames), len(service.state.Nodes)) {
-		l.getSession(proto.NodeID(node))
+		l.getSession(model.NodeID(node))
 	}
 	for _, partition := range service.state.Partitions {
 		l.handleRecordChanged(partition.Record)
@@ -86,35 +99,27 @@ func newLeader(service *Service, term, stamp uint64) *Leader {
 	return l
 }
 
-func (l *Leader) getRecord(partition proto.PartitionID) *proto.Record {
+func (l *Leader) getRecord(partition model.PartitionID) *model.Record {
 	return l.state.Partitions[partition].Record
 }
 
-func (l *Leader) markDirty(partition proto.PartitionID) {
+func (l *Leader) markDirty(partition model.PartitionID) {
 	if state := &l.partitions[partition]; !state.dirty {
 		state.dirty, l.dirty = true, append(l.dirty, partition)
 	}
 }
 
-// hasPassed reports whether deadline has passed. If not, it has partition planned again then.
-func (l *Leader) hasPassed(partition proto.PartitionID, deadline time.Duration) bool {
-	if l.now >= deadline {
-		return true
-	}
-	l.schedulePlan(partition, deadline)
-	return false
-}
-
-// schedulePlan has partition planned again by deadline.
-func (l *Leader) schedulePlan(partition proto.PartitionID, deadline time.Duration) {
-	if state := &l.partitions[partition]; state.wakeAt == 0 || deadline < state.wakeAt {
+// schedulePlan has partition planned again by deadline, unless that has passed.
+func (l *Leader) schedulePlan(partition model.PartitionID, deadline time.Duration) {
+	if state := &l.partitions[partition]; deadline > l.now && (state.wakeAt == 0 || deadline < state.wakeAt) {
 		state.wakeAt = deadline
-		heap.Push(&l.timers, timer{deadline, partition})
+		l.timers.addTimer(deadline, partition)
 	}
 }
 
 // handleApplied follows a command that the state has just executed.
-func (l *Leader) handleApplied(command *Command) {
+func (l *Leader) handleApplied(command *metastate.Command) {
+	l.appliedCount++
 	l.now = l.driver.Now()
 	if command.Definition != nil {
 		l.handleDefinitionChanged()
@@ -129,6 +134,10 @@ func (l *Leader) handleApplied(command *Command) {
 	for _, address := range command.Drains {
 		l.markNodeDirty(l.getSession(address.Node))
 	}
+	l.handleHoldersChanged(command.Holders)
+	if command.Time != 0 {
+		l.handleTimeCommitted()
+	}
 	if command.Policy != nil {
 		l.handlePolicyChanged()
 	}
@@ -136,27 +145,31 @@ func (l *Leader) handleApplied(command *Command) {
 		l.handleRecordChanged(l.getRecord(change.Record.Partition))
 	}
 	for _, change := range command.Limits {
-		record := l.getRecord(change.Partition)
-		l.partitions[change.Partition].proposed = false
-		l.markDirty(change.Partition)
-		if server := record.FindServer(); server != nil {
-			l.scheduleRecord(l.getSession(server.Node), change.Partition)
-		}
+		l.handleLimitChanged(change.Partition)
 	}
 }
 
 // handleRecordChanged starts a new epoch: evidence of the old one is void.
-func (l *Leader) handleRecordChanged(record *proto.Record) {
+func (l *Leader) handleRecordChanged(record *model.Record) {
 	if int(record.Partition) == len(l.partitions) {
 		l.partitions = append(l.partitions, partitionState{})
 	}
 	state := &l.partitions[record.Partition]
-	state.proposed, state.round, state.changedAt = false, nil, l.now
-	l.removeForgottenCopies(record)
-	state.stages.noteRecord(record, l.now)
+	state.proposed, state.Round, state.ChangedAt = false, nil, l.now
+	state.wakeAt = 0 // The planning of the new epoch sets its own timers.
+	l.finishCopyRemovals(record)
+	if !record.Sealed {
+		state.Handoff = planner.Handoff{}
+	}
+	state.Stages.NoteRecord(record, l.now)
+	l.trackStopped(record)
 	l.countState(record.Partition)
 	l.scheduleBalancing()
-	l.markDirty(record.Partition)
+	if !record.Sealed && state.Phase.IsAdvancing() && l.isRecoveringMany() {
+		l.schedulePlan(record.Partition, l.now+openedPlanDelay)
+	} else {
+		l.markDirty(record.Partition)
+	}
 	for _, holder := range record.Copies {
 		session := l.getSession(holder.Node)
 		session.addPartition(record.Partition)
@@ -168,34 +181,40 @@ func (l *Leader) tick() {
 	l.now = l.driver.Now()
 	l.expireSessions()
 	l.tickedAt = l.now
+	l.updateImpairments()
 	l.updateDemand()
 	l.expireFormerPeriods()
-	for len(l.timers) > 0 && l.timers[0].deadline <= l.now {
-		expired := heap.Pop(&l.timers).(timer)
-		if state := &l.partitions[expired.partition]; state.wakeAt == expired.deadline {
+	l.tickRelocations()
+	for deadline, partition := range l.timers.takeExpired(l.now) {
+		if state := &l.partitions[partition]; state.wakeAt == deadline {
 			state.wakeAt = 0
-			l.markDirty(expired.partition)
+			l.markDirty(partition)
 		}
 	}
 	l.tickHandoffs()
 	if l.now >= l.nextProgressAt && !l.halted {
 		l.command.Progress, l.progress = append(l.command.Progress, l.progress...), nil
 		l.nextProgressAt = l.now + l.cluster.Settings.ProgressInterval/5
+		l.tickSilences()
 	}
 }
 
 func (l *Leader) flush() {
 	l.now = l.driver.Now()
 	if !l.settled && l.state.Definition != nil {
-		l.settled = l.now-l.definition.changedAt >= bootstrapTimeout ||
-			l.bootstrapped && l.now-l.startedAt >= settleTimeout && l.registerRestartedNodes() ||
-			!slices.ContainsFunc(l.sessions, func(s *session) bool { return !s.live })
+		l.settled = l.bootstrapped && l.now-l.startedAt >= settleTimeout && l.registerRestartedNodes() ||
+			!slices.ContainsFunc(l.sessions, func(s *session) bool { return !s.isLive() })
 	}
-	if len(l.proposals) < maxProposalCount || len(l.dirty) >= maxPlanCount && len(l.proposals) < maxBacklogProposalCount {
-		if l.settled && !l.halted {
+	// Planning does not wait for the entries in flight, so fences and their answers overlap them.
+	if l.settled && !l.halted && len(l.command.Changes) < maxChangeCount {
+		l.planDirty()
+		l.planBalance()
+		if l.admitCopies() {
 			l.planDirty()
-			l.planBalance()
 		}
+	}
+	l.advanceClusterTime()
+	if len(l.proposals) < maxProposalCount || len(l.command.Changes) >= maxChangeCount && len(l.proposals) < maxBacklogProposalCount {
 		l.proposeCommand()
 	}
 	l.advanceOperations()
@@ -210,60 +229,36 @@ func (l *Leader) planDirty() {
 	if !l.bootstrapped {
 		l.createPartitions()
 	}
-	if l.advancingCount < massRecoveryCount {
-		l.calmAt = l.now
-	}
-	if !l.isRecoveringMany() {
-		for _, partition := range l.deferred {
-			l.markDirty(partition)
-		}
-		l.deferred = l.deferred[:0]
-	}
+	l.updateMassRecovery()
 	count := min(len(l.dirty), maxPlanCount)
-	for _, partition := range l.dirty[:count] {
-		state := &l.partitions[partition]
-		wasAdvancing := state.advancing
-		state.dirty = false
+	batch := l.dirty[:count]
+	if count > 0 && l.isRecoveringMany() {
+		batch = l.planInParallel(batch)
+		l.updateMassRecovery()
+	}
+	for _, partition := range batch {
+		l.partitions[partition].dirty = false
 		l.planPartition(partition)
-		if state.advancing && !wasAdvancing {
-			l.advancingCount++
-		} else if wasAdvancing && !state.advancing {
-			l.advancingCount--
+		l.updateMassRecovery()
+		if l.hasNewRoute(partition) {
+			l.routes.markChanged(partition)
 		}
-		l.routes.markChanged(partition)
 		l.countState(partition)
 	}
 	l.dirty = l.dirty[count:]
 }
 
-func (l *Leader) isRecoveringMany() bool {
-	return l.advancingCount >= massRecoveryCount && l.now-l.calmAt < baseDeferral+time.Duration(len(l.partitions))*deferralPerPartition
-}
-
 func (l *Leader) proposeCommand() {
-	if l.command.isEmpty() {
+	if l.command.IsEmpty() {
 		return
 	}
 	command := l.command
-	command.Stamp, l.command, l.proposals = l.stamp, Command{}, append(l.proposals, &command)
-	l.driver.Propose(l.term, encodeVersioned(&command))
+	command.Stamp, l.command, l.proposals = l.stamp, metastate.Command{}, append(l.proposals, &command)
+	definition := l.state.Definition
+	l.driver.Propose(l.term, func() []byte { return command.Encode(definition) })
 }
 
-type timer struct {
-	deadline  time.Duration
-	partition proto.PartitionID
-}
-
-// timerHeap implements heap.Interface.
-type timerHeap []timer
-
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(a, b int) bool { return h[a].deadline < h[b].deadline }
-func (h timerHeap) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
-func (h *timerHeap) Push(element any)  { *h = append(*h, element.(timer)) }
-
-func (h *timerHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+// listPendingCommands returns the entries in flight and the next one, in order.
+func (l *Leader) listPendingCommands() []*metastate.Command {
+	return append(slices.Clip(l.proposals), &l.command)
 }

@@ -1,10 +1,9 @@
 package meta
 
 import (
-	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 // confirmationInterval is the least time between the starts of two leadership confirmations.
@@ -16,11 +15,9 @@ type renewalState struct {
 	waiting    []*session
 	confirming bool
 	nextAt     time.Duration
-}
-
-// addDrift returns when a period that a node started by start has certainly ended on the node's clock.
-func (l *Leader) addDrift(start, period time.Duration) time.Duration {
-	return start + period + period*proto.MaxClockDriftPercent/100
+	// confirmedAt is the start of the last successful confirmation. isConfirmationDue asks for one without a renewal.
+	confirmedAt       time.Duration
+	isConfirmationDue bool
 }
 
 func (l *Leader) requestRenewal(session *session, sequence uint64) {
@@ -32,12 +29,12 @@ func (l *Leader) requestRenewal(session *session, sequence uint64) {
 
 func (l *Leader) startRenewals() {
 	state := &l.renewals
-	if state.confirming || len(state.waiting) == 0 || l.now < state.nextAt {
+	if state.confirming || len(state.waiting) == 0 && !state.isConfirmationDue || l.now < state.nextAt {
 		return
 	}
 	type renewal struct {
 		session  *session
-		run      proto.RunID
+		run      model.RunID
 		sequence uint64
 		heardAt  time.Duration
 	}
@@ -47,10 +44,14 @@ func (l *Leader) startRenewals() {
 		session.requestedRenewal = 0
 	}
 	state.waiting, state.confirming, state.nextAt = state.waiting[:0], true, l.now+confirmationInterval
+	startedAt := l.now
 	l.driver.ConfirmLeadership(l.term, func(confirmed bool) {
-		state.confirming = false
+		if state.confirming, state.isConfirmationDue = false, false; confirmed {
+			state.confirmedAt = startedAt
+		}
 		for _, granted := range batch {
-			if session := granted.session; confirmed && granted.sequence != 0 && granted.run == l.getRun(session.node) {
+			session := granted.session
+			if confirmed && l.appliedCount >= session.renewalBarrier && granted.sequence != 0 && granted.run == l.getRun(session.node) {
 				session.renewal, session.renewedAt = granted.sequence, max(session.renewedAt, granted.heardAt)
 				session.unreceivedCount++
 				l.scheduleAssignment(session)
@@ -59,42 +60,14 @@ func (l *Leader) startRenewals() {
 	})
 }
 
-// getServiceEnd returns the time from which holder, which record no longer names as its server, certainly
-// serves nothing.
-func (l *Leader) getServiceEnd(record *proto.Record, holder proto.LeaseHolder) time.Duration {
-	node, session := l.state.GetNode(holder.Member.Node), l.getSession(holder.Member.Node)
-	period := l.cluster.Settings.Lease
-	if holder.Unfenced {
-		period = l.cluster.Settings.IsolationTimeout
-	}
-	switch {
-	case node.Address.Run != holder.Run && node.Generation == holder.Member.Generation:
-		return 0 // The node has restarted on the same disk.
-	case node.Address.Run != holder.Run:
-		// The run may still exist on a machine that was replaced.
-		return l.addDrift(session.formerRenewedAt, period)
-	case session.left || session.applied >= record.Revision.Index:
-		return 0
-	default:
-		// A renewal granted since the record changed counts only once the node has applied the change.
-		return l.addDrift(min(session.renewedAt, l.partitions[record.Partition].changedAt), period)
-	}
+// hasLedDuringSilence reports whether session's silence says anything about its node. All nodes fall silent to a leader
+// that is cut off or deposed.
+func (l *Leader) hasLedDuringSilence(session *session) bool {
+	return session.health == healthDisconnected || l.renewals.confirmedAt >= session.expiresAt-l.cluster.Settings.Lease/2
 }
 
-// areLeasesOver reports whether no earlier primary or lone reader, other than the run successor, can serve.
-// If one can, the partition is planned again when that may have changed.
-func (l *Leader) areLeasesOver(record *proto.Record, successor proto.RunID) bool {
-	return !slices.ContainsFunc(record.LeaseHolders, func(holder proto.LeaseHolder) bool {
-		if holder.Run == successor || l.hasPassed(record.Partition, l.getServiceEnd(record, holder)) {
-			return false
-		}
-		l.awaitHeartbeat(l.getSession(holder.Member.Node), record.Partition)
-		return true
-	})
-}
-
-func (l *Leader) awaitHeartbeat(session *session, partition proto.PartitionID) {
-	if session.live { // A node that comes alive has all its partitions planned.
+func (l *Leader) awaitHeartbeat(session *session, partition model.PartitionID) {
+	if session.isLive() { // A node that comes alive has all its partitions planned.
 		session.waiters = append(session.waiters, partition)
 	}
 }

@@ -6,7 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // ErrNotLeader ends an operation whose leadership has ended. The operation may be repeated on the next leader.
@@ -25,12 +26,12 @@ type operation struct {
 
 	// replyID identifies the replies that the operation collects from the nodes in awaiting.
 	replyID  uint64
-	awaiting []proto.NodeID
-	collect  func(node proto.NodeID, reply proto.Message)
+	awaiting []model.NodeID
+	collect  func(node model.NodeID, reply wire.Message)
 
 	// recovers is set for a recover request, which permits the recovery of partition, or of all if that is nil.
 	recovers  bool
-	partition *proto.PartitionID
+	partition *model.PartitionID
 }
 
 type operationState struct {
@@ -38,7 +39,7 @@ type operationState struct {
 	lastID  uint64
 }
 
-func (s *operationState) permitsRecovery(partition proto.PartitionID) bool {
+func (s *operationState) permitsRecovery(partition model.PartitionID) bool {
 	return slices.ContainsFunc(s.running, func(running *operation) bool {
 		return running.recovers && (running.partition == nil || *running.partition == partition)
 	})
@@ -67,8 +68,8 @@ func (l *Leader) newReplyID() uint64 {
 }
 
 // askNodes sends each node its message, and calls finish with the nodes that have not answered by timeout.
-func (l *Leader) askNodes(replyID uint64, nodes []proto.NodeID, getMessage func(proto.NodeID) proto.Message, timeout time.Duration,
-	collect func(proto.NodeID, proto.Message), finish func(silent []proto.NodeID, err error),
+func (l *Leader) askNodes(replyID uint64, nodes []model.NodeID, getMessage func(model.NodeID) wire.Message, timeout time.Duration,
+	collect func(model.NodeID, wire.Message), finish func(silent []model.NodeID, err error),
 ) {
 	started := &operation{replyID: replyID, awaiting: slices.Clone(nodes), collect: collect}
 	started.isComplete = func() bool { return len(started.awaiting) == 0 }
@@ -79,7 +80,7 @@ func (l *Leader) askNodes(replyID uint64, nodes []proto.NodeID, getMessage func(
 	}
 }
 
-func (l *Leader) collectReply(replyID uint64, node proto.NodeID, reply proto.Message) {
+func (l *Leader) collectReply(replyID uint64, node model.NodeID, reply wire.Message) {
 	for _, running := range l.operations.running {
 		if index := slices.Index(running.awaiting, node); running.replyID == replyID && index >= 0 {
 			running.awaiting = slices.Delete(running.awaiting, index, index+1)
@@ -110,7 +111,7 @@ func (l *Leader) abortOperations() {
 
 // CheckReady returns why the leader cannot answer about partition (any, if nil) now, or nil. ErrNotLeader
 // means that it soon can.
-func (l *Leader) CheckReady(partition *proto.PartitionID) error {
+func (l *Leader) CheckReady(partition *model.PartitionID) error {
 	switch {
 	case l.state.Rollback != "":
 		return fmt.Errorf("%w: %s; check that every data directory is mounted, and if so run `salvor meta rebuild`", ErrRolledBack, l.state.Rollback)
@@ -121,7 +122,7 @@ func (l *Leader) CheckReady(partition *proto.PartitionID) error {
 	case partition != nil && int(*partition) >= l.cluster.Partitions:
 		return fmt.Errorf("partition %d does not exist: the cluster has partitions 0 to %d", *partition, l.cluster.Partitions-1)
 	case !l.halted && !l.bootstrapped:
-		return fmt.Errorf("the new cluster waits up to %v for all its nodes to start: %w", bootstrapTimeout, ErrNotLeader)
+		return fmt.Errorf("the new cluster waits for all its nodes to start: %w", ErrNotLeader)
 	case l.halted || !l.settled || len(l.partitions) == 0:
 		return ErrNotLeader
 	default:
@@ -132,18 +133,10 @@ func (l *Leader) CheckReady(partition *proto.PartitionID) error {
 // IsViewCurrent reports whether no node is about to be declared down, because its connection has closed or a
 // new leader has not heard from it. A report waits for that, so it agrees with the next one.
 func (l *Leader) IsViewCurrent() bool {
-	return l.halted || !slices.ContainsFunc(l.sessions, func(s *session) bool { return s.presumed || s.live && s.disconnected })
+	return l.halted || !slices.ContainsFunc(l.sessions, func(s *session) bool { return s.health == healthPresumed || s.health == healthDisconnected })
 }
 
-func (l *Leader) getNodeNames(nodes []proto.NodeID) []string {
-	names := make([]string, len(nodes))
-	for index, node := range nodes {
-		names[index] = l.GetNodeName(node)
-	}
-	return names
-}
-
-func (l *Leader) findNodes(names []string) (nodes []proto.NodeID, err error) {
+func (l *Leader) findNodes(names []string) (nodes []model.NodeID, err error) {
 	for _, name := range names {
 		session, err := l.findNode(name)
 		if err != nil {

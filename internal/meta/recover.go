@@ -6,9 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/recovery"
+	"github.com/pinecrest-freight/salvor/internal/meta/planner"
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	"github.com/pinecrest-freight/salvor/internal/meta/report"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 const (
@@ -21,8 +24,8 @@ const (
 )
 
 // Recover permits the proven recovery of partition, or of all if that is nil, for as long as the request runs.
-func (l *Leader) Recover(partition *proto.PartitionID, done func(admin.Recovery, error)) {
-	first, end := proto.PartitionID(0), proto.PartitionID(len(l.partitions))
+func (l *Leader) Recover(partition *model.PartitionID, done func(admin.Recovery, error)) {
+	first, end := model.PartitionID(0), model.PartitionID(len(l.partitions))
 	if partition != nil {
 		first, end = *partition, *partition+1
 	}
@@ -32,9 +35,11 @@ func (l *Leader) Recover(partition *proto.PartitionID, done func(admin.Recovery,
 			l.markDirty(id)
 		}
 	}
-	isInProgress := func(id proto.PartitionID) bool { return l.partitions[id].awaited && l.isAdvancing(id) }
+	isInProgress := func(id model.PartitionID) bool { return l.partitions[id].awaited && l.isAdvancing(id) }
 	// Flushes are frequent, so the scan resumes where it last found work.
 	next := first
+	// A server that only seems to be alive is not awaited, so the tool must ask again.
+	wasViewCurrent := l.IsViewCurrent()
 	l.startOperation(recoverTimeout, &operation{
 		recovers: true, partition: partition,
 		isComplete: func() bool {
@@ -47,10 +52,10 @@ func (l *Leader) Recover(partition *proto.PartitionID, done func(admin.Recovery,
 					next = first
 				}
 			}
-			return true
+			return wasViewCurrent || l.IsViewCurrent()
 		},
 		finish: func(err error) {
-			result := admin.Recovery{Recovered: []admin.Recovered{}, Unrecovered: []proto.PartitionID{}}
+			result := admin.Recovery{Recovered: []admin.Recovered{}, Unrecovered: []model.PartitionID{}}
 			for id := first; id < end; id++ {
 				if isInProgress(id) {
 					result.InProgress++
@@ -58,14 +63,41 @@ func (l *Leader) Recover(partition *proto.PartitionID, done func(admin.Recovery,
 				if state := &l.partitions[id]; l.getActiveServer(id) == nil {
 					result.Unrecovered = append(result.Unrecovered, id)
 				} else if state.awaited {
-					state.awaited = state.advancing
+					state.awaited = state.Phase.IsAdvancing()
 					result.Recovered = append(result.Recovered, admin.Recovered{
-						ID: id, RecoveryPoint: toPoint(l.getRecord(id).LastSeal().Position),
+						ID: id, RecoveryPoint: report.ToPoint(l.getRecord(id).LastSeal().Position),
 					})
 				}
 			}
-			done(result, err)
+			if !wasViewCurrent {
+				result.InProgress = max(result.InProgress, 1)
+			}
+			if partition != nil && err == nil && len(result.Unrecovered) == 0 && len(l.getRecord(first).AcceptedBlocks) > 0 {
+				l.checkApprovedBlocks(first, result, done)
+			} else {
+				done(result, err)
+			}
 		},
+	})
+}
+
+// checkApprovedBlocks completes result with whether a replica that serves partition may still have an approved lost
+// block. Only a primary can delete one, so a read-only partition is not in progress.
+func (l *Leader) checkApprovedBlocks(partition model.PartitionID, result admin.Recovery, done func(admin.Recovery, error)) {
+	l.surveyPartitions([]model.PartitionID{partition}, func(findings []finding, _ []model.NodeID, err error) {
+		record, survivors := findings[0].record, findings[0].decision.Survivors
+		result.ApprovalPending = slices.ContainsFunc(record.Copies, func(holder model.Copy) bool {
+			return (holder.Role.IsMember() || holder.Role.IsServer()) && !slices.ContainsFunc(survivors, func(survivor recovery.Survivor) bool {
+				return survivor.Member.Node == holder.Node && !slices.ContainsFunc(survivor.LostBlocks, record.IsAccepted)
+			})
+		})
+		hasLostBlocks := func(survivor recovery.Survivor) bool { return len(survivor.LostBlocks) > 0 }
+		if result.ApprovalPending && !record.Sealed {
+			result.InProgress = 1
+		} else if !result.ApprovalPending && !slices.ContainsFunc(survivors, hasLostBlocks) {
+			l.partitions[partition].LostBlocksUntil = l.now // The next status agrees with this answer.
+		}
+		done(result, err)
 	})
 }
 
@@ -82,9 +114,11 @@ type approval struct {
 var errStaleToken = errors.New("the token does not match the partition's present loss report")
 
 // findApproval returns the stored approval of token, or nil.
-func (l *Leader) findApproval(partition proto.PartitionID, token string) *Event {
+func (l *Leader) findApproval(partition model.PartitionID, token string) *metastate.Event {
 	history := l.state.Partitions[partition].GetEvents()
-	if index := slices.IndexFunc(history, func(event Event) bool { return event.Loss != nil && event.Loss.Token == token }); index >= 0 {
+	if index := slices.IndexFunc(history, func(event metastate.Event) bool {
+		return event.Loss != nil && event.Loss.Token == token
+	}); index >= 0 {
 		return &history[index]
 	}
 	return nil
@@ -92,13 +126,13 @@ func (l *Leader) findApproval(partition proto.PartitionID, token string) *Event 
 
 // Approve accepts the loss report that has token, stores that, and then recovers the partition. Repeating a
 // stored approval changes nothing, and succeeds unless the partition has a new loss.
-func (l *Leader) Approve(partition proto.PartitionID, token, operator string, done func(admin.Recovery, error)) {
+func (l *Leader) Approve(partition model.PartitionID, token, operator string, done func(admin.Recovery, error)) {
 	refuse := func(err error) { done(admin.Recovery{}, fmt.Errorf("partition %d: %w", partition, err)) }
 	resume := func() {
 		l.partitions[partition].awaited = true
 		l.Recover(&partition, done)
 	}
-	l.surveyPartitions([]proto.PartitionID{partition}, func(findings []finding, silent []proto.NodeID, err error) {
+	l.surveyPartitions([]model.PartitionID{partition}, func(findings []finding, silent []model.NodeID, err error) {
 		state, loss := &l.partitions[partition], findings[0].decision.Loss
 		switch {
 		case err != nil:
@@ -110,7 +144,7 @@ func (l *Leader) Approve(partition proto.PartitionID, token, operator string, do
 		case state.approval != nil:
 			refuse(fmt.Errorf("another approval is being stored: %w", ErrNotLeader))
 		case loss.Token != token && len(silent) > 0:
-			refuse(fmt.Errorf("the nodes %v sent no evidence: %w", l.getNodeNames(silent), ErrNotLeader))
+			refuse(fmt.Errorf("the nodes %v sent no evidence: %w", l.GetNodeNames(silent), ErrNotLeader))
 		case loss.Token != token:
 			refuse(errStaleToken)
 		case len(findings[0].record.AcceptedBlocks)+len(loss.Blocks) > maxAcceptedBlockCount:
@@ -118,12 +152,15 @@ func (l *Leader) Approve(partition proto.PartitionID, token, operator string, do
 		default:
 			pending := &approval{token: token, operator: operator, surveyed: findings[0]}
 			state.approval = pending
-			if state.round != nil {
-				state.round.answers = nil // The report must hold for evidence that is no older than the approval.
+			if state.Round != nil {
+				state.Round.ClearAnswers() // The report must hold for evidence that is no older than the approval.
 			}
 			l.markDirty(partition)
 			l.startOperation(storeTimeout, &operation{
-				isComplete: func() bool { return pending.refusal != nil || l.findApproval(partition, token) != nil },
+				isComplete: func() bool {
+					return pending.refusal != nil ||
+						l.findApproval(partition, token) != nil && (!loss.IsContradiction() || l.isAppliedByServer(partition))
+				},
 				finish: func(err error) {
 					l.partitions[partition].approval = nil
 					l.markDirty(partition)
@@ -142,17 +179,22 @@ func (l *Leader) Approve(partition proto.PartitionID, token, operator string, do
 }
 
 // planApproval stores an approval, if fenced evidence gives the report that the operator saw.
-func (l *Leader) planApproval(record *proto.Record) {
+func (l *Leader) planApproval(record *model.Record) {
 	state := &l.partitions[record.Partition]
 	pending := state.approval
 	decision := pending.surveyed.decision
+	if decision.Loss.IsContradiction() {
+		l.planContradictionApproval(record, pending)
+		return
+	}
 	sameEpoch := record.Epoch == pending.surveyed.record.Epoch
 	if sameEpoch && decision.Problem != recovery.ProblemNone && l.getActiveServer(record.Partition) == nil {
-		var incomplete bool
-		decision, _, incomplete = l.collectEvidence(record, "an operator approved a loss")
+		fenced, incomplete, actions := l.planner.Decide(l.getView(record), "an operator approved a loss")
+		l.executeActions(record, actions)
 		if incomplete {
 			return
 		}
+		decision = fenced
 	} else if !sameEpoch || decision.Problem != recovery.ProblemNone {
 		decision.Loss = nil
 	}
@@ -161,29 +203,17 @@ func (l *Leader) planApproval(record *proto.Record) {
 		return
 	}
 	pending.stored = true
-	event := &Event{
-		Kind: EventApproval, Reason: l.explainDecision(record, &decision),
-		Operator: pending.operator, Loss: l.completeLoss(record, decision.Loss),
+	event := &metastate.Event{
+		Kind: metastate.EventApproval, Reason: l.ExplainDecision(record, &decision),
+		Operator: pending.operator, Loss: l.newApprovedLoss(record, &decision),
 	}
-	switch {
-	case decision.Problem == recovery.ProblemNone:
-		next := newEpoch(record)
-		next.AcceptedBlocks = acceptBlocks(record, decision.Loss.Blocks)
-		event.Point, event.Evidence = decision.Point, summarizeSurvivors(decision.Survivors)
+	switch decision.Problem {
+	case recovery.ProblemNone:
+		next := metastate.NewEpoch(record)
+		next.AcceptedBlocks = planner.AcceptBlocks(record, decision.Loss.Blocks)
+		event.Point, event.Evidence = decision.Point, metastate.SummarizeSurvivors(decision.Survivors)
 		l.proposeRecord(next, event)
-	case record.Sealed:
-		l.proposeSeal(record, &decision, l.issueBallot(record), event)
 	default:
-		l.proposeSeal(record, &decision, state.round.ballot, event)
+		l.executeActions(record, l.planner.SealApproved(l.getView(record), &decision, event))
 	}
-}
-
-// acceptBlocks returns record's accepted blocks and blocks, sorted.
-func acceptBlocks(record *proto.Record, blocks []proto.LostBlock) []proto.LostBlock {
-	accepted := slices.Concat(record.AcceptedBlocks, blocks)
-	for index := range accepted {
-		accepted[index].Keys = proto.KeyRange{} // The history keeps them. The record must fit in a log record.
-	}
-	slices.SortFunc(accepted, proto.LostBlock.Compare)
-	return accepted
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // refusalAlarmPeriod is how long the refusal of a second process or a foreign disk is reported.
@@ -23,8 +25,8 @@ type challenge struct {
 }
 
 // refuseRun tells run to end.
-func (l *Leader) refuseRun(connection Connection, run proto.RunID, reason string) {
-	l.driver.SendNode(connection.ID, &proto.Registered{Run: run, Refusal: reason})
+func (l *Leader) refuseRun(connection Connection, run model.RunID, reason string) {
+	l.driver.SendNode(connection.ID, &wire.Registered{Run: run, Refusal: reason})
 }
 
 func (l *Leader) raiseRefusalAlarm(name, text string) {
@@ -36,7 +38,7 @@ func (l *Leader) raiseRefusalAlarm(name, text string) {
 
 // checkOrigin refuses a run whose disk belongs to another bootstrap, and reports whether it did not. The revisions and
 // generations of such a disk say nothing about this cluster. Until the partitions exist, it counts as a rollback instead.
-func (l *Leader) checkOrigin(connection Connection, run proto.RunID, origin uint64) bool {
+func (l *Leader) checkOrigin(connection Connection, run model.RunID, origin uint64) bool {
 	if origin == 0 || len(l.partitions) == 0 || origin == l.cluster.Origin {
 		return true
 	}
@@ -49,10 +51,10 @@ func (l *Leader) checkOrigin(connection Connection, run proto.RunID, origin uint
 
 // checkRollback halts the leader if its log lacks a revision that the named node has seen. A deposed leader also
 // lacks some, but cannot commit the finding.
-func (l *Leader) checkRollback(name string, seen proto.Revision) {
-	if !l.halted && !l.state.contains(seen) {
+func (l *Leader) checkRollback(name string, seen model.Revision) {
+	if !l.halted && !l.state.Contains(seen) {
 		l.halted = true
-		l.command = Command{
+		l.command = metastate.Command{
 			Rollback: fmt.Sprintf("node %s has seen entry %d of term %d, which the metadata log lacks", name, seen.Index, seen.Term),
 		}
 		l.logger.Error("the metadata service was rolled back, or this leader is deposed", "evidence", l.command.Rollback)
@@ -60,7 +62,7 @@ func (l *Leader) checkRollback(name string, seen proto.Revision) {
 }
 
 // handleRegister stores a registration, answers it, or leaves it to the node's next attempt.
-func (l *Leader) handleRegister(connection Connection, request proto.Register) {
+func (l *Leader) handleRegister(connection Connection, request wire.Register) {
 	refuse := func(reason string) { l.refuseRun(connection, request.Address.Run, reason) }
 	if request.Address.Name != connection.Name {
 		refuse(fmt.Sprintf("the connection belongs to %s, not %s", connection.Name, request.Address.Name))
@@ -70,6 +72,7 @@ func (l *Leader) handleRegister(connection Connection, request proto.Register) {
 		return
 	}
 	l.checkRollback(connection.Name, request.Newest)
+	l.requestContents(connection)
 	if l.halted || l.state.Definition == nil || request.Address.Run == 0 {
 		return
 	}
@@ -85,6 +88,8 @@ func (l *Leader) handleRegister(connection Connection, request proto.Register) {
 	case l.getSession(node).registering != 0:
 	case request.Address.Run == l.getRun(node):
 		l.answerRegistration(connection.ID, &request)
+	case l.isReturnedDisk(connection, &request):
+		l.driver.SendNode(connection.ID, &wire.Task{Kind: wire.TaskDumpRecords})
 	case l.isChallenge(&request):
 		l.handleChallenge(connection, &request)
 	default:
@@ -95,19 +100,19 @@ func (l *Leader) handleRegister(connection Connection, request proto.Register) {
 
 // isChallenge reports whether request would end a run that may be alive. The disk of that run itself waits only for
 // the end of its connection, or until a new leader would have heard from it, so a restart costs little time.
-func (l *Leader) isChallenge(request *proto.Register) bool {
+func (l *Leader) isChallenge(request *wire.Register) bool {
 	session, stored := l.getSession(request.Address.Node), l.state.GetNode(request.Address.Node)
 	if request.LastRun == stored.Address.Run {
-		return session.live && !session.disconnected || session.presumed && !request.FollowsStop && l.now-l.startedAt < settleTimeout
+		return session.health.isConnected() || session.health == healthPresumed && !request.FollowsStop && l.now-l.startedAt < settleTimeout
 	}
-	_, takesEffect := stored.getGeneration(request)
+	_, takesEffect := stored.GetGeneration(request)
 	return takesEffect && session.mayBeAlive()
 }
 
 // handleChallenge refuses request once the registered run has answered a message that followed the first attempt.
-func (l *Leader) handleChallenge(connection Connection, request *proto.Register) {
+func (l *Leader) handleChallenge(connection Connection, request *wire.Register) {
 	session := l.getSession(request.Address.Node)
-	if !session.live {
+	if !session.isLive() {
 		session.challenge = challenge{deferred: func() { l.handleRegister(connection, *request) }}
 		return
 	}
@@ -122,7 +127,7 @@ func (l *Leader) handleChallenge(connection Connection, request *proto.Register)
 	registered := l.state.GetNode(session.node).Address
 	l.raiseRefusalAlarm(connection.Name, "a second process tried to register as this node while it was running, and was refused; "+
 		"stop the duplicate, which may run on a copy of the data directory")
-	l.driver.SendNode(connection.ID, &proto.Registered{
+	l.driver.SendNode(connection.ID, &wire.Registered{
 		Run: request.Address.Run, Current: registered.Run,
 		Refusal: fmt.Sprintf("another process of %s is running at %s, and keeps that identity", connection.Name, registered.Address),
 	})
@@ -133,38 +138,42 @@ func (l *Leader) handleChallenge(connection Connection, request *proto.Register)
 func (l *Leader) registerRestartedNodes() (isDone bool) {
 	isDone = true
 	for _, session := range l.sessions {
-		if repeat := session.challenge.deferred; repeat != nil && session.presumed {
+		if repeat := session.challenge.deferred; repeat != nil && session.health == healthPresumed {
 			session.challenge = challenge{}
 			repeat()
 		}
-		isDone = isDone && (!session.presumed || session.registering == 0)
+		isDone = isDone && (session.health != healthPresumed || session.registering == 0)
 	}
 	return isDone
 }
 
 // finishRegistration follows an applied registration.
-func (l *Leader) finishRegistration(request *proto.Register) {
+func (l *Leader) finishRegistration(request *wire.Register) {
 	session := l.getSession(request.Address.Node)
 	connection := session.registering
 	session.registering = 0
 	if stored := l.state.GetNode(session.node); stored.Index == l.state.Applied.Index && stored.Address.Run == request.Address.Run {
 		l.retiredBytesCopied += session.stats.BytesCopied
-		session.formerRenewedAt, session.stats, session.report = session.renewedAt, proto.NodeStats{}, nil
+		session.formerRenewedAt, session.stats, session.report = session.renewedAt, wire.NodeStats{}, nil
 		session.applied, session.sent, session.requestedRenewal, session.renewal, session.fences = 0, 0, 0, 0, nil
 		session.isCurrent, session.changed, session.startup, session.registeredAt = false, nil, request.Startup, l.now
-		l.markDead(session)
-		session.left, session.renewalReceived, session.unreceivedCount = false, 0, 0
+		if request.FollowsStop {
+			session.stoppedRun = request.LastRun
+		}
+		l.updateHealth(session, eventRunReplaced)
+		session.renewalReceived, session.unreceivedCount = 0, 0
 		session.connection, session.challenge, session.refusalAlarmUntil = 0, challenge{}, 0
 	}
 	l.answerRegistration(connection, request)
 }
 
-func (l *Leader) answerRegistration(connection uint64, request *proto.Register) {
+func (l *Leader) answerRegistration(connection uint64, request *wire.Register) {
 	node, session := l.state.GetNode(request.Address.Node), l.getSession(request.Address.Node)
-	reply := &proto.Registered{Run: request.Address.Run, Generation: node.Generation, Current: node.Address.Run}
+	reply := &wire.Registered{Run: request.Address.Run, Generation: node.Generation, Current: node.Address.Run}
 	if reply.Current == reply.Run && !request.Stored {
 		reply.Definition, session.connection = l.state.Definition, max(session.connection, connection)
 		l.markHeard(session)
+		reply.IsMassRecovery = l.announcesMassRecovery()
 	}
 	l.driver.SendNode(connection, reply)
 }

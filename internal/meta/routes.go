@@ -1,59 +1,57 @@
 package meta
 
-import "github.com/pinecrest-freight/salvor/internal/proto"
+import (
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
 
 // routeTable is the routing that subscribers have been told.
 type routeTable struct {
-	routes []proto.Route
+	routes []wire.Route
 	// changed lists the partitions whose route may differ. It may hold duplicates.
-	changed []proto.PartitionID
+	changed []model.PartitionID
 	// nodesIndex is the Raft entry up to which node addresses have been published.
 	nodesIndex uint64
 }
 
-func (t *routeTable) markChanged(partition proto.PartitionID) {
+func (t *routeTable) markChanged(partition model.PartitionID) {
 	t.changed = append(t.changed, partition)
 }
 
 func (s *Service) markAllRoutes() {
 	for partition := range s.state.Partitions {
-		s.routes.markChanged(proto.PartitionID(partition))
+		s.routes.markChanged(model.PartitionID(partition))
 	}
 }
 
 // GetRoutes returns the whole published routing, which later PublishRoutes calls update.
-func (s *Service) GetRoutes() *proto.RoutingReply {
-	return &proto.RoutingReply{PartitionCount: len(s.state.Partitions), Nodes: s.state.listAddresses(0), Routes: s.routes.routes}
-}
-
-// listAddresses returns the addresses registered after the Raft entry at index.
-func (s *State) listAddresses(index uint64) (addresses []proto.NodeAddress) {
-	for node := range s.Nodes {
-		if s.Nodes[node].Index > index {
-			addresses = append(addresses, s.Nodes[node].Address)
-		}
-	}
-	return addresses
+func (s *Service) GetRoutes() *wire.RoutingReply {
+	return &wire.RoutingReply{PartitionCount: len(s.state.Partitions), Nodes: s.state.ListAddresses(0), Routes: s.routes.routes}
 }
 
 // computeRoute routes by the record alone on a follower. The leader also knows which nodes are alive.
-func (s *Service) computeRoute(partition proto.PartitionID) proto.Route {
-	route := proto.Route{Partition: partition, State: proto.RouteReconfiguring}
+func (s *Service) computeRoute(partition model.PartitionID) wire.Route {
+	route := wire.Route{Partition: partition, State: wire.RouteReconfiguring}
 	record := s.state.Partitions[partition].Record
 	server := record.FindServer()
 	if s.leader != nil {
 		server = s.leader.getActiveServer(partition)
 		if server == nil && !s.leader.isAdvancing(partition) {
-			route.State = proto.RouteUnavailable
+			route.State = wire.RouteUnavailable
 		}
 	}
 	if server != nil {
-		route.State, route.Node, route.Ballot = proto.RouteWritable, server.Node, record.Ballot
+		route.State, route.Node, route.Ballot = wire.RouteWritable, server.Node, record.Ballot
 		if record.Sealed {
-			route.State = proto.RouteReadOnly
+			route.State = wire.RouteReadOnly
 		}
 	}
 	return route
+}
+
+// hasNewRoute reports whether the published route is outdated. That is cheap to check while the partition is in the CPU's cache.
+func (s *Service) hasNewRoute(partition model.PartitionID) bool {
+	return int(partition) >= len(s.routes.routes) || s.routes.routes[partition] != s.computeRoute(partition)
 }
 
 func (s *Service) publishRoutes() {
@@ -61,7 +59,7 @@ func (s *Service) publishRoutes() {
 	if len(table.changed) == 0 && table.nodesIndex == s.state.Applied.Index {
 		return
 	}
-	reply := proto.RoutingReply{PartitionCount: len(s.state.Partitions), Nodes: s.state.listAddresses(table.nodesIndex)}
+	reply := wire.RoutingReply{PartitionCount: len(s.state.Partitions), Nodes: s.state.ListAddresses(table.nodesIndex)}
 	for _, partition := range table.changed {
 		route := s.computeRoute(partition)
 		if int(partition) == len(table.routes) {

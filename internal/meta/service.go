@@ -10,8 +10,10 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // TickInterval is the period at which a driver calls Tick.
@@ -24,14 +26,16 @@ type Driver interface {
 	Now() time.Duration
 	// GetWallTime returns Unix nanoseconds.
 	GetWallTime() int64
-	// Propose has command applied in order, or else ends the leadership of term.
-	Propose(term uint64, command []byte)
+	// RunParallel calls work for each index below count, in any order or concurrently. It alone blocks, until all have returned.
+	RunParallel(count int, work func(index int))
+	// Propose has the result of encode applied in order, or else ends the leadership of term.
+	Propose(term uint64, encode func() []byte)
 	// ConfirmLeadership later calls done with whether a quorum acknowledged term after this call.
 	ConfirmLeadership(term uint64, done func(confirmed bool))
 	// SendNode sends on the Connection with that ID, if it is open.
-	SendNode(connection uint64, message proto.Message)
+	SendNode(connection uint64, message wire.Message)
 	// PublishRoutes sends changes to every routing subscriber.
-	PublishRoutes(reply *proto.RoutingReply)
+	PublishRoutes(reply *wire.RoutingReply)
 }
 
 // Connection is a connection from a process of the node Name. A later connection has a higher, nonzero ID.
@@ -42,52 +46,65 @@ type Connection struct {
 
 // Service is one member's state machine.
 type Service struct {
+	// MassRecoveryCount is the number of advancing partitions that begins a mass recovery. The simulation lowers it.
+	MassRecoveryCount int
+
 	driver Driver
 	// file is this member's cluster file. It supplies the members, and a definition that was never stored.
 	file *config.Cluster
 	// cluster is the definition, with the longest periods that a renewal may still grant. nodeIDs indexes its names.
-	cluster *proto.Definition
-	nodeIDs map[string]proto.NodeID
+	cluster *model.Definition
+	nodeIDs map[string]model.NodeID
 	// memberSoftware holds the program of each member that this one has connected to.
-	memberSoftware map[string]proto.Software
-	logger         *slog.Logger
-	state          *State
+	memberSoftware map[string]model.Software
+	memberContacts map[string]MemberContact
+	// certificateExpiries holds, by name, that of each process that has connected to this member.
+	fullNodes                           fullNodeList
+	certificateExpiries, clientExpiries map[string]time.Time
+	logger                              *slog.Logger
+	state                               *metastate.State
 	// leader is nil on a follower.
 	leader *Leader
 	routes routeTable
+	// progressSamples is indexed by partition, and may be shorter than the partition count.
+	progressSamples []progressSample
 }
 
 // NewService returns a member with an empty state.
 func NewService(driver Driver, file *config.Cluster, logger *slog.Logger) *Service {
-	s := &Service{driver: driver, file: file, logger: logger, state: &State{}, memberSoftware: make(map[string]proto.Software)}
+	s := &Service{driver: driver, file: file, logger: logger, state: &metastate.State{}, memberSoftware: make(map[string]model.Software)}
+	s.memberContacts, s.certificateExpiries = make(map[string]MemberContact), make(map[string]time.Time)
+	s.MassRecoveryCount = massRecoveryCount
 	_ = s.loadDefinition() // An empty state has no version.
 	return s
 }
 
 // GetState returns the replicated state, which the caller must not change.
-func (s *Service) GetState() *State { return s.state }
+func (s *Service) GetState() *metastate.State { return s.state }
 
 // GetLeader returns the leader's state machine, or nil on a follower.
 func (s *Service) GetLeader() *Leader { return s.leader }
 
 // GetNodeName returns the name that owns node, or "" for an unused ID.
-func (s *Service) GetNodeName(node proto.NodeID) string {
-	if int(node) < len(s.cluster.NodeNames) {
-		return s.cluster.NodeNames[node]
-	}
-	return ""
+func (s *Service) GetNodeName(node model.NodeID) string {
+	return s.cluster.GetCopyName(node)
 }
 
 // Apply executes a committed command.
-func (s *Service) Apply(revision proto.Revision, data []byte) error {
-	command := &Command{}
+func (s *Service) Apply(revision model.Revision, data []byte) error {
+	command := &metastate.Command{}
 	if s.leader != nil {
 		// A leader applies exactly its own proposals, in order, so it need not decode them.
 		command, s.leader.proposals = s.leader.proposals[0], s.leader.proposals[1:]
-	} else if err := decodeVersioned(data, command); err != nil {
+	} else if err := command.Decode(data); err != nil {
 		return fmt.Errorf("raft entry %d: %w", revision.Index, err)
 	}
-	s.state.apply(revision, command)
+	s.sampleProgress(command.Progress)
+	if s.leader != nil && s.leader.isRecoveringMany() && command.ReturnedDisk == nil {
+		s.state.ApplyInParallel(revision, command, s.driver.RunParallel)
+	} else {
+		s.state.Apply(revision, command)
+	}
 	if command.Definition != nil || command.Rebuild != nil {
 		if err := s.loadDefinition(); err != nil {
 			return err
@@ -110,17 +127,17 @@ func (s *Service) Apply(revision proto.Revision, data []byte) error {
 
 // Snapshot captures the state. The result encodes it, and may run concurrently with later calls.
 func (s *Service) Snapshot() func() []byte {
-	state := s.state.clone()
-	return func() []byte { return encodeVersioned(state) }
+	state := s.state.Clone()
+	return func() []byte { return metastate.EncodeVersioned(state) }
 }
 
 // Restore replaces the state of a follower with a snapshot.
 func (s *Service) Restore(data []byte) error {
-	state := &State{}
-	if err := decodeVersioned(data, state); err != nil {
+	state := &metastate.State{}
+	if err := metastate.DecodeVersioned(data, state); err != nil {
 		return fmt.Errorf("snapshot: %w", err)
 	}
-	state.compact()
+	state.Compact()
 	s.state = state
 	s.markAllRoutes()
 	return s.loadDefinition()

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/meta/planner"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
@@ -12,49 +14,53 @@ const (
 	disconnectTimeout = 50 * time.Millisecond
 	// stallThreshold is a gap between ticks that shows the leader itself to have been stalled.
 	stallThreshold = 200 * time.Millisecond
-	// maxUnreceivedRenewals is the number of renewals, one lease's worth, after which the heartbeats of a node
+	// maxUnreceivedRenewals is the number of renewals after which the heartbeats of a node
 	// that has received none of them stop counting as life.
 	maxUnreceivedRenewals = 5
 )
 
 // session is the leader's view of one node's registered run.
 type session struct {
-	node proto.NodeID
+	node model.NodeID
 	// partitions lists, in order, the partitions that have a copy on the node.
-	partitions []proto.PartitionID
+	partitions []model.PartitionID
 
-	// live is set from the run's first message until expiresAt. presumed is set instead for a run that the
-	// leader has not heard from yet, until the lease that an earlier leader may have granted has passed.
-	live, presumed bool
-	// disconnected is set from the close of the connection until the next message.
-	disconnected bool
-	// left is set when the run has given up its lease permanently.
-	left               bool
+	health nodeHealth
+	// heardAt is the time of the last message. Without another, the run is down from expiresAt.
 	heardAt, expiresAt time.Duration
+	// peerHeardAt is a time after which another node has heard from the node.
+	peerHeardAt time.Duration
 	// unavailableSince is when the node last died or filled its disk.
 	unavailableSince time.Duration
 	// droppedAt is when the run last left a write set while it counted as alive.
 	droppedAt time.Duration
 	// renewedAt is at or after the start of the run's lease, and formerRenewedAt of every earlier run's.
 	renewedAt, formerRenewedAt time.Duration
-	stats                      proto.NodeStats
-	// report is nil before the run's first. receiveRate and sendRate are its recent rebuild bytes per second.
-	report                *proto.RebuildReport
-	reportedAt            time.Duration
-	receiveRate, sendRate float64
+	stats                      wire.NodeStats
+	// report is nil before the run's first.
+	report  *wire.RebuildReport
+	rebuild nodeRebuild
 
 	// applied is the revision index that the run has reported, and sent the one that it has been sent.
 	applied, sent uint64
 	// waiters lists the partitions to plan when the run is next heard from.
-	waiters []proto.PartitionID
+	waiters []model.PartitionID
 	// connection is the run's newest connection, and registering that of the registration in flight, or 0.
 	connection, registering uint64
 	challenge               challenge
 	// refusalAlarm tells, until refusalAlarmUntil, why a process of the node was refused.
 	refusalAlarm      string
 	refusalAlarmUntil time.Duration
+	// evidenceAlarmUntil is renewed while a partition waits too long for the run's evidence.
+	evidenceAlarmUntil time.Duration
+	// unusableDump is the connection of a returned disk whose records cannot be merged, or 0.
+	unusableDump uint64
+	// stoppedRun is the last run that a registration has shown to have stopped cleanly, or 0.
+	stoppedRun model.RunID
 	// drainingRun is the run whose drain this leader has proposed.
-	drainingRun proto.RunID
+	drainingRun model.RunID
+	// renewalBarrier is the Leader.appliedCount before which the run gets no renewal, because a proposal relies on the end of its lease.
+	renewalBarrier int
 	// requestedRenewal is the newest heartbeat that awaits a leadership confirmation.
 	requestedRenewal uint64
 	// renewalReceived is the newest renewal that the run has reported, and unreceivedCount the renewals granted since.
@@ -66,41 +72,43 @@ type session struct {
 	assignmentDue bool
 	renewal       uint64
 	probe         bool
-	fences        []proto.FenceItem
+	fences        []wire.FenceItem
+	markQueries   []model.GrantID
 	// changed lists the partitions whose records are to be sent. Unless isCurrent is set, every record newer
 	// than sent is too.
-	changed   []proto.PartitionID
+	changed   []model.PartitionID
 	isCurrent bool
 
-	startup proto.Startup
+	holders holderPlan
+	startup wire.Startup
 	// registeredAt is when this leader stored the run's registration, or 0.
 	registeredAt time.Duration
+	silence      silenceState
 }
 
-// mayBeAlive reports whether the run is not known to be dead.
-func (s *session) mayBeAlive() bool { return s.live || s.presumed }
-
-func (s *session) addPartition(partition proto.PartitionID) {
+func (s *session) addPartition(partition model.PartitionID) {
 	if index, found := slices.BinarySearch(s.partitions, partition); !found {
 		s.partitions = slices.Insert(s.partitions, index, partition)
 	}
 }
 
-func (l *Leader) getSession(node proto.NodeID) *session {
+func (l *Leader) getSession(node model.NodeID) *session {
 	for int(node) >= len(l.sessions) {
 		created := &session{
-			node: proto.NodeID(len(l.sessions)), unavailableSince: l.now, renewedAt: l.startedAt, formerRenewedAt: l.startedAt,
+			node: model.NodeID(len(l.sessions)), unavailableSince: l.now, renewedAt: l.startedAt, formerRenewedAt: l.startedAt,
 		}
-		created.presumed = l.getRun(created.node) != 0
-		created.expiresAt = l.addDrift(l.startedAt, l.cluster.Settings.Lease)
+		if l.getRun(created.node) != 0 {
+			created.health = healthPresumed
+		}
+		created.expiresAt = planner.AddDrift(l.startedAt, l.cluster.Settings.Lease)
 		l.sessions = append(l.sessions, created)
 	}
 	return l.sessions[node]
 }
 
-func (l *Leader) getRack(node proto.NodeID) string { return l.state.GetNode(node).Address.Rack }
+func (l *Leader) getRack(node model.NodeID) string { return l.state.GetNode(node).Address.Rack }
 
-func (l *Leader) getRun(node proto.NodeID) proto.RunID { return l.state.GetNode(node).Address.Run }
+func (l *Leader) getRun(node model.NodeID) model.RunID { return l.state.GetNode(node).Address.Run }
 
 func (l *Leader) markNodeDirty(session *session) {
 	for _, partition := range session.partitions {
@@ -109,27 +117,31 @@ func (l *Leader) markNodeDirty(session *session) {
 }
 
 // HandleNodeMessage handles a message from a process of a node.
-func (l *Leader) HandleNodeMessage(connection Connection, message proto.Message) {
+func (l *Leader) HandleNodeMessage(connection Connection, message wire.Message) {
 	l.now = l.driver.Now()
 	l.connections[connection.Name] = max(l.connections[connection.Name], connection.ID)
 	session := l.findSession(connection.Name)
 	isRegistered := session != nil && session.connection == connection.ID
 	switch message := message.(type) {
-	case *proto.Register:
+	case *wire.Register:
 		l.handleRegister(connection, *message)
-	case *proto.Heartbeat:
+	case *wire.Heartbeat:
 		l.handleHeartbeat(connection, session, message)
-	case *proto.FenceReply:
+	case *wire.FenceReply:
 		if isRegistered && message.Survey != 0 {
 			l.collectReply(message.Survey, session.node, message)
 		} else if isRegistered {
 			l.handleEvidence(session, message)
 		}
-	case *proto.TaskReply:
+	case *wire.TaskReply:
 		if message.Dump != nil && l.dumps != nil {
 			l.dumps[connection.Name] = message.Dump
+		} else if message.Dump != nil && session != nil {
+			l.mergeReturnedDisk(connection, session, message.Dump)
 		} else if isRegistered {
 			l.collectReply(message.ID, session.node, message)
+		} else {
+			l.handleContents(connection, message)
 		}
 	}
 }
@@ -144,55 +156,45 @@ func (l *Leader) findSession(name string) *session {
 
 // HandleDisconnect reports that connection has closed.
 func (l *Leader) HandleDisconnect(connection Connection) {
-	if session := l.findSession(connection.Name); session != nil && session.connection == connection.ID && session.live {
-		session.expiresAt, session.disconnected = min(session.expiresAt, l.driver.Now()+disconnectTimeout), true
+	if session := l.findSession(connection.Name); session != nil && session.connection == connection.ID && session.isLive() {
+		session.expiresAt = min(session.expiresAt, l.driver.Now()+disconnectTimeout)
+		l.updateHealth(session, eventConnectionClosed)
 	}
 }
 
 func (l *Leader) markHeard(session *session) {
 	session.heardAt = l.now
-	if session.left || session.unreceivedCount > maxUnreceivedRenewals {
+	if session.health == healthStopped || session.unreceivedCount > maxUnreceivedRenewals {
 		return
 	}
-	session.expiresAt, session.disconnected = l.addDrift(l.now, l.cluster.Settings.Lease), false
-	if !session.live {
-		session.live, session.presumed = true, false
-		l.scheduleBalancing()
-		l.markNodeDirty(session)
-		l.scheduleAssignment(session)
-	}
+	session.expiresAt = planner.AddDrift(l.now, l.cluster.Settings.Lease)
+	l.updateHealth(session, eventHeard)
 	for _, partition := range session.waiters {
 		l.markDirty(partition)
 	}
 	session.waiters = session.waiters[:0]
 }
 
-func (l *Leader) markDead(session *session) {
-	if session.mayBeAlive() {
-		session.live, session.presumed, session.unavailableSince = false, false, l.now
-	}
-	l.markNodeDirty(session)
-	for _, partition := range session.partitions {
-		l.countState(partition)
-	}
-}
-
 func (l *Leader) expireSessions() {
 	stall := l.now - l.tickedAt
+	l.detector.AddLeaderLateness(l.now, stall-TickInterval)
 	for _, session := range l.sessions {
 		switch {
 		case !session.mayBeAlive():
 		case stall > stallThreshold:
 			session.expiresAt += stall // The node's heartbeats may be waiting in a queue.
-		case l.now >= session.expiresAt:
-			l.logger.Info("node is down", "node", l.GetNodeName(session.node))
-			l.markDead(session)
+		case l.now < session.expiresAt || l.now < session.expiresAt+l.getGracePeriod(session):
+		case !l.hasLedDuringSilence(session):
+			l.renewals.isConfirmationDue = true
+		default:
+			l.logger.Info("node is down", "node", l.GetNodeName(session.node), "silence", l.now-max(session.heardAt, l.startedAt))
+			l.updateHealth(session, eventExpired)
 		}
 	}
 }
 
 // handleHeartbeat takes the session of connection's node, which is nil for an unknown name.
-func (l *Leader) handleHeartbeat(connection Connection, session *session, heartbeat *proto.Heartbeat) {
+func (l *Leader) handleHeartbeat(connection Connection, session *session, heartbeat *wire.Heartbeat) {
 	refuse := func(reason string) { l.refuseRun(connection, heartbeat.Run, reason) }
 	if !l.checkOrigin(connection, heartbeat.Run, heartbeat.Origin) {
 		return
@@ -235,16 +237,25 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 		l.handleRebuildReport(session, heartbeat.Rebuild)
 	}
 	if heartbeat.Leaving {
-		session.left = true
-		l.markDead(session)
+		l.updateHealth(session, eventLeft)
 		return
 	}
 	if heartbeat.Sequence != 0 {
+		l.endSilence(session)
 		l.requestRenewal(session, heartbeat.Sequence)
+		l.handleHealthReport(session, heartbeat.Health)
 	}
+	l.handleMarkReport(session, &heartbeat.Marks, heartbeat.Sequence != 0)
+	l.handleTimeReport(session, heartbeat.Time)
+	l.handleContradictions(session, heartbeat.Contradictions)
 	for _, change := range heartbeat.Changes {
 		if int(change.Partition) < len(l.partitions) {
 			l.handleChangeRequest(session, change)
+		}
+	}
+	for _, donation := range heartbeat.Donations {
+		if int(donation.Partition) < len(l.partitions) {
+			l.command.Donations = append(l.command.Donations, donation)
 		}
 	}
 	for _, progress := range heartbeat.Progress {
@@ -266,8 +277,8 @@ func (l *Leader) scheduleAssignment(session *session) {
 }
 
 // scheduleRecord has partition's record sent to a node.
-func (l *Leader) scheduleRecord(session *session, partition proto.PartitionID) {
-	if !session.live {
+func (l *Leader) scheduleRecord(session *session, partition model.PartitionID) {
+	if !session.isLive() {
 		session.isCurrent = false
 		return
 	}
@@ -276,7 +287,7 @@ func (l *Leader) scheduleRecord(session *session, partition proto.PartitionID) {
 }
 
 // takeChanged returns the partitions whose records a node lacks.
-func (l *Leader) takeChanged(session *session) []proto.PartitionID {
+func (l *Leader) takeChanged(session *session) []model.PartitionID {
 	changed := session.changed
 	if !session.isCurrent {
 		for _, partition := range session.partitions {
@@ -294,17 +305,23 @@ func (l *Leader) takeChanged(session *session) []proto.PartitionID {
 func (l *Leader) flushSession(session *session) {
 	run := l.getRun(session.node)
 	isExpelled := run == l.state.GetNode(session.node).ExpelledRun
-	if (session.live || session.renewal != 0) && !l.halted && session.assignmentDue && !isExpelled {
+	if (session.isLive() || session.renewal != 0) && !l.halted && session.assignmentDue && !isExpelled {
 		definition := l.state.Definition
-		assignment := &proto.Assignment{
+		assignment := &wire.Assignment{
 			Run: run, After: session.sent, Revision: l.state.Applied, Renewal: session.renewal, Probe: session.probe, Nonce: session.challenge.nonce,
 			Budget: l.getBudget(session.node), Lease: definition.Settings.Lease, IsolationTimeout: definition.Settings.IsolationTimeout,
 		}
+		if definition.HasVersion(wire.HealthVersion) {
+			assignment.Health = l.detector.GetCheck(session.node)
+		}
+		assignment.Marks, assignment.Time = l.takeMarkAssignment(session), l.getTimeAssignment()
+		assignment.FullNodes = l.listFullNodes()
+		assignment.IsMassRecovery = l.announcesMassRecovery()
 		if session.sent < definition.Revision.Index {
 			assignment.Definition = definition
 		}
 		if session.sent < l.state.Applied.Index {
-			assignment.Nodes = l.state.listAddresses(session.sent)
+			assignment.Nodes = l.state.ListAddresses(session.sent)
 		}
 		for _, partition := range l.takeChanged(session) {
 			assignment.Records = append(assignment.Records, l.getRecord(partition))
@@ -312,8 +329,8 @@ func (l *Leader) flushSession(session *session) {
 		session.sent = l.state.Applied.Index
 		l.driver.SendNode(session.connection, assignment)
 	}
-	if session.live && !l.halted && len(session.fences) > 0 {
-		l.driver.SendNode(session.connection, &proto.Fence{Run: run, Items: session.fences})
+	if session.isLive() && !l.halted && len(session.fences) > 0 {
+		l.driver.SendNode(session.connection, &wire.Fence{Run: run, Items: session.fences})
 	}
 	session.queued, session.assignmentDue, session.renewal, session.probe = false, false, 0, false
 	session.fences = nil

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/meta/planner"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // minLease is the shortest lease that nodes, which send at most ten heartbeats a second, can keep.
@@ -29,6 +31,12 @@ func (l *Leader) SetSettings(assignments []string, done func(admin.Settings, err
 	if lease := next.Settings.Lease; err == nil && lease != previous.Lease && lease < minLease {
 		err = fmt.Errorf("lease: expected at least %v, found %v", minLease, lease)
 	}
+	if err == nil && next.Settings.MarkHolders != 0 && !next.HasVersion(model.MarkVersion) {
+		err = fmt.Errorf("mark_holders: needs cluster version %d; run `salvor upgrade finalize` first", model.MarkVersion)
+	}
+	if err == nil && (next.Settings.Archive != "" || next.Settings.ArchiveRetention != 0) && !next.HasVersion(model.ArchiveVersion) {
+		err = fmt.Errorf("archive: needs cluster version %d; run `salvor upgrade finalize` first", model.ArchiveVersion)
+	}
 	if err != nil {
 		done(admin.Settings{}, err)
 		return
@@ -50,7 +58,7 @@ func (l *Leader) expireFormerPeriods() {
 	}
 	next, hasChanged := *stored, false
 	for _, period := range []*time.Duration{&next.FormerLease, &next.FormerIsolationTimeout} {
-		if *period != 0 && l.now >= l.addDrift(l.definition.changedAt, *period) {
+		if *period != 0 && l.now >= planner.AddDrift(l.definition.changedAt, *period) {
 			*period, hasChanged = 0, true
 		}
 	}

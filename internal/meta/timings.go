@@ -3,25 +3,9 @@ package meta
 import (
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
-
-// stageTimes is when a partition last passed each stage of a recovery, or 0.
-type stageTimes struct {
-	fencedAt, decidedAt, sealedAt, assembledAt, openedAt time.Duration
-	decideTime                                           time.Duration
-	isSealed                                             bool
-}
-
-func (t *stageTimes) noteRecord(record *proto.Record, now time.Duration) {
-	if record.Sealed && !t.isSealed {
-		t.sealedAt = now
-	} else if !record.Sealed && t.isSealed {
-		t.openedAt = now
-	}
-	t.isSealed = record.Sealed
-}
 
 // GetTimings returns the times of the stages that this leader has seen.
 func (l *Leader) GetTimings() admin.Timings {
@@ -40,11 +24,33 @@ func (l *Leader) GetTimings() admin.Timings {
 		})
 	}
 	for index := range l.partitions {
-		stages := &l.partitions[index].stages
+		stages := &l.partitions[index].Stages
 		timings.Partitions[index] = admin.PartitionTiming{
-			Fenced: toWallTime(stages.fencedAt), Decided: toWallTime(stages.decidedAt), DecideTime: int64(stages.decideTime),
-			Sealed: toWallTime(stages.sealedAt), Assembled: toWallTime(stages.assembledAt), Opened: toWallTime(stages.openedAt),
+			Fenced: toWallTime(stages.FencedAt), Decided: toWallTime(stages.DecidedAt), DecideTime: int64(stages.DecideTime),
+			Sealed: toWallTime(stages.SealedAt), Assembled: toWallTime(stages.AssembledAt), Opened: toWallTime(stages.OpenedAt),
 		}
 	}
 	return timings
+}
+
+// RecoveryCounts counts partitions for monitoring.
+type RecoveryCounts struct {
+	// Recovering partitions lack a primary and can progress. Recovered ones were reopened by this leader.
+	Recovering, Recovered int
+	// LostBlocks counts the partitions with a current report of a block that no copy supplies.
+	LostBlocks int
+}
+
+// CountRecoveries asks no node.
+func (l *Leader) CountRecoveries() RecoveryCounts {
+	counts := RecoveryCounts{Recovering: l.advancingCount}
+	for index := range l.partitions {
+		if l.partitions[index].Stages.OpenedAt != 0 {
+			counts.Recovered++
+		}
+		if l.hasLostBlocks(model.PartitionID(index)) {
+			counts.LostBlocks++
+		}
+	}
+	return counts
 }

@@ -4,26 +4,18 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // SetMemberSoftware records the program that the named metadata member was last seen to run.
-func (s *Service) SetMemberSoftware(name string, software proto.Software) {
+func (s *Service) SetMemberSoftware(name string, software model.Software) {
 	s.memberSoftware[name] = software
 }
 
-func (s *Service) listMembers() []admin.MetaStatus {
-	members := make([]admin.MetaStatus, len(s.file.Metas))
-	for index, member := range s.file.Metas {
-		members[index] = admin.MetaStatus{Name: member.Name, Software: admin.Software(s.memberSoftware[member.Name])}
-	}
-	return members
-}
-
 // getCommonMemberVersion returns the highest version that every member with a known program supports.
-func (s *Service) getCommonMemberVersion() proto.ClusterVersion {
-	version := proto.MaxClusterVersion
+func (s *Service) getCommonMemberVersion() model.ClusterVersion {
+	version := model.MaxClusterVersion
 	for _, software := range s.memberSoftware {
 		version = min(version, software.Max)
 	}
@@ -35,7 +27,7 @@ func (s *Service) getCommonMemberVersion() proto.ClusterVersion {
 func (l *Leader) FinalizeUpgrade(done func(admin.Upgrade, error)) {
 	processes := l.listMembers()
 	for node, name := range l.cluster.NodeNames {
-		if stored := l.state.GetNode(proto.NodeID(node)); stored.Address.Run != 0 && !stored.Decommissioned {
+		if stored := l.state.GetNode(model.NodeID(node)); stored.Address.Run != 0 && !stored.Decommissioned {
 			processes = append(processes, admin.MetaStatus{Name: name, Software: admin.Software(stored.Software)})
 		}
 	}

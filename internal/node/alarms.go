@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/transfer"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
 )
 
 // maxAlarmCount bounds the alarms in a heartbeat. The process log has them all.
@@ -19,12 +19,12 @@ func (h replicaHost) RaiseAlarm(text string) {
 	}
 }
 
-func (h replicaHost) ReportError(partition proto.PartitionID, err error) {
+func (h replicaHost) ReportError(partition model.PartitionID, err error) {
 	h.options.Logger.Warn("replica operation failed", "partition", partition, "error", err)
 	switch {
 	case errors.Is(err, syscall.ENOSPC):
 		h.log.tablesFullUntil = h.driver.Now() + tableSpaceRetryInterval
-	case errors.Is(err, syscall.EIO) && !errors.Is(err, transfer.ErrDamaged):
+	case errors.Is(err, syscall.EIO) && !errors.Is(err, table.ErrDamaged):
 		h.exitRun(fmt.Errorf("partition %d: the disk is out of service: %w", partition, err))
 	}
 }

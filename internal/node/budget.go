@@ -3,8 +3,10 @@ package node
 import (
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/rebuild"
+	"github.com/pinecrest-freight/salvor/internal/meta/rebuild"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
@@ -12,6 +14,8 @@ const (
 	measureInterval = time.Second
 	// A partition's size is reported again once it has changed by 1/sizeChangeDivisor.
 	sizeChangeDivisor = 32
+	// Bursts of live bytes, and merges, leave a rebuild 1/guaranteedRateDivisor of its rate.
+	guaranteedRateDivisor = 2
 	// maxSharedLatencyCount bounds the latency samples in one message.
 	maxSharedLatencyCount = 4
 )
@@ -19,39 +23,57 @@ const (
 // budgetState sets the rate of the node's background transfers.
 type budgetState struct {
 	controller rebuild.Controller
-	// assigned is the newest budget from the metadata leader, and rate the controller's result.
-	assigned  proto.Budget
-	rate      int64
-	freeBytes int64
-	measureAt time.Duration
+	// assigned is the newest budget from the metadata leader, and rate the controller's result for applied.
+	assigned, applied wire.Budget
+	rate              int64
+	freeBytes         int64
+	measureAt         time.Duration
 	// reportedSizes holds the sizes that the current leader has been sent.
-	reportedSizes map[proto.PartitionID]int64
+	reportedSizes map[model.PartitionID]int64
+	copies        copyReportState
 }
 
 func (n *Node) tickBudget(now time.Duration) {
 	state := &n.budget
 	// The leader learns of a rebuild only from the next heartbeat.
 	budget := state.assigned
+	state.applied = budget
 	budget.Active = budget.Active || n.env.Tables.IsRebuilding()
-	inbound, outbound := n.env.Tables.GetBackgroundBytes()
-	state.rate = state.controller.UpdateRate(now, budget, rebuild.Usage{InboundBytes: inbound, OutboundBytes: outbound})
-	n.env.Tables.SetBudget(state.rate, max(budget.Floor, budget.FixedRate))
+	inbound, outbound := n.env.Tables.GetTraffic()
+	state.rate = state.controller.UpdateRate(now, budget, rebuild.Usage{
+		InboundBytes: inbound.PacedBytes, OutboundBytes: outbound.PacedBytes,
+		LiveInboundBytes: inbound.LiveBytes, LiveOutboundBytes: outbound.LiveBytes,
+		HasSecondCopy: n.env.Tables.HasSecondCopy(), WriteBacklog: n.env.Tables.GetWriteBacklog(),
+	})
+	limits := transfer.Limits{
+		Rate: state.rate, Floor: state.rate, Quantum: state.controller.GetQuantum(), Jitter: state.controller.GetJitter(),
+		SendsTimes: n.identity.current.Definition.HasVersion(3), OnTransit: state.controller.AddTransit,
+	}
+	if !budget.Paused && budget.FixedRate == 0 {
+		limits.Rate, limits.Floor = state.rate+state.controller.GetLiveRate(), max(state.rate/guaranteedRateDivisor, budget.Floor)
+		limits.PacesAll = state.assigned.Active && state.controller.HasCapacity()
+	}
+	n.env.Tables.SetBudget(limits)
 	n.env.CatchUpWindow = 0
 	if budget.Active && !budget.Paused {
 		n.env.CatchUpWindow = n.env.Tables.GetRequestSize()
 	}
 }
 
-// updateBudgetIfDue lets the controller answer a queue before the next tick.
+// updateBudgetIfDue makes the rebuild yield to the newest live bytes, and answers a new setting or a queue
+// before the next tick.
 func (n *Node) updateBudgetIfDue() {
-	if now := n.driver.Now(); n.budget.controller.IsUpdateDue(now) && n.isActive() {
+	if n.options.TakeLiveByteCounts != nil {
+		n.env.Tables.ChargeLive(n.options.TakeLiveByteCounts())
+	}
+	if now := n.driver.Now(); (n.budget.assigned != n.budget.applied || n.budget.controller.IsUpdateDue(now)) && n.isActive() {
 		n.tickBudget(now)
 	}
 }
 
 // shareLatency gives a write's latency to the controller of each member of its write set, with the next message
 // to that member. A node with a full link then sees all its samples rise, and its peers only some of theirs.
-func (n *Node) shareLatency(partition proto.PartitionID, latency time.Duration) {
+func (n *Node) shareLatency(partition model.PartitionID, latency time.Duration) {
 	n.budget.controller.AddSample(latency)
 	if r := n.byPartition[partition]; r != nil {
 		for _, member := range r.GetRecord().WriteSet {
@@ -62,28 +84,29 @@ func (n *Node) shareLatency(partition proto.PartitionID, latency time.Duration) 
 	}
 }
 
-func (n *Node) newRebuildReport(now time.Duration) *proto.RebuildReport {
-	state, tables := &n.budget, n.env.Tables.GetStats()
-	rate := state.rate
-	if rate > 0 && state.assigned.FixedRate == 0 {
-		rate = max(rate, state.assigned.Floor) // A probe's pause would otherwise multiply the estimated time.
+func (n *Node) newRebuildReport(now time.Duration) *wire.RebuildReport {
+	state := &n.budget
+	inbound, outbound := n.env.Tables.GetTraffic()
+	report := &wire.RebuildReport{
+		Copies: n.env.Tables.ListCopies(), BytesReceived: inbound.RebuildBytes, BytesSent: outbound.RebuildBytes,
+		Rate: state.rate, LiveP99: int64(state.controller.GetP99()), InConflict: state.controller.IsInConflict(),
 	}
-	report := &proto.RebuildReport{
-		Copies: n.env.Tables.ListCopies(), BytesReceived: tables.RebuildBytesReceived, BytesSent: tables.RebuildBytesSent,
-		Rate: rate, LiveP99: int64(state.controller.GetP99()), InConflict: state.controller.IsInConflict(),
-	}
-	if now >= state.measureAt {
+	isMeasuring := now >= state.measureAt
+	if isMeasuring {
 		state.measureAt, report.Sizes = now+measureInterval, n.collectSizes()
 		state.freeBytes, _ = n.options.FS.GetFreeBytes() // A disk that fails has no free space.
 	}
 	report.FreeBytes = state.freeBytes
+	if n.identity.current.Definition.HasVersion(3) {
+		n.describeCopies(report, now, isMeasuring)
+	}
 	return report
 }
 
 // collectSizes returns the sizes of the served partitions that have changed since they were last reported.
-func (n *Node) collectSizes() (changed []proto.PartitionBytes) {
+func (n *Node) collectSizes() (changed []wire.PartitionBytes) {
 	if n.budget.reportedSizes == nil {
-		n.budget.reportedSizes = make(map[proto.PartitionID]int64)
+		n.budget.reportedSizes = make(map[model.PartitionID]int64)
 	}
 	for _, r := range n.replicas {
 		if !r.GetRole().IsServer() {
@@ -92,7 +115,7 @@ func (n *Node) collectSizes() (changed []proto.PartitionBytes) {
 		size, reported := r.GetMemorySize()+r.GetManifest().GetSize(), n.budget.reportedSizes[r.GetPartition()]
 		if max(size-reported, reported-size) > reported/sizeChangeDivisor {
 			n.budget.reportedSizes[r.GetPartition()] = size
-			changed = append(changed, proto.PartitionBytes{Partition: r.GetPartition(), Bytes: size})
+			changed = append(changed, wire.PartitionBytes{Partition: r.GetPartition(), Bytes: size})
 		}
 	}
 	return changed

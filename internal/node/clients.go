@@ -3,13 +3,19 @@ package node
 import (
 	"fmt"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/replica"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
 	// maxPendingBytes bounds the requests that a node has accepted and not answered.
 	maxPendingBytes = 32 << 20
+	// maxPendingCount bounds their number to a fraction of a second of work. With a third of it, the log and the
+	// network idle whenever clients halve their windows (journal/overload.md).
+	maxPendingCount = 48 << 10
+	// Requests above largeRequestSize leave half of maxPendingBytes to smaller ones.
+	largeRequestSize = 64 << 10
 	// requestOverhead approximates the memory of a pending request besides its key and value.
 	requestOverhead = 256
 )
@@ -17,12 +23,14 @@ const (
 // responseBatch is the next message to one client connection.
 type responseBatch struct {
 	connection uint64
-	message    proto.ResponseBatch
+	message    wire.ResponseBatch
 	size       int
 }
 
 type clientState struct {
-	pendingBytes int
+	pendingBytes, pendingCount int
+	// lacksLease holds for the batch of requests that is being started.
+	lacksLease bool
 	// replicaSizeLimit is nonzero while checkpoints lag. A replica with more entry bytes then refuses writes.
 	replicaSizeLimit int64
 	// batches is reused: its first batchCount elements have content, and indexes maps connections to them.
@@ -31,24 +39,33 @@ type clientState struct {
 	indexes    map[uint64]int
 }
 
+// isOverloaded reports whether the newest pending request, of size bytes, exceeds a limit.
+func (s *clientState) isOverloaded(size int) bool {
+	return s.pendingCount > maxPendingCount || s.pendingBytes > maxPendingBytes ||
+		size > largeRequestSize && s.pendingBytes > maxPendingBytes/2
+}
+
 // HandleRequests starts the requests of one client connection. Each gets exactly one response.
-func (n *Node) HandleRequests(connection uint64, batch *proto.RequestBatch) {
+func (n *Node) HandleRequests(connection uint64, batch *wire.RequestBatch) {
 	if len(batch.Requests) == 0 {
 		n.sendResponses(&responseBatch{connection: connection})
 	}
+	n.countRefusals(batch.Refusals)
+	n.clients.lacksLease = !n.HasLease()
 	isolated := n.IsIsolated()
 	hasSample := false
 	for index := range batch.Requests {
 		request := &batch.Requests[index]
-		caller := replica.Caller{Connection: connection, ID: request.ID, Size: len(request.Key) + len(request.Value) + requestOverhead}
+		caller := replica.Caller{Connection: connection, ID: request.ID, Size: request.GetSize() + requestOverhead}
 		if !hasSample && request.Operation.IsWrite() {
 			hasSample, caller.SampledAt, caller.Partition = true, n.driver.Now(), request.Partition
 		}
 		n.clients.pendingBytes += caller.Size
+		n.clients.pendingCount++
 		r := n.byPartition[request.Partition]
-		if refusal := n.admitRequest(r, request, isolated); refusal.Status != proto.StatusOK {
+		if refusal := n.admitRequest(r, request, isolated); refusal.Status != wire.StatusOK {
 			replicaHost{n}.Respond(caller, refusal)
-		} else if refusal := n.checkCapacity(r, request.Operation.IsWrite()); refusal.Status != proto.StatusOK {
+		} else if refusal := n.checkCapacity(r, request.Operation, caller.Size); refusal.Status != wire.StatusOK {
 			r.RefuseNewWork(caller, request, refusal)
 		} else {
 			r.HandleRequest(caller, request)
@@ -57,61 +74,79 @@ func (n *Node) HandleRequests(connection uint64, batch *proto.RequestBatch) {
 }
 
 // admitRequest returns the refusal of a request that must not reach its replica, or a response with StatusOK.
-func (n *Node) admitRequest(r *replica.Replica, request *proto.Request, isolated bool) proto.Response {
+func (n *Node) admitRequest(r *replica.Replica, request *wire.Request, isolated bool) wire.Response {
 	switch err := validateRequest(request, n.options.PartitionCount); {
 	case err != nil:
-		return proto.Response{Status: proto.StatusInvalid, Detail: err.Error()}
+		return wire.Response{Status: wire.StatusInvalid, Detail: err.Error()}
 	case r == nil || !n.isActive() || n.stopDeadline != 0:
-		return proto.Response{Status: proto.StatusWrongNode, Detail: "the node does not serve the partition"}
+		return wire.Response{Status: wire.StatusWrongNode, Detail: "the node does not serve the partition"}
+	case request.NeedsOptionsVersion() && !n.identity.current.Definition.HasVersion(model.OptionsVersion):
+		return wire.Response{Status: wire.StatusInvalid, Detail: wire.ErrOptionsVersion.Error()}
 	case isolated:
-		return proto.Response{Status: proto.StatusTryAgain, Detail: "the node is isolated from the metadata service"}
+		return wire.Response{Status: wire.StatusTryAgain, Detail: "the node is isolated from the metadata service"}
 	default:
-		return proto.Response{}
+		return wire.Response{}
 	}
 }
 
 // checkCapacity returns the refusal of new work for r, or a response with StatusOK.
-func (n *Node) checkCapacity(r *replica.Replica, isWrite bool) proto.Response {
+func (n *Node) checkCapacity(r *replica.Replica, operation wire.Operation, size int) wire.Response {
+	isWrite := operation.IsWrite()
 	switch limit := n.clients.replicaSizeLimit; {
-	case n.clients.pendingBytes > maxPendingBytes:
-		return proto.Response{Status: proto.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: too many pending requests"}
+	case n.clients.isOverloaded(size):
+		return wire.Response{Status: wire.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: too many pending requests"}
+	case operation == wire.OperationSet && r.FindFullMember() != "":
+		return wire.Response{Status: wire.StatusReadOnly, Detail: "the disk of " + r.FindFullMember() + " is full; delete keys, or add disk space"}
 	case isWrite && limit != 0 && r.GetMemorySize() >= limit && r.HasUnflushedWrites(r.GetLastDecree()):
-		return proto.Response{Status: proto.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: its checkpoints lag"}
-	case isWrite && r.GetRole() == proto.RolePrimary && !n.HasSpace():
-		return proto.Response{Status: proto.StatusTryAgain, Detail: "the primary's disk is full"}
+		return wire.Response{Status: wire.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: its checkpoints lag"}
+	case isWrite && r.GetRole() == model.RolePrimary && !n.HasSpace():
+		return wire.Response{Status: wire.StatusTryAgain, Detail: "the primary's disk is full"}
+	case n.clients.lacksLease && isWrite && r.GetRole() == model.RolePrimary && n.awaitsSuspectedHolder():
+		return wire.Response{Status: wire.StatusTryAgain, Detail: "a mark holder does not answer, and no metadata leader can drop it"}
+	case n.clients.lacksLease && n.awaitsSilentBackup(r, isWrite):
+		return wire.Response{Status: wire.StatusTryAgain, Detail: "a backup does not answer, and no metadata leader can drop it"}
 	default:
-		return proto.Response{}
+		return wire.Response{}
 	}
 }
 
-func validateRequest(request *proto.Request, partitionCount int) error {
-	isScan := request.Operation == proto.OperationScan
+func validateRequest(request *wire.Request, partitionCount int) error {
+	if err := request.Options.Validate(request.Operation); err != nil {
+		return err
+	}
+	isScan := request.Operation == wire.OperationScan
 	switch {
-	case request.Operation < proto.OperationGet || request.Operation > proto.OperationScan:
+	case request.Operation < wire.OperationGet || request.Operation > wire.OperationTimeToLive:
 		return fmt.Errorf("operation %d is unknown", request.Operation)
 	case request.Operation.IsWrite() && (request.Write.Writer == 0 || request.Lag >= request.Write.Sequence):
 		return fmt.Errorf("write identifier %+v with lag %d is invalid", request.Write, request.Lag)
 	case !request.Operation.IsWrite() && request.Retry != nil:
 		return fmt.Errorf("operation %d is no write, and has earlier attempts", request.Operation)
-	case isScan && (request.Limit < 1 || request.Limit > proto.MaxScanLimit):
-		return fmt.Errorf("scan limit %d is outside 1 to %d", request.Limit, proto.MaxScanLimit)
+	case isScan && (request.Limit < 1 || request.Limit > wire.MaxScanLimit):
+		return fmt.Errorf("scan limit %d is outside 1 to %d", request.Limit, wire.MaxScanLimit)
 	case isScan:
 		return nil
-	case len(request.Key) > proto.MaxKeySize:
-		return fmt.Errorf("key of %d bytes exceeds the limit of %d", len(request.Key), proto.MaxKeySize)
-	case len(request.Value) > proto.MaxValueSize:
-		return fmt.Errorf("value of %d bytes exceeds the limit of %d", len(request.Value), proto.MaxValueSize)
-	case proto.PartitionForKey(request.Key, partitionCount) != request.Partition:
+	case len(request.Key) > model.MaxKeySize:
+		return fmt.Errorf("key of %d bytes exceeds the limit of %d", len(request.Key), model.MaxKeySize)
+	case len(request.Value) > model.MaxValueSize:
+		return fmt.Errorf("value of %d bytes exceeds the limit of %d", len(request.Value), model.MaxValueSize)
+	case model.PartitionForKey(request.Key, partitionCount) != request.Partition:
 		return fmt.Errorf("the key does not belong to partition %d of %d", request.Partition, partitionCount)
 	default:
 		return nil
 	}
 }
 
-func (h replicaHost) Respond(caller replica.Caller, response proto.Response) {
+func (h replicaHost) AddPendingBytes(size int) bool {
+	h.clients.pendingBytes += size
+	return !h.clients.isOverloaded(size)
+}
+
+func (h replicaHost) Respond(caller replica.Caller, response wire.Response) {
 	clients := &h.clients
 	clients.pendingBytes -= caller.Size
-	if caller.SampledAt != 0 && response.Status == proto.StatusOK {
+	clients.pendingCount--
+	if caller.SampledAt != 0 && response.Decree != 0 {
 		h.shareLatency(caller.Partition, h.driver.Now()-caller.SampledAt)
 	}
 	index, found := clients.indexes[caller.Connection]
@@ -131,11 +166,15 @@ func (h replicaHost) Respond(caller replica.Caller, response proto.Response) {
 		h.sendResponses(batch)
 	}
 	if len(response.Value) > requestOverhead && h.driver.IsCongested(caller.Connection) {
-		response = proto.Response{Status: proto.StatusTryAgain, Detail: "the client's connection is congested"}
+		status := wire.StatusTryAgain
+		if response.Decree != 0 {
+			status = wire.StatusUnknown // The write is applied, and its retry gets the value.
+		}
+		response = wire.Response{Status: status, Detail: "the client's connection is congested"}
 	}
 	response.ID = caller.ID
 	batch.message.Responses = append(batch.message.Responses, response)
-	batch.size += len(response.Value) + len(response.Keys)*proto.MaxKeySize + len(response.Detail) + 32
+	batch.size += len(response.Value) + len(response.Keys)*model.MaxKeySize + len(response.Detail) + 32
 }
 
 func (n *Node) sendResponses(batch *responseBatch) {

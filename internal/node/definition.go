@@ -2,12 +2,19 @@ package node
 
 import (
 	"fmt"
+	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
+// minStallTimeout is above the replication delays of an overload. The probes find a cut or a slow node sooner.
+const minStallTimeout = 3 * time.Second
+
+// getStallTimeout returns replica.Environment.StallTimeout.
+func getStallTimeout(lease time.Duration) time.Duration { return max(minStallTimeout, 2*lease) }
+
 // applyDefinition replaces what o has from the cluster file with definition, which may be nil.
-func (o *Options) applyDefinition(definition *proto.Definition) error {
+func (o *Options) applyDefinition(definition *model.Definition) error {
 	if definition == nil {
 		return nil
 	}
@@ -18,24 +25,44 @@ func (o *Options) applyDefinition(definition *proto.Definition) error {
 	if id, found := definition.FindNode(o.Address.Name); found {
 		o.Address.Node = id
 	}
-	return proto.GetSoftware().CheckVersion(definition.Version)
+	return model.GetSoftware().CheckVersion(definition.Version)
+}
+
+// applyDefinition updates the options and the replicas' environment.
+func (n *Node) applyDefinition(definition *model.Definition) error {
+	err, settings := n.options.applyDefinition(definition), &n.options.Settings
+	n.env.Node, n.env.StallTimeout, n.env.IsolationTimeout = n.options.Address.Node, getStallTimeout(settings.Lease), settings.IsolationTimeout
+	n.env.RestoreFlushSize = int64(settings.MemoryTableSize) / 4
+	return err
 }
 
 // adoptDefinition makes the run follow the metadata service's definition. It reports whether that differs from the
 // one in the identity, which the caller then stores. The sizes of the log and of the cache change at the next start.
-func (n *Node) adoptDefinition(definition *proto.Definition) (hasChanged bool) {
+func (n *Node) adoptDefinition(definition *model.Definition) (hasChanged bool) {
 	if definition == nil {
 		return false
 	}
-	if err := n.options.applyDefinition(definition); err != nil {
+	if err := n.applyDefinition(definition); err != nil {
 		n.exitRun(err)
 		return false
 	}
-	settings, previous := &definition.Settings, n.identity.current.Definition
-	n.env.Node, n.env.StallTimeout, n.env.IsolationTimeout = n.options.Address.Node, 2*settings.Lease, settings.IsolationTimeout
+	previous := n.identity.current.Definition
 	n.identity.current.Definition = definition
+	n.updateArchiver()
+	if definition.HasVersion(3) {
+		n.separateCatalogCopies()
+	}
 	if n.options.OnDefinition != nil {
 		n.options.OnDefinition(definition)
 	}
 	return previous == nil || previous.Revision != definition.Revision
+}
+
+func (n *Node) separateCatalogCopies() {
+	var err error
+	n.driver.Go(func() { err = n.log.SeparateCatalogCopies() }, func() {
+		if err != nil {
+			n.noteWriteError(fmt.Errorf("store the log's catalog: %w", err))
+		}
+	})
 }

@@ -5,14 +5,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 func TestIncident57UnknownEntryInTheLogPreventsTheStart(t *testing.T) {
 	driver := startPrimary(t)
-	entry := proto.Entry{Ballot: 1, Decree: 1, Kind: 9, Key: []byte("key")}
-	entry.Digest = entry.ComputeDigest(0, proto.Digest{})
-	driver.node.appendRecord(&proto.LogHeader{Entry: &proto.EntryHeader{Entry: entry}}, nil)
+	entry := model.Entry{Ballot: 1, Decree: 1, Kind: 9, Key: []byte("key")}
+	entry.Digest = entry.ComputeDigest(0, model.Digest{})
+	driver.node.appendRecord(&model.LogHeader{Entry: &model.EntryHeader{Entry: entry}}, nil)
 	driver.runUntilIdle()
 	require.Equal(t, driver.node.log.appended, driver.node.log.durable)
 	_, err := Start(&queueDriver{}, driver.node.options)

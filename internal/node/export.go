@@ -5,8 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/table"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
 )
 
 // Sources of an exported write.
@@ -14,39 +15,42 @@ const (
 	SourceTable      = "table"
 	SourceLog        = "log"
 	SourceQuarantine = "quarantine"
+	// SourceUnlistedTable is a table whose manifest was lost with the log.
+	SourceUnlistedTable = "unlisted_table"
 )
-
-// exportScanKeyCount bounds the keys that one read of an offline export holds in memory.
-const exportScanKeyCount = 256
 
 // ExportPage is a sequence of writes from one place on a disk.
 type ExportPage struct {
 	Node      string
-	Partition proto.PartitionID
+	Partition model.PartitionID
 	Source    string
-	// Item is the name of the quarantine item, or empty.
+	// Item is the name of the quarantine item or of the unlisted table, or empty.
 	Item string
 	// Committed is the copy's committed point. Later decrees may have been acknowledged too.
-	Committed proto.Decree
-	// Entries has only writes. A key from a checkpoint has decree 0.
-	Entries []proto.Entry
-	// Damaged is as in proto.Quarantined.
-	Damaged []proto.Decree
+	Committed model.Decree
+	// Entries has only writes. A key from a checkpoint has ballot 0.
+	Entries []model.Entry
+	// Damaged is as in model.Quarantined.
+	Damaged []model.Decree
 }
 
-// Exporter receives the writes of a stopped node: first its quarantine, and then each replica's tables and log.
+// Exporter receives the writes of a stopped node: first its quarantine, then each replica's tables and log, and then
+// the tables whose manifests are lost.
 type Exporter struct {
 	// Partition, if not nil, selects one partition.
-	Partition *proto.PartitionID
+	Partition *model.PartitionID
 	// Visit ends the export by returning an error.
 	Visit func(*ExportPage) error
 
 	// omissions describes what could not be read. The export goes on without it.
 	omissions error
+	// listed holds the files of the manifests that have been exported.
+	listed map[table.FileKey]bool
 }
 
-func (e *Exporter) exportNode(n *Node) error {
-	e.omissions = nil
+// exportNode exports n, whose log has lost files or records if hasLogLoss is set.
+func (e *Exporter) exportNode(n *Node, hasLogLoss bool) error {
+	e.omissions, e.listed = nil, make(map[table.FileKey]bool)
 	names, err := listQuarantineNames(n.options.FS, n.quarantine.queue)
 	e.omit(err)
 	for _, name := range names {
@@ -69,7 +73,42 @@ func (e *Exporter) exportNode(n *Node) error {
 			return err
 		}
 	}
+	unlisted := slices.DeleteFunc(n.store.ListCompleteFiles(), func(key table.FileKey) bool {
+		return e.listed[key] || !e.isSelected(key.Partition) || !hasLogLoss && hasWholeHistory(n.byPartition[key.Partition])
+	})
+	for _, key := range unlisted {
+		if err := e.exportUnlistedTable(n, key); err != nil {
+			return err
+		}
+	}
+	if len(unlisted) > 0 {
+		e.omit(fmt.Errorf("the log has no manifest for %d tables, such as %s. Each was exported whole with the source %q; "+
+			"their order, and the writes that only the log held, are unknown", len(unlisted), unlisted[0].GetPath(true), SourceUnlistedTable))
+	}
 	return e.omissions
+}
+
+// hasWholeHistory reports whether r, which may be nil, accounts for the tables that its manifest does not list. They
+// are then obsolete, or belong to a checkpoint that r has yet to install.
+func hasWholeHistory(r *replica.Replica) bool {
+	return r != nil && r.GetLastDecree() > 0 && r.GetEvidence(0, model.Member{}).Tail != model.TailUnbounded
+}
+
+func (e *Exporter) isSelected(partition model.PartitionID) bool {
+	return e.Partition == nil || *e.Partition == partition
+}
+
+func (e *Exporter) exportUnlistedTable(n *Node, key table.FileKey) (visitErr error) {
+	page := ExportPage{Node: n.options.Address.Name, Partition: key.Partition, Source: SourceUnlistedTable, Item: key.GetPath(true)}
+	err := n.store.ReadUnlistedFile(key, func(entry model.Entry) error {
+		page.Entries = []model.Entry{entry}
+		visitErr = e.Visit(&page)
+		return visitErr
+	})
+	if err != nil {
+		e.omit(fmt.Errorf("read %s: %w", page.Item, err))
+	}
+	return visitErr
 }
 
 func (e *Exporter) omit(err error) {
@@ -79,12 +118,15 @@ func (e *Exporter) omit(err error) {
 }
 
 // exportCopy visits the keys of manifest, which may be nil, and then the writes among entries.Entries.
-func (e *Exporter) exportCopy(n *Node, manifest *proto.Manifest, entries ExportPage) error {
-	if e.Partition != nil && *e.Partition != entries.Partition {
+func (e *Exporter) exportCopy(n *Node, manifest *model.Manifest, entries ExportPage) error {
+	if !e.isSelected(entries.Partition) {
 		return nil
 	}
 	entries.Node = n.options.Address.Name
 	if manifest != nil {
+		for index := range manifest.Files {
+			e.listed[table.GetKey(entries.Partition, &manifest.Files[index])] = true
+		}
 		keys := entries
 		keys.Source = SourceTable
 		if entries.Item != "" {
@@ -94,20 +136,20 @@ func (e *Exporter) exportCopy(n *Node, manifest *proto.Manifest, entries ExportP
 			return err
 		}
 	}
-	entries.Entries = slices.DeleteFunc(slices.Clone(entries.Entries), func(entry proto.Entry) bool { return !isExported(&entry) })
+	entries.Entries = slices.DeleteFunc(slices.Clone(entries.Entries), func(entry model.Entry) bool { return !isExported(&entry) })
 	return e.Visit(&entries)
 }
 
 // exportTables omits the keys of each bad block, and never gives an older value in their place.
-func (e *Exporter) exportTables(n *Node, manifest *proto.Manifest, page ExportPage) error {
+func (e *Exporter) exportTables(n *Node, manifest *model.Manifest, page ExportPage) error {
 	lost := n.env.Tables.GetLostBlocks(page.Partition, manifest)
 	readable := table.HideLostBlocks(manifest, lost)
 	for start, isDone := []byte(nil), false; !isDone; {
-		pairs, err := n.store.Scan(page.Partition, readable, start, exportScanKeyCount, true)
+		entries, next, err := n.store.ExportKeys(page.Partition, readable, start)
 		if corruption := table.AsCorruption(err); corruption != nil {
 			if block := findLostBlock(n.store, corruption); !slices.ContainsFunc(lost, isSameBlock(block)) {
 				lost = append(lost, block)
-				slices.SortFunc(lost, proto.LostBlock.Compare)
+				slices.SortFunc(lost, model.LostBlock.Compare)
 				readable = table.HideLostBlocks(manifest, lost)
 				continue
 			}
@@ -115,13 +157,11 @@ func (e *Exporter) exportTables(n *Node, manifest *proto.Manifest, page ExportPa
 		if e.omit(err); err != nil {
 			break
 		}
-		page.Entries = convertPairs(pairs, manifest)
+		page.Entries = entries
 		if err := e.Visit(&page); err != nil {
 			return err
 		}
-		if isDone = len(pairs) < exportScanKeyCount; !isDone {
-			start = append(slices.Clone(pairs[len(pairs)-1].Key), 0)
-		}
+		start, isDone = next, next == nil
 	}
 	for _, block := range lost {
 		e.omit(fmt.Errorf("partition %d lacks the keys from %q to %q, because block %d of table %v is damaged or missing",
@@ -130,13 +170,13 @@ func (e *Exporter) exportTables(n *Node, manifest *proto.Manifest, page ExportPa
 	return nil
 }
 
-func isSameBlock(block proto.LostBlock) func(proto.LostBlock) bool {
-	return func(other proto.LostBlock) bool { return other.Compare(block) == 0 }
+func isSameBlock(block model.LostBlock) func(model.LostBlock) bool {
+	return func(other model.LostBlock) bool { return other.Compare(block) == 0 }
 }
 
 // findLostBlock returns the block of corruption with its keys, which are those of the whole file if its index is damaged too.
-func findLostBlock(store *table.Store, corruption *table.CorruptionError) proto.LostBlock {
-	block := proto.LostBlock{File: corruption.File.ID, Block: corruption.Block, Keys: table.GetFileKeys(&corruption.File)}
+func findLostBlock(store *table.Store, corruption *table.CorruptionError) model.LostBlock {
+	block := model.LostBlock{File: corruption.File.ID, Block: corruption.Block, Keys: table.GetFileKeys(&corruption.File)}
 	if ranges, err := store.FindKeyRanges(corruption.Partition, &corruption.File, []int64{corruption.Block}); err == nil {
 		block.Keys = ranges[0]
 	}

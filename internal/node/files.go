@@ -8,8 +8,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/quarantine"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/quarantine"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 type fileState struct {
 	// identityWaiters awaits the next write of the identity.
 	identityWaiters []func()
+	// syncedDefinition is the definition in the identity that this run last stored, or nil.
+	syncedDefinition *model.Definition
 
 	// checkErr is the result of the last check.
 	checkErr error
@@ -124,7 +127,8 @@ func (n *Node) handleFileCheck(result fileCheck) {
 	n.files.checkErr = result.err
 	// The log's records are all in memory, so a rewrite replaces a file that was deleted or truncated.
 	n.log.damaged = n.log.damaged || result.lacksLogFile
-	if result.lacksIdentity && result.err == nil && n.isActive() {
+	lacksDefinition := n.files.syncedDefinition.GetRevision() != n.identity.current.Definition.GetRevision() && !n.identity.writing && n.HasSpace()
+	if (result.lacksIdentity || lacksDefinition) && result.err == nil && n.isActive() {
 		n.writeIdentity(func() {})
 	}
 }

@@ -4,8 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/replica"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // formerCopyInterval is the period at which a node asks for the records of its former copies.
@@ -14,7 +15,7 @@ const formerCopyInterval = time.Second
 // replayedCopy is a replica with data, and the record that an earlier run stored for it.
 type replayedCopy struct {
 	replica *replica.Replica
-	record  *proto.Record
+	record  *model.Record
 }
 
 // formerCopyState lists the copies whose records the run has not received. The leader sends only the records that name
@@ -46,7 +47,7 @@ func (n *Node) reportFormerCopies(now time.Duration) {
 	heartbeat := n.newHeartbeat(nil)
 	for _, replayed := range state.copies {
 		// With ballot 0, the request changes no record.
-		request := proto.ChangeRequest{Kind: proto.ChangeNoRole, Partition: replayed.replica.GetPartition()}
+		request := wire.ChangeRequest{Kind: wire.ChangeNoRole, Partition: replayed.replica.GetPartition()}
 		heartbeat.Changes = append(heartbeat.Changes, request)
 	}
 	n.driver.SendMeta(heartbeat)

@@ -9,18 +9,19 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tinylib/msgp/msgp"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
-	"github.com/pinecrest-freight/salvor/internal/wal"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-const testRun = proto.RunID(7)
+const testRun = model.RunID(7)
 
 type absentMark struct{}
 
-func (absentMark) Load(uint64) (proto.RunID, wal.LSN) { return 0, 0 }
-func (absentMark) Store(uint64, proto.RunID, wal.LSN) {}
+func (absentMark) Load(uint64) (model.RunID, wal.LSN) { return 0, 0 }
+func (absentMark) Store(uint64, model.RunID, wal.LSN) {}
 
 // queueDriver runs a node that has no peers, on one goroutine and with a stopped clock.
 type queueDriver struct {
@@ -33,7 +34,7 @@ type queueDriver struct {
 func (d *queueDriver) Now() time.Duration      { return time.Second }
 func (d *queueDriver) GetWallTime() int64      { return 1 }
 func (d *queueDriver) Go(work, done func())    { d.events = append(d.events, work, done) }
-func (d *queueDriver) SendMeta(proto.Message)  {}
+func (d *queueDriver) SendMeta(wire.Message)   {}
 func (d *queueDriver) IsCongested(uint64) bool { return false }
 func (d *queueDriver) Exit(err error)          { panic(err) }
 
@@ -47,8 +48,8 @@ func (d *queueDriver) RequestSync() {
 	})
 }
 
-func (d *queueDriver) SendClient(_ uint64, message proto.Message) {
-	for _, response := range message.(*proto.ResponseBatch).Responses {
+func (d *queueDriver) SendClient(_ uint64, message wire.Message) {
+	for _, response := range message.(*wire.ResponseBatch).Responses {
 		d.responseIDs = append(d.responseIDs, response.ID)
 	}
 }
@@ -71,9 +72,9 @@ func newTestOptions() Options {
 }
 
 // newPrimaryRecord makes testRun the primary of partition 0, with no backup to wait for.
-func newPrimaryRecord() *proto.Record {
-	return &proto.Record{
-		Epoch: 1, Ballot: 1, Seals: []proto.Seal{{}}, DecreeLimit: 1 << 40, Copies: []proto.Copy{{Role: proto.RolePrimary, Run: testRun}},
+func newPrimaryRecord() *model.Record {
+	return &model.Record{
+		Epoch: 1, Ballot: 1, Seals: []model.Seal{{}}, DecreeLimit: 1 << 40, Copies: []model.Copy{{Role: model.RolePrimary, Run: testRun}},
 	}
 }
 
@@ -84,32 +85,32 @@ func startPrimary(t *testing.T) *queueDriver {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, driver.node.Close()) })
 	driver.runUntilIdle()
-	driver.node.HandleMetaMessage(&proto.Registered{Run: testRun, Current: testRun, Generation: 1})
-	driver.node.HandleMetaMessage(&proto.Assignment{
-		Run: testRun, Renewal: 1, Lease: time.Second, IsolationTimeout: time.Minute, Records: []*proto.Record{newPrimaryRecord()},
+	driver.node.HandleMetaMessage(&wire.Registered{Run: testRun, Current: testRun, Generation: 1})
+	driver.node.HandleMetaMessage(&wire.Assignment{
+		Run: testRun, Renewal: 1, Lease: time.Second, IsolationTimeout: time.Minute, Records: []*model.Record{newPrimaryRecord()},
 	})
 	driver.runUntilIdle()
 	require.True(t, driver.node.HasLease())
-	require.Equal(t, proto.RolePrimary, driver.node.GetReplica(0).GetRole())
+	require.Equal(t, model.RolePrimary, driver.node.GetReplica(0).GetRole())
 	return driver
 }
 
 // Each batch runs twice: against the memory table, and against the table that it produced.
 func FuzzHandleRequests(f *testing.F) {
 	for _, key := range []string{"", "d", "a"} { // The last belongs to partition 1.
-		batch := &proto.RequestBatch{}
-		for index, operation := range []proto.Operation{
-			proto.OperationGet, proto.OperationScan, proto.OperationDelete, proto.OperationExists, proto.OperationSet,
+		batch := &wire.RequestBatch{}
+		for index, operation := range []wire.Operation{
+			wire.OperationGet, wire.OperationScan, wire.OperationDelete, wire.OperationExists, wire.OperationSet,
 		} {
-			batch.Requests = append(batch.Requests, proto.Request{
+			batch.Requests = append(batch.Requests, wire.Request{
 				ID: uint64(index), Operation: operation, Key: []byte(key), Value: []byte("value"), Limit: 1,
 			})
 		}
-		f.Add(proto.Append(nil, batch))
+		f.Add(model.Append(nil, batch))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		batch := &proto.RequestBatch{}
-		if proto.Decode(data, batch) != nil {
+		batch := &wire.RequestBatch{}
+		if model.Decode(data, batch) != nil {
 			return
 		}
 		driver := startPrimary(t)
@@ -133,23 +134,23 @@ func FuzzHandleRequests(f *testing.F) {
 }
 
 func encodeSeedHeaders() (data []byte) {
-	manifest := &proto.Manifest{Position: proto.Position{Ballot: 1, Decree: 2}, Files: []proto.TableFile{{Size: 4096}}}
-	headers := []*proto.LogHeader{{Record: newPrimaryRecord()}}
-	var previous proto.Digest
-	for decree := range proto.Decree(5) {
-		entry := proto.Entry{Ballot: 1, Decree: decree + 1, Kind: proto.EntrySet, Key: []byte("key")}
+	manifest := &model.Manifest{Position: model.Position{Ballot: 1, Decree: 2}, Files: []model.TableFile{{Size: 4096}}}
+	headers := []*model.LogHeader{{Record: newPrimaryRecord()}}
+	var previous model.Digest
+	for decree := range model.Decree(5) {
+		entry := model.Entry{Ballot: 1, Decree: decree + 1, Kind: model.EntrySet, Key: []byte("key")}
 		if decree == 2 {
-			entry.Kind, entry.Key = proto.EntryInstall, proto.Append(nil, manifest)
+			entry.Kind, entry.Key = model.EntryInstall, model.Append(nil, manifest)
 		}
 		entry.Digest = entry.ComputeDigest(0, previous)
-		headers, previous = append(headers, &proto.LogHeader{Entry: &proto.EntryHeader{Entry: entry, Committed: decree}}), entry.Digest
+		headers, previous = append(headers, &model.LogHeader{Entry: &model.EntryHeader{Entry: entry, Committed: decree}}), entry.Digest
 	}
 	headers = append(headers,
-		&proto.LogHeader{State: &proto.ReplicaState{Promised: 2, Manifest: &proto.Manifest{}, Committed: 3}},
-		&proto.LogHeader{Truncation: &proto.Truncation{Keep: 4}},
+		&model.LogHeader{State: &model.ReplicaState{Promised: 2, Manifest: &model.Manifest{}, Committed: 3}},
+		&model.LogHeader{Truncation: &model.Truncation{Keep: 4}},
 	)
 	for _, header := range headers {
-		data = proto.Append(data, header)
+		data = model.Append(data, header)
 	}
 	return data
 }
@@ -159,30 +160,30 @@ func FuzzReplayHeaders(f *testing.F) {
 	f.Add(encodeSeedHeaders(), uint64(0))
 	f.Add(encodeSeedHeaders(), uint64(0b10100))
 	f.Fuzz(func(t *testing.T, headers []byte, damagedMask uint64) {
-		n, err := loadNode(&queueDriver{}, newTestOptions(), proto.Identity{}, func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error) {
-			var replay wal.Replay
-			for len(headers) > 0 {
-				rest, err := msgp.Skip(headers)
-				if err != nil {
-					rest = nil
-				}
-				record := wal.Record{
-					LSN: replay.LastLSN + 1, Header: headers[:len(headers)-len(rest)], Damaged: damagedMask>>replay.LastLSN&1 == 1,
-				}
-				if err := visit(record); err != nil {
-					return nil, replay, err
-				}
-				headers, replay.LastLSN = rest, record.LSN
+		n, found := newNode(&queueDriver{}, newTestOptions()), &diskFindings{}
+		require.NoError(t, n.openTables())
+		defer n.Close()
+		replayer := logReplayer{node: n, found: found, waitForTables: func() error { return nil }, shards: make([]replayShard, damagedMask%3)}
+		for ; len(headers) > 0; found.log.LastLSN++ {
+			rest, err := msgp.Skip(headers)
+			if err != nil {
+				rest = nil
 			}
-			return &wal.Log{}, replay, nil
-		})
-		if err != nil {
+			record := wal.Record{
+				LSN: found.log.LastLSN + 1, Header: headers[:len(headers)-len(rest)], Damaged: damagedMask>>found.log.LastLSN&1 == 1,
+			}
+			if replayer.visitRecord(record) != nil {
+				return
+			}
+			headers = rest
+		}
+		if replayer.applyQueuedRecords() != nil {
 			return
 		}
-		defer n.Close()
+		n.finishReplay(found)
 		for _, r := range n.replicas {
 			r.DiscardUnchainedEntries()
-			evidence := r.GetEvidence(0, proto.Member{})
+			evidence := r.GetEvidence(0, model.Member{})
 			previous := evidence.Checkpoint.Decree
 			for _, span := range evidence.Spans {
 				require.True(t, previous < span.First && span.First <= span.Last.Decree, "%+v", evidence)

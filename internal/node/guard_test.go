@@ -7,21 +7,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
-	"github.com/pinecrest-freight/salvor/internal/wal"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-const steppedRun proto.RunID = 7
+const steppedRun model.RunID = 7
 
 type storedMark struct {
-	run proto.RunID
+	run model.RunID
 	lsn wal.LSN
 }
 
-func (m *storedMark) Load(uint64) (proto.RunID, wal.LSN)           { return m.run, m.lsn }
-func (m *storedMark) Store(_ uint64, run proto.RunID, lsn wal.LSN) { *m = storedMark{run, lsn} }
+func (m *storedMark) Load(uint64) (model.RunID, wal.LSN)           { return m.run, m.lsn }
+func (m *storedMark) Store(_ uint64, run model.RunID, lsn wal.LSN) { *m = storedMark{run, lsn} }
 
 // steppedDriver holds a node's disk work until finishDiskWork. A method that it lacks panics.
 type steppedDriver struct {
@@ -29,14 +30,14 @@ type steppedDriver struct {
 	node *Node
 	now  time.Duration
 	work []func()
-	sent []proto.Message
+	sent []wire.Message
 }
 
-func (d *steppedDriver) Now() time.Duration             { return d.now }
-func (d *steppedDriver) Go(work, done func())           { d.work = append(d.work, work, done) }
-func (d *steppedDriver) SendMeta(message proto.Message) { d.sent = append(d.sent, message) }
-func (*steppedDriver) RequestSync()                     {}
-func (*steppedDriver) GetWallTime() int64               { return 0 }
+func (d *steppedDriver) Now() time.Duration            { return d.now }
+func (d *steppedDriver) Go(work, done func())          { d.work = append(d.work, work, done) }
+func (d *steppedDriver) SendMeta(message wire.Message) { d.sent = append(d.sent, message) }
+func (*steppedDriver) RequestSync()                    {}
+func (*steppedDriver) GetWallTime() int64              { return 0 }
 
 func (d *steppedDriver) finishDiskWork() {
 	for len(d.work) > 0 || d.node.log.HasPending() {
@@ -66,7 +67,7 @@ func startSteppedNode(t *testing.T, fileSystem vfs.FS) (*Node, *steppedDriver) {
 func startRegisteredNode(t *testing.T) (*Node, *steppedDriver) {
 	n, driver := startSteppedNode(t, vfs.NewMemory())
 	driver.finishDiskWork()
-	n.HandleMetaMessage(&proto.Registered{Run: steppedRun, Current: steppedRun, Generation: 1})
+	n.HandleMetaMessage(&wire.Registered{Run: steppedRun, Current: steppedRun, Generation: 1})
 	driver.finishDiskWork()
 	driver.sent = nil
 	return n, driver
@@ -77,22 +78,27 @@ func TestRegistrationIsStoredBeforeItIsSent(t *testing.T) {
 	n.HandleMetaConnected()
 	require.Empty(t, driver.sent)
 	driver.finishDiskWork()
-	require.IsType(t, &proto.Register{}, driver.sent[0])
+	require.IsType(t, &wire.Register{}, driver.sent[0])
 }
 
-func TestEvidenceIsSentOnceTheFenceIsDurable(t *testing.T) {
+func TestEvidenceWaitsOnlyForTheReplicasUnsyncedChanges(t *testing.T) {
 	n, driver := startRegisteredNode(t)
-	n.HandleMetaMessage(&proto.Fence{Run: steppedRun, Items: []proto.FenceItem{{Ballot: 5}}})
+	n.HandleMetaMessage(&wire.Fence{Run: steppedRun, Items: []wire.FenceItem{{Ballot: 3}}})
+	require.IsType(t, &wire.FenceReply{}, driver.sent[0])
+
+	driver.sent = nil
+	n.applyRecord(&model.Record{Ballot: 4, Seals: []model.Seal{{}}, Copies: []model.Copy{{Role: model.RolePrimary, Run: steppedRun}}})
+	n.HandleMetaMessage(&wire.Fence{Run: steppedRun, Items: []wire.FenceItem{{Ballot: 5}}})
 	require.Empty(t, driver.sent)
 	driver.finishDiskWork()
-	require.IsType(t, &proto.FenceReply{}, driver.sent[0])
+	require.IsType(t, &wire.FenceReply{}, driver.sent[0])
 }
 
 func TestOlderAssignmentIsIgnored(t *testing.T) {
 	n, _ := startRegisteredNode(t)
 	for _, index := range []uint64{2, 1} {
-		record := &proto.Record{Epoch: proto.Epoch(index), Revision: proto.Revision{Term: 1, Index: index}, Seals: []proto.Seal{{}}}
-		n.HandleMetaMessage(&proto.Assignment{Run: steppedRun, Revision: record.Revision, Records: []*proto.Record{record}})
+		record := &model.Record{Epoch: model.Epoch(index), Revision: model.Revision{Term: 1, Index: index}, Seals: []model.Seal{{}}}
+		n.HandleMetaMessage(&wire.Assignment{Run: steppedRun, Revision: record.Revision, Records: []*model.Record{record}})
 	}
 	require.EqualValues(t, 2, n.GetReplica(0).GetRecord().Epoch)
 }
@@ -100,7 +106,7 @@ func TestOlderAssignmentIsIgnored(t *testing.T) {
 func TestLeaseCountsFromTheSendTime(t *testing.T) {
 	n, driver := startRegisteredNode(t)
 	driver.now += n.options.Settings.Lease - 1
-	n.HandleMetaMessage(&proto.Assignment{Run: steppedRun, Renewal: 1, Lease: n.options.Settings.Lease})
+	n.HandleMetaMessage(&wire.Assignment{Run: steppedRun, Renewal: 1, Lease: n.options.Settings.Lease})
 	require.True(t, n.HasLease())
 	driver.now++
 	require.False(t, n.HasLease())
@@ -108,8 +114,8 @@ func TestLeaseCountsFromTheSendTime(t *testing.T) {
 
 func TestNewestRevisionOutlastsReclamation(t *testing.T) {
 	n, driver := startRegisteredNode(t)
-	revision := proto.Revision{Term: 1, Index: 9}
-	n.HandleMetaMessage(&proto.Assignment{Run: steppedRun, Revision: revision})
+	revision := model.Revision{Term: 1, Index: 9}
+	n.HandleMetaMessage(&wire.Assignment{Run: steppedRun, Revision: revision})
 	n.HandleMetaConnected()
 	driver.finishDiskWork()
 	n.reclaimLog(n.log.Rotate(), false)
@@ -117,12 +123,12 @@ func TestNewestRevisionOutlastsReclamation(t *testing.T) {
 
 	_, driver = startSteppedNode(t, n.options.FS)
 	driver.finishDiskWork()
-	require.Equal(t, revision, driver.sent[0].(*proto.Register).Newest)
+	require.Equal(t, revision, driver.sent[0].(*wire.Register).Newest)
 }
 
 func TestMarkCoversEveryDurableRecord(t *testing.T) {
 	n, driver := startRegisteredNode(t)
-	n.HandleMetaMessage(&proto.Fence{Run: steppedRun, Items: []proto.FenceItem{{Ballot: 5}}})
+	n.HandleMetaMessage(&wire.Fence{Run: steppedRun, Items: []wire.FenceItem{{Ballot: 5}}})
 	driver.finishDiskWork()
 	require.Positive(t, n.log.appended)
 	require.Equal(t, &storedMark{steppedRun, n.log.appended}, n.options.Mark)
@@ -134,21 +140,21 @@ func TestTailIsVerifiedOnlyByAMatchingMarkOrMarker(t *testing.T) {
 		mark storedMark
 		// stoppedAt is the LSN of the shutdown marker, or 0.
 		stoppedAt uint64
-		expected  proto.Tail
+		expected  model.Tail
 		isShort   bool
 	}{
 		"no mark":               {},
-		"mark of the run":       {mark: storedMark{3, lastLSN}, expected: proto.TailVerified},
-		"mark of the last run":  {mark: storedMark{2, lastLSN}, expected: proto.TailVerified},
+		"mark of the run":       {mark: storedMark{3, lastLSN}, expected: model.TailVerified},
+		"mark of the last run":  {mark: storedMark{2, lastLSN}, expected: model.TailVerified},
 		"mark of another run":   {mark: storedMark{1, lastLSN}},
 		"mark beyond the log":   {mark: storedMark{3, lastLSN + 1}, isShort: true},
-		"marker":                {stoppedAt: lastLSN, expected: proto.TailVerified},
+		"marker":                {stoppedAt: lastLSN, expected: model.TailVerified},
 		"marker beyond the log": {stoppedAt: lastLSN + 1, isShort: true},
 	} {
-		stored := proto.Identity{
+		stored := model.Identity{
 			Version: formatVersion, LastRun: 2, Run: 3, TailEpoch: 1, Stopped: test.stoppedAt != 0, LastLSN: test.stoppedAt,
 		}
-		derived := deriveIdentity(&stored, &proto.Identity{}, &Options{Mark: &test.mark}, wal.Replay{LastLSN: lastLSN}, stored.TailEpoch)
+		derived := deriveIdentity(&stored, &model.Identity{}, &Options{Mark: &test.mark}, wal.Replay{LastLSN: lastLSN}, stored.TailEpoch)
 		require.Equal(t, test.expected, derived.GetTail(stored.TailEpoch), name)
 		require.Equal(t, test.isShort, derived.LastRun == 0, "%s: a new generation", name)
 	}
@@ -156,11 +162,15 @@ func TestTailIsVerifiedOnlyByAMatchingMarkOrMarker(t *testing.T) {
 
 func TestLogWithANewerRunIsNoOlderVersion(t *testing.T) {
 	// The image was taken after the log had stored run 3, and before the identity had named that record.
-	stored := &proto.Identity{Version: formatVersion, Run: 3, RunCount: 2, LoggedRun: 2}
-	logged, replay := &proto.Identity{Version: formatVersion, Run: 3, RunCount: 2}, wal.Replay{LastLSN: 10}
-	require.False(t, isOlderLog(stored, logged, replay, 17))
-	stored.LoggedRun, logged.Run, logged.RunCount = 3, 2, 1
-	require.True(t, isOlderLog(stored, logged, replay, 17))
-	stored.Stopped = true
-	require.False(t, isOlderLog(stored, stored, replay, replay.LastLSN), "only the frame after the marker's record is lost")
+	found := diskFindings{
+		stored:   model.Identity{Version: formatVersion, Run: 3, RunCount: 2, LoggedRun: 2, LastLSN: 17},
+		logged:   model.Identity{Version: formatVersion, Run: 3, RunCount: 2},
+		expected: wal.Expectation{MinLastLSN: 17}, log: wal.Replay{LastLSN: 10, Shortfall: &wal.LossError{}},
+	}
+	require.Equal(t, diskShort, found.classifyDisk(&storedMark{}))
+	found.stored.LoggedRun, found.logged.Run, found.logged.RunCount = 3, 2, 1
+	require.Equal(t, diskOlderLog, found.classifyDisk(&storedMark{}))
+	found.stored.Stopped, found.stored.LastLSN, found.log.Shortfall = true, 10, nil
+	found.logged = found.stored
+	require.Equal(t, diskIntact, found.classifyDisk(&storedMark{}), "only the frame after the marker's record is lost")
 }

@@ -4,17 +4,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/replica"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
-
-// heartbeatsPerLease is the number of renewals that a node asks for within one lease.
-const heartbeatsPerLease = 5
 
 // leaseState is a node's session with the metadata leader.
 type leaseState struct {
 	// applied is the revision of the newest Assignment that the run has applied.
-	applied proto.Revision
+	applied model.Revision
 	// sequence is the last renewal requested. sentAt holds the send times of the newest ones, by sequence.
 	sequence uint64
 	sentAt   [64]time.Duration
@@ -30,7 +28,8 @@ type leaseState struct {
 	resume       bool
 	diskUnusable bool
 	// savedProgress holds the last progress reported for each partition.
-	savedProgress map[proto.PartitionID]proto.Progress
+	savedProgress map[model.PartitionID]wire.Progress
+	donations     donationReport
 }
 
 // HasLease reports whether the node may serve reads without asking its backups.
@@ -56,33 +55,39 @@ func (n *Node) HandleMetaConnected() {
 }
 
 // HandleMetaMessage handles a message from the metadata leader.
-func (n *Node) HandleMetaMessage(message proto.Message) {
-	if reply, isRegistered := message.(*proto.Registered); isRegistered && !n.exited {
+func (n *Node) HandleMetaMessage(message wire.Message) {
+	if reply, isRegistered := message.(*wire.Registered); isRegistered && !n.exited {
 		n.handleRegistered(reply)
 	}
-	if task, isTask := message.(*proto.Task); isTask && task.Kind == proto.TaskDumpRecords && !n.exited {
-		n.driver.SendMeta(&proto.TaskReply{ID: task.ID, Done: true, Dump: n.dumpRecords()})
+	if task, isTask := message.(*wire.Task); isTask && task.Kind == wire.TaskDumpRecords && !n.exited {
+		n.driver.SendMeta(&wire.TaskReply{ID: task.ID, Done: true, Dump: n.dumpRecords()})
+		return
+	}
+	if task, isTask := message.(*wire.Task); isTask && task.Kind == wire.TaskReportContents && !n.exited {
+		n.reportContents(task.ID)
 		return
 	}
 	if !n.isActive() {
 		return
 	}
 	switch message := message.(type) {
-	case *proto.Assignment:
+	case *wire.Assignment:
 		n.handleAssignment(message)
-	case *proto.Fence:
+	case *wire.Fence:
 		n.handleFence(message)
-	case *proto.Task:
+	case *wire.Task:
 		n.handleTask(message)
 	}
 }
 
-func (n *Node) handleAssignment(assignment *proto.Assignment) {
+func (n *Node) handleAssignment(assignment *wire.Assignment) {
 	lease := &n.lease
 	if assignment.Run != n.identity.current.Run {
 		return
 	}
 	lease.reportDue, lease.nonce = lease.reportDue || assignment.Probe, assignment.Nonce
+	n.applyHealthCheck(assignment.Health)
+	n.updateDeferral(assignment.IsMassRecovery)
 	if assignment.After > lease.applied.Index {
 		lease.reportDue, lease.resume = true, true
 		return
@@ -96,61 +101,93 @@ func (n *Node) handleAssignment(assignment *proto.Assignment) {
 			n.driver.SetPeer(address)
 		}
 		for _, record := range assignment.Records {
-			n.applyRecord(record)
+			n.applyRecordLazily(record)
 		}
+		n.env.FullNodes = assignment.FullNodes
+		previous := n.budget.assigned
+		n.applyMarkHolders(assignment.Marks.Holders)
+		n.answerMarkQueries(assignment.Marks.Queries)
 		lease.applied, n.budget.assigned = assignment.Revision, assignment.Budget
+		defer n.applyCommittedTime(assignment.Time.Committed) // The requests that it releases need the renewal.
+		if previous.Paused != assignment.Budget.Paused || previous.FixedRate != assignment.Budget.FixedRate {
+			n.tickBudget(n.driver.Now()) // Until the next tick, new copies would run at the former rate.
+		}
 	}
 	// The run has applied the renewal's revision, so the renewal counts, from the heartbeat's send time.
 	if sequence := assignment.Renewal; sequence > lease.renewed && lease.sequence-sequence < uint64(len(lease.sentAt)) {
 		sentAt := lease.sentAt[sequence%uint64(len(lease.sentAt))]
 		lease.renewed, lease.expiresAt, lease.isolatedAt = sequence, sentAt+assignment.Lease, sentAt+assignment.IsolationTimeout
+		n.applyCurrentTime(assignment.Time, sentAt)
 	}
 }
 
-func (n *Node) applyRecord(record *proto.Record) {
-	if record == nil || len(record.Seals) == 0 {
+func (n *Node) applyRecord(record *model.Record) {
+	if len(record.Seals) == 0 {
 		return
 	}
 	r := n.getOrCreateReplica(record.Partition)
 	previousRole := r.GetRole()
 	r.ApplyRecord(record)
+	n.health.probes.arePartnersKnown = false
 	switch role := r.GetRole(); {
-	case record.FindCopy(n.env.Node) == nil && previousRole == proto.RoleRetired:
+	case record.FindCopy(n.env.Node) == nil && previousRole == model.RoleRetired:
 		delete(n.byPartition, record.Partition)
 		n.replicas = slices.DeleteFunc(n.replicas, func(other *replica.Replica) bool { return other == r })
-	case role != previousRole && (role == proto.RoleAssembler || role == proto.RoleLearner):
+	case role != previousRole && (role == model.RoleAssembler || role == model.RoleLearner || previousRole == model.RoleNone && role.IsMember()):
 		n.scheduleScrub(r)
 	}
 	// The leader need not wait out this run's lease once it knows that the run has applied the record.
-	if slices.ContainsFunc(record.LeaseHolders, func(holder proto.LeaseHolder) bool { return holder.Run == n.identity.current.Run }) {
+	if slices.ContainsFunc(record.LeaseHolders, func(holder model.LeaseHolder) bool { return holder.Run == n.identity.current.Run }) {
 		n.lease.reportDue = true
 	}
 }
 
-func (n *Node) handleFence(fence *proto.Fence) {
+func (n *Node) handleFence(fence *wire.Fence) {
 	if fence.Run != n.identity.current.Run {
 		return
 	}
+	isDurable := true
 	for _, item := range fence.Items {
 		if item.Ballot != 0 {
-			n.getOrCreateReplica(item.Partition).Fence(item.Ballot)
+			r := n.getOrCreateReplica(item.Partition)
+			r.Fence(item.Ballot)
+			isDurable = isDurable && r.IsEvidenceDurable()
 		}
 	}
 	sendEvidence := func() {
-		reply := &proto.FenceReply{Run: fence.Run, Survey: fence.Survey, Evidence: make([]proto.Evidence, len(fence.Items))}
-		member := proto.Member{Node: n.env.Node, Generation: n.identity.current.Generation}
+		reply := &wire.FenceReply{Run: fence.Run, Survey: fence.Survey, Evidence: make([]model.Evidence, len(fence.Items))}
+		member := model.Member{Node: n.env.Node, Generation: n.identity.current.Generation}
 		for index, item := range fence.Items {
-			reply.Evidence[index] = n.getOrEmptyReplica(item.Partition).GetEvidence(item.Epoch, member)
+			r := n.getOrEmptyReplica(item.Partition)
+			if reply.Evidence[index] = r.GetEvidence(item.Epoch, member); item.Ballot != 0 && r.HasEntriesInFlight() {
+				n.repeatEvidence(item)
+			}
 		}
 		n.driver.SendMeta(reply)
 	}
-	// A log that is stalled or has no space cannot store the promise. It then holds for this run, and a later run has no role
-	// until a new epoch grants one, which voids this evidence.
-	if fence.Survey != 0 || n.log.isOutOfSpace || n.isDiskStalled() {
+	// Evidence covers what is durable, so it waits for the entries in flight, unless the log cannot store them.
+	if isDurable || n.log.isOutOfSpace || n.isDiskStalled() {
 		sendEvidence()
 	} else {
 		n.runWhenDurable(sendEvidence)
 	}
+}
+
+// evidenceRepeatInterval is the period at which a node checks whether the entries that its evidence lacked are prepared.
+const evidenceRepeatInterval = 500 * time.Millisecond
+
+// repeatEvidence answers item again once its replica has prepared every entry. The first answer lacked those that awaited
+// a stalled disk or a mark holder, and they may be the last copy of a sealed history.
+func (n *Node) repeatEvidence(item wire.FenceItem) {
+	replicaHost{n}.RunAfter(evidenceRepeatInterval, func() {
+		switch r := n.byPartition[item.Partition]; {
+		case r == nil || r.GetRole() != model.RoleNone || r.GetPromised() > item.Ballot || !n.isActive():
+		case r.HasEntriesInFlight():
+			n.repeatEvidence(item)
+		default:
+			n.handleFence(&wire.Fence{Run: n.identity.current.Run, Items: []wire.FenceItem{item}})
+		}
+	})
 }
 
 func (n *Node) tickHeartbeat(now time.Duration) {
@@ -166,12 +203,13 @@ func (n *Node) sendHeartbeat(now time.Duration) {
 	lease := &n.lease
 	lease.sequence++
 	lease.sentAt[lease.sequence%uint64(len(lease.sentAt))] = now
-	lease.nextHeartbeatAt = now + n.options.Settings.Lease/heartbeatsPerLease - TickInterval/2
+	lease.nextHeartbeatAt = now + model.GetHeartbeatInterval(n.options.Settings.Lease) - TickInterval/2
 	if n.HasSpace() {
-		n.saveRevision()
+		n.appendLazily(n.saveRevision)
 	}
 	heartbeat := n.newHeartbeat(n.replicas)
-	heartbeat.Sequence, heartbeat.Rebuild = lease.sequence, n.newRebuildReport(now)
+	heartbeat.Sequence, heartbeat.Rebuild, heartbeat.Health = lease.sequence, n.newRebuildReport(now), n.takeHealthReport(now)
+	heartbeat.Donations = n.collectDonations()
 	if now >= lease.nextProgressAt {
 		lease.nextProgressAt = now + n.options.Settings.ProgressInterval
 		heartbeat.Progress = n.collectProgress()
@@ -179,11 +217,12 @@ func (n *Node) sendHeartbeat(now time.Duration) {
 	n.driver.SendMeta(heartbeat)
 }
 
-func (n *Node) newHeartbeat(replicas []*replica.Replica) *proto.Heartbeat {
-	heartbeat := &proto.Heartbeat{
+func (n *Node) newHeartbeat(replicas []*replica.Replica) *wire.Heartbeat {
+	heartbeat := &wire.Heartbeat{
 		Run: n.identity.current.Run, Renewed: n.lease.renewed, Nonce: n.lease.nonce,
 		Applied: n.lease.applied, Resume: n.lease.resume, Stats: n.getStats(), Origin: n.identity.current.Definition.GetOrigin(),
 	}
+	heartbeat.Marks, heartbeat.Time = n.takeMarkReport(), n.newTimeReport()
 	for _, r := range replicas {
 		heartbeat.Changes = r.AppendChanges(heartbeat.Changes)
 	}
@@ -192,12 +231,12 @@ func (n *Node) newHeartbeat(replicas []*replica.Replica) *proto.Heartbeat {
 }
 
 // collectProgress returns the primaries' committed points that changed since they were last reported.
-func (n *Node) collectProgress() (changed []proto.Progress) {
+func (n *Node) collectProgress() (changed []wire.Progress) {
 	if n.lease.savedProgress == nil {
-		n.lease.savedProgress = make(map[proto.PartitionID]proto.Progress)
+		n.lease.savedProgress = make(map[model.PartitionID]wire.Progress)
 	}
 	for _, r := range n.replicas {
-		if progress := r.GetProgress(); r.GetRole() == proto.RolePrimary && n.lease.savedProgress[progress.Partition] != progress {
+		if progress := r.GetProgress(); r.GetRole() == model.RolePrimary && n.lease.savedProgress[progress.Partition] != progress {
 			n.lease.savedProgress[progress.Partition] = progress
 			changed = append(changed, progress)
 		}

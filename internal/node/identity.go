@@ -1,14 +1,12 @@
 package node
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"io/fs"
-	"log/slog"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
-	"github.com/pinecrest-freight/salvor/internal/wal"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
 const (
@@ -23,23 +21,23 @@ const (
 // has its own, so a start on another disk or an empty mount point does not erase it.
 type Mark interface {
 	// Load returns the stored mark of the log logID, or run 0 when this boot has none.
-	Load(logID uint64) (proto.RunID, wal.LSN)
-	Store(logID uint64, run proto.RunID, lsn wal.LSN)
+	Load(logID uint64) (model.RunID, wal.LSN)
+	Store(logID uint64, run model.RunID, lsn wal.LSN)
 }
 
 // readIdentity returns the content of the identity file. The error matches fs.ErrNotExist or vfs.ErrCorrupt if it has none.
-func readIdentity(fileSystem vfs.FS) (identity proto.Identity, err error) {
+func readIdentity(fileSystem vfs.FS) (identity model.Identity, err error) {
 	data, _, err := vfs.ReadMirrored(fileSystem, identityFile)
 	if err != nil {
 		return identity, err
 	}
-	if err := proto.Decode(data, &identity); err != nil {
+	if err := model.Decode(data, &identity); err != nil {
 		return identity, fmt.Errorf("identity file: %w", err)
 	}
 	return identity, checkFormatVersion(&identity)
 }
 
-func checkFormatVersion(identity *proto.Identity) error {
+func checkFormatVersion(identity *model.Identity) error {
 	if identity.Version < oldestFormatVersion || identity.Version > formatVersion {
 		return fmt.Errorf("the data directory has format version %d, and this program reads versions %d to %d",
 			identity.Version, oldestFormatVersion, formatVersion)
@@ -47,29 +45,8 @@ func checkFormatVersion(identity *proto.Identity) error {
 	return nil
 }
 
-// findIdentity returns the identity from its file or else from the log, or the zero Identity if neither has one.
-// isMissing is then set, unless the file exists and is corrupt.
-func findIdentity(fileSystem vfs.FS, logger *slog.Logger) (identity proto.Identity, isMissing bool, err error) {
-	identity, fileErr := readIdentity(fileSystem)
-	isMissing = errors.Is(fileErr, fs.ErrNotExist)
-	if !isMissing && !errors.Is(fileErr, vfs.ErrCorrupt) {
-		return identity, false, fileErr
-	}
-	logged, _, err := scanLog(fileSystem, wal.Expectation{})
-	switch {
-	case err != nil:
-		return identity, false, err
-	case logged.Version != 0:
-		logger.Error("the identity file is unusable, so the node takes its identity from the log", "error", fileErr)
-		return logged, false, nil
-	case !isMissing:
-		logger.Error("both copies of the identity are corrupt, so the node starts a new generation")
-	}
-	return identity, isMissing, nil
-}
-
 // expectLog returns what stored and mark prove about the log.
-func expectLog(stored *proto.Identity, mark Mark) wal.Expectation {
+func expectLog(stored *model.Identity, mark Mark) wal.Expectation {
 	expected := wal.Expectation{
 		ID: stored.LogID, MustExist: stored.Version != 0, MinLastLSN: wal.LSN(stored.LastLSN), IsEndKnown: stored.Stopped,
 	}
@@ -82,8 +59,8 @@ func expectLog(stored *proto.Identity, mark Mark) wal.Expectation {
 
 // deriveIdentity returns a new run's identity. logged is the newest one in the log. Unless something other than the log
 // shows where the log ended, it starts a new tail epoch, which leaves every replica unverified across all later restarts.
-func deriveIdentity(stored, logged *proto.Identity, options *Options, replay wal.Replay, highestTailEpoch uint64) proto.Identity {
-	identity := proto.Identity{
+func deriveIdentity(stored, logged *model.Identity, options *Options, replay wal.Replay, highestTailEpoch uint64) model.Identity {
+	identity := model.Identity{
 		Version: formatVersion, ClusterID: options.ClusterID, Name: options.Address.Name,
 		LastRun: stored.Run, Run: options.NewRun, Generation: stored.Generation, TrustFsync: options.TrustFsync,
 		TailEpoch: stored.TailEpoch, UnboundedEpoch: stored.UnboundedEpoch, Definition: stored.Definition,
@@ -109,39 +86,19 @@ func deriveIdentity(stored, logged *proto.Identity, options *Options, replay wal
 	return identity
 }
 
-// reconcileIdentity returns the identity that belongs to the log, in which logged is the newest.
-func reconcileIdentity(stored, logged proto.Identity, replay wal.Replay, logger *slog.Logger) proto.Identity {
-	switch {
-	case isRestored(&stored, &logged, replay):
-		logger.Info("the missing end of the log has been put back, so the node takes its identity from the log")
-		logged.Stopped, logged.LastLSN = true, stored.ShortLSN
-		return logged
-	case logged.RunCount > stored.RunCount:
-		logger.Error("the identity file is older than the log, so the node takes its identity from the log")
-		return logged
-	default:
-		return stored
-	}
-}
-
-// isRestored reports whether the log is again the one whose end an earlier start found to be missing.
-func isRestored(stored, logged *proto.Identity, replay wal.Replay) bool {
-	return stored.ShortRun != 0 && logged.Run == stored.ShortRun && replay.LastLSN >= wal.LSN(stored.ShortLSN) && !replay.UnidentifiedLoss
-}
-
 // logRun appends the identity of a run that has just registered to the log, ahead of the run's other records. It then
 // stores the identity, which from then on refuses a log without that record.
 func (n *Node) logRun() {
 	logged := n.identity.current
 	logged.LoggedRun, logged.TrustFsync = logged.Run, false // A start that needs this copy has lost a file.
 	n.log.identity = logged
-	n.appendRecord(&proto.LogHeader{Run: &logged}, nil)
+	n.appendLazily(func() { n.appendRecord(&model.LogHeader{Run: &logged}, nil) })
 	if !n.HasSpace() {
 		n.writeIdentity(func() {}) // The record may never become durable.
 	}
-	n.runWhenDurable(func() {
+	n.log.addWaiter(func() {
 		n.identity.current.LoggedRun = logged.Run
-		n.writeIdentity(func() {})
+		n.writeIdentityLazily()
 	})
 }
 
@@ -161,14 +118,25 @@ func (n *Node) startIdentityWrite() {
 	if !n.identity.current.Stopped {
 		n.identity.current.LastLSN = uint64(n.log.durable)
 	}
-	data := proto.Append(nil, &n.identity.current)
-	n.runDiskWork("store the identity", func() error { return vfs.WriteMirrored(n.options.FS, identityFile, data) }, func() {
-		n.identity.writing = false
+	identity, storedDefinition := n.identity.current, cmp.Or(n.files.syncedDefinition, n.identity.stored.Definition)
+	n.runDiskWork("store the identity", func() error { return storeIdentity(n.options.FS, &identity, storedDefinition) }, func() {
+		n.identity.writing, n.files.syncedDefinition = false, identity.Definition
 		for _, done := range waiters {
 			done()
 		}
 		n.startIdentityWrite()
 	})
+}
+
+// storeIdentity writes the identity file. If a full disk has no room for a definition that has grown, it sets
+// identity.Definition to storedDefinition and writes that.
+func storeIdentity(fileSystem vfs.FS, identity *model.Identity, storedDefinition *model.Definition) error {
+	err := vfs.WriteMirrored(fileSystem, identityFile, model.Append(nil, identity))
+	if vfs.IsFull(err) && identity.Definition != storedDefinition {
+		identity.Definition = storedDefinition
+		return vfs.WriteMirrored(fileSystem, identityFile, model.Append(nil, identity))
+	}
+	return err
 }
 
 // runDiskWork runs work in the background, and then done. It repeats work that lacks descriptors or memory. Any

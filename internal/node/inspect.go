@@ -1,20 +1,22 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/table"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
-	"github.com/pinecrest-freight/salvor/internal/wal"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // InspectOptions configures Inspect.
 type InspectOptions struct {
 	// OpenMark returns the mark of the node that identity names.
-	OpenMark func(identity proto.Identity) (Mark, error)
+	OpenMark func(identity model.Identity) (Mark, error)
 	// VerifyTables reads every block of every replica's checkpoint.
 	VerifyTables bool
 	// Exporter, if not nil, receives the directory's writes, and Inspection.Replicas stays empty.
@@ -24,7 +26,7 @@ type InspectOptions struct {
 // Inspection is the content of a data directory.
 type Inspection struct {
 	// Identity is the stored identity, or the zero Identity if neither its file nor the log has it.
-	Identity proto.Identity
+	Identity model.Identity
 	Log      wal.Replay
 	// Replicas is sorted by partition.
 	Replicas []InspectedReplica
@@ -33,10 +35,10 @@ type Inspection struct {
 // InspectedReplica is one copy of a partition.
 type InspectedReplica struct {
 	// Record is the newest record that the copy has stored, or nil.
-	Record *proto.Record
+	Record *model.Record
 	// Evidence is what the node would answer after a start. Epoch and Member.Node are 0, because the metadata
 	// service and the cluster file supply them.
-	Evidence proto.Evidence
+	Evidence model.Evidence
 	// BadTables is empty unless InspectOptions.VerifyTables is set.
 	BadTables []BadTable
 }
@@ -57,37 +59,30 @@ func (offlineDriver) GetWallTime() int64 { return 0 }
 
 // Inspect loads a data directory as Start does, and writes nothing to it.
 func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
-	fileSystem, logger := vfs.NewReadOnly(fileSystem), slog.New(slog.DiscardHandler)
-	identity, _, err := findIdentity(fileSystem, logger)
+	fileSystem = vfs.NewReadOnly(fileSystem)
+	found, err := readIdentityFile(fileSystem)
 	if err != nil {
 		return nil, err
 	}
-	mark, err := options.OpenMark(identity)
-	if err != nil {
+	n := newNode(offlineDriver{}, Options{FS: fileSystem, Logger: slog.New(slog.DiscardHandler)})
+	if n.options.Mark, err = options.OpenMark(found.stored); err != nil {
 		return nil, fmt.Errorf("open the shared memory mark: %w", err)
 	}
-	// As in openNode, a log that is only too short is read without its expected end.
-	expected := expectLog(&identity, mark)
-	hasLoss := func(expected wal.Expectation) bool {
-		_, replay, _ := scanLog(fileSystem, expected) // The replay that follows reports an error.
-		return replay.Loss != nil
-	}
-	if hasLoss(expected) && !hasLoss(ignoreEnd(expected)) {
-		expected = ignoreEnd(expected)
-	}
-	inspection := &Inspection{}
-	nodeOptions := Options{
-		ClusterID: identity.ClusterID, Address: proto.NodeAddress{Name: identity.Name}, FS: fileSystem, Mark: mark, Logger: logger,
-	}
-	n, err := loadNode(offlineDriver{}, nodeOptions, identity, func(visit func(wal.Record) error) (_ *wal.Log, _ wal.Replay, err error) {
-		inspection.Log, err = wal.ReadExpecting(fileSystem, expected, visit)
-		return &wal.Log{}, inspection.Log, err // A Log that is never synced only buffers its appends.
-	})
-	if err != nil {
+	if _, err := n.loadFiles(&found); err != nil {
 		return nil, err
 	}
 	defer n.store.Close()
-	if identity.Version == 0 && len(n.replicas) == 0 {
+	identity := found.getIdentity()
+	if found.identityErr != nil {
+		n.options.Mark, err = options.OpenMark(*identity)
+	}
+	n.options.ClusterID, n.options.Address.Name = identity.ClusterID, identity.Name
+	if err := cmp.Or(err, checkOwner(&found.stored, &n.options), checkOwner(&found.logged, &n.options)); err != nil {
+		return nil, err
+	}
+	n.finishReplay(&found)
+	inspection, mark := &Inspection{Log: found.log}, n.options.Mark
+	if identity.Version == 0 && len(n.replicas) == 0 && (options.Exporter == nil || n.store.GetCompleteBytes() == 0) {
 		return nil, errors.New("the directory has neither a node's identity nor its log")
 	}
 	inspection.Identity = n.identity.stored
@@ -95,9 +90,9 @@ func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 		log.Loss = &wal.LossError{Causes: []string{fmt.Sprintf("the log ends at LSN %d, expected at least %d", log.LastLSN, end)}}
 	}
 	if options.Exporter != nil {
-		return inspection, options.Exporter.exportNode(n)
+		return inspection, options.Exporter.exportNode(n, inspection.Log.Loss != nil || inspection.Log.UnidentifiedLoss)
 	}
-	member := proto.Member{Generation: inspection.Identity.Generation}
+	member := model.Member{Generation: inspection.Identity.Generation}
 	if n.identity.current.LastRun == 0 {
 		member.Generation++ // A start would not continue the stored run.
 	}
@@ -116,10 +111,10 @@ func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 	return inspection, nil
 }
 
-func findBadTables(store *table.Store, partition proto.PartitionID, manifest *proto.Manifest) (badTables []BadTable, err error) {
+func findBadTables(store *table.Store, partition model.PartitionID, manifest *model.Manifest) (badTables []BadTable, err error) {
 	for _, file := range manifest.Files {
 		key := table.GetKey(partition, &file)
-		found := BadTable{File: key.GetPath(store.GetPresence(key) != proto.FilePartial)}
+		found := BadTable{File: key.GetPath(store.GetPresence(key) != wire.FilePartial)}
 		if found.BadBlocks, found.DegradedBlocks, err = store.FindBadBlocks(partition, &file); err != nil {
 			return nil, fmt.Errorf("verify %s: %w", found.File, err)
 		}

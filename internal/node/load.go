@@ -2,72 +2,68 @@ package node
 
 import (
 	"cmp"
-	"fmt"
+	"sync"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/replica"
-	"github.com/pinecrest-freight/salvor/internal/table"
-	"github.com/pinecrest-freight/salvor/internal/transfer"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
-	"github.com/pinecrest-freight/salvor/internal/wal"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/storage/engine"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
-// logOpener is wal.Open or wal.Read, with its other arguments.
-type logOpener func(visit func(wal.Record) error) (*wal.Log, wal.Replay, error)
+const (
+	// readAheadCount is the number of log files that a start with several threads reads ahead of its replay.
+	readAheadCount       = 6
+	maxReplayThreadCount = 8
+)
 
-// loadNode builds a node from its data directory, whose identity is stored. It lists the tables but does not read them.
-func loadNode(driver Driver, options Options, stored proto.Identity, openLog logOpener) (_ *Node, err error) {
-	n := &Node{driver: driver, options: options, byPartition: make(map[proto.PartitionID]*replica.Replica)}
+// newNode returns a node without replicas and tables. Its log only buffers appends.
+func newNode(driver Driver, options Options) *Node {
+	n := &Node{driver: driver, options: options, byPartition: make(map[model.PartitionID]*replica.Replica)}
+	n.log.Log, n.env = &wal.Log{}, replica.Environment{Host: replicaHost{n}, Identity: &n.identity.current}
+	return n
+}
+
+// loadFiles lists the tables and replays the log into the replicas. It completes found, and changes no file.
+func (n *Node) loadFiles(found *diskFindings) (*wal.Scan, error) {
+	found.expected = expectLog(&found.stored, n.options.Mark)
+	scanOptions := wal.ScanOptions{Expected: found.expected}
+	replayer := logReplayer{node: n, found: found, waitForTables: sync.OnceValue(n.openTables)}
+	if n.options.StartThreadCount > 1 {
+		scanOptions.ReadAheadCount, replayer.shards = readAheadCount, make([]replayShard, min(n.options.StartThreadCount, maxReplayThreadCount))
+		go func() { _ = replayer.waitForTables() }() // The call below returns the result.
+	}
+	scan, err := wal.ScanLog(n.options.FS, scanOptions, replayer.visitRecord)
+	if err = cmp.Or(replayer.applyQueuedRecords(), replayer.waitForTables(), err); err != nil {
+		if n.store != nil {
+			_ = n.store.Close()
+		}
+		return nil, err
+	}
+	found.log, found.hasTables = scan.Replay, n.store.GetCompleteBytes() > 0
+	return scan, nil
+}
+
+// openTables lists the tables, without reading them, and loads the quarantine.
+func (n *Node) openTables() (err error) {
+	options := &n.options
 	tableOptions := table.Options{
 		CacheSize: int64(options.Settings.CacheSize), BlockSize: options.TableBlockSize,
 		MaxOpenFileCount: options.TableFileCount,
+		MinStepSize:      options.TableStepSize,
+		HasVersion:       func(version model.ClusterVersion) bool { return n.identity.current.Definition.HasVersion(version) },
 	}
 	if n.store, err = table.Open(options.FS, tableOptions); err != nil {
-		return nil, err
+		return err
 	}
-	defer func() {
-		if err != nil {
-			_ = n.store.Close()
-		}
-	}()
-	n.env = replica.Environment{
-		Host: replicaHost{n}, Tables: transfer.NewManager(replicaHost{n}, n.store),
-		Node: options.Address.Node, Identity: &n.identity.current,
-		StallTimeout: 2 * options.Settings.Lease, IsolationTimeout: options.Settings.IsolationTimeout,
-	}
-	if err := n.loadQuarantine(); err != nil {
-		return nil, err
-	}
+	n.env.Tables = engine.New(replicaHost{n}, n.store)
+	n.env.Tables.FindArchive = n.findReplicaArchive
+	return n.loadQuarantine()
+}
 
-	var decoder headerDecoder
-	var highestTailEpoch uint64
-	var logged proto.Identity
-	log, replay, err := openLog(func(record wal.Record) error {
-		header, partition, err := decoder.decode(record.Header)
-		if err != nil {
-			return fmt.Errorf("log record %d: %w", record.LSN, err)
-		}
-		if header.Revision != nil {
-			n.identity.noteRevision(*header.Revision)
-			return nil
-		}
-		if header.Run != nil {
-			return cmp.Or(checkOwner(header.Run, &options), keepNewerIdentity(&logged, header.Run))
-		}
-		if header.Entry != nil {
-			if err := header.Entry.Entry.Validate(); err != nil {
-				return fmt.Errorf("log record %d: partition %d: %w", record.LSN, partition, err)
-			}
-		}
-		if header.State != nil {
-			highestTailEpoch = max(highestTailEpoch, header.State.TailEpoch)
-		}
-		n.getOrCreateReplica(partition).Replay(record, header)
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
+// finishReplay derives the state of the replicas, of the log and of the new run.
+func (n *Node) finishReplay(found *diskFindings) {
+	replay, stored := found.log, found.getIdentity()
 	for _, r := range n.replicas {
 		r.FinishReplay(replay.LastLSN)
 		if record := r.GetRecord(); record != nil {
@@ -75,70 +71,13 @@ func loadNode(driver Driver, options Options, stored proto.Identity, openLog log
 		}
 		n.noteReplayedCopy(r)
 	}
-	stored = reconcileIdentity(stored, logged, replay, options.Logger)
-	n.log = logState{
-		Log: log, appended: replay.LastLSN, requested: replay.LastLSN, durable: replay.LastLSN,
-		damaged: replay.DamageFound, identity: logged,
-	}
-	n.identity.stored, n.identity.unidentifiedLoss = stored, replay.UnidentifiedLoss
-	n.identity.current = deriveIdentity(&stored, &logged, &options, replay, highestTailEpoch)
-	return n, nil
-}
-
-// checkOwner refuses the identity of another node.
-func checkOwner(identity *proto.Identity, options *Options) error {
-	if identity.Version != 0 && (identity.ClusterID != options.ClusterID || identity.Name != options.Address.Name) {
-		return fmt.Errorf("the data directory belongs to node %s of cluster %s, not to node %s of cluster %s",
-			identity.Name, identity.ClusterID, options.Address.Name, options.ClusterID)
-	}
-	return nil
-}
-
-// keepNewerIdentity replaces newest with logged, unless that is older. A side file may be newer than the records after it.
-func keepNewerIdentity(newest, logged *proto.Identity) error {
-	if logged.RunCount >= newest.RunCount {
-		*newest = *logged
-	}
-	return checkFormatVersion(logged)
-}
-
-// scanLog returns the newest identity in the log, or the zero Identity. It changes nothing.
-func scanLog(fileSystem vfs.FS, expected wal.Expectation) (logged proto.Identity, replay wal.Replay, err error) {
-	var decoder headerDecoder
-	replay, err = wal.ReadExpecting(fileSystem, expected, func(record wal.Record) error {
-		// The replay that follows reports an invalid header.
-		if header, _, err := decoder.decode(record.Header); err == nil && header.Run != nil {
-			return keepNewerIdentity(&logged, header.Run)
-		}
-		return nil
-	})
-	return logged, replay, err
-}
-
-// headerDecoder decodes log headers, reusing the memory of entry headers.
-type headerDecoder struct {
-	header proto.LogHeader
-	entry  proto.EntryHeader
-}
-
-func (d *headerDecoder) decode(data []byte) (*proto.LogHeader, proto.PartitionID, error) {
-	header := &d.header
-	d.entry, *header = proto.EntryHeader{}, proto.LogHeader{Entry: &d.entry}
-	err := proto.Decode(data, header)
-	switch {
-	case err != nil:
-		return nil, 0, err
-	case header.Revision != nil || header.Run != nil:
-		return header, 0, nil
-	case header.Entry != nil && header.Entry.Entry.Decree > header.Entry.Entry.Skipped:
-		return header, header.Entry.Partition, nil
-	case header.Entry == nil && header.State != nil && header.State.Manifest != nil:
-		return header, header.State.Partition, nil
-	case header.Entry == nil && header.State == nil && header.Truncation != nil:
-		return header, header.Truncation.Partition, nil
-	case header.Entry == nil && header.State == nil && header.Record != nil && len(header.Record.Seals) > 0:
-		return header, header.Record.Partition, nil
-	default:
-		return nil, 0, fmt.Errorf("header of %d bytes has no valid content", len(data))
+	log := &n.log
+	log.appended, log.requested, log.durable = replay.LastLSN, replay.LastLSN, replay.LastLSN
+	log.damaged, log.identity = replay.DamageFound, found.logged
+	n.identity.stored, n.identity.unidentifiedLoss = *stored, replay.UnidentifiedLoss
+	n.identity.current = deriveIdentity(stored, &found.logged, &n.options, replay, found.highestTailEpoch)
+	n.marks.replayed, n.marks.paddingCount = replay.LastLSN, min(found.paddingCount, replay.LastLSN)
+	if stored.Definition.HasVersion(model.MarkVersion) {
+		n.identity.current.LastRunEnd = uint64(replay.LastLSN - n.marks.paddingCount)
 	}
 }

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/replica"
-	"github.com/pinecrest-freight/salvor/internal/wal"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
 const (
@@ -28,15 +28,15 @@ type syncWaiter struct {
 // logState is the shared log and what waits for it.
 type logState struct {
 	*wal.Log
-	// appended is the last record, requested the last that the driver was told of, and durable the last
-	// that is prepared.
-	appended, requested, durable wal.LSN
+	// appended is the last record, awaited the last that needs a group commit now, requested the last that the driver
+	// was told of, and durable the last that is prepared.
+	appended, awaited, requested, durable wal.LSN
 	// awaiting lists the replicas with markAwaitsSync.
 	awaiting []*replica.Replica
 	// waiters is in LSN order.
 	waiters []syncWaiter
 	// identity is the newest LogHeader.Run, or the zero Identity.
-	identity proto.Identity
+	identity model.Identity
 	// damaged is set while the log's files have a bad sector. Rewriting them from memory repairs it.
 	damaged bool
 	// isOutOfSpace is set while group commits find no disk space. Each tick repeats them.
@@ -51,15 +51,20 @@ type logState struct {
 	headerBuffer              []byte
 }
 
-func (h replicaHost) Append(r *replica.Replica, header *proto.LogHeader, payload []byte) wal.LSN {
+func (h replicaHost) Append(r *replica.Replica, header *model.LogHeader, payload []byte) wal.LSN {
 	enqueueReplica(&h.log.awaiting, r, markAwaitsSync)
-	return h.appendRecord(header, payload)
+	h.marks.required = h.appendRecord(header, payload)
+	return h.marks.required
 }
 
-func (n *Node) appendRecord(header *proto.LogHeader, payload []byte) wal.LSN {
+func (n *Node) appendRecord(header *model.LogHeader, payload []byte) wal.LSN {
 	log := &n.log
-	log.headerBuffer = proto.Append(log.headerBuffer[:0], header)
+	log.headerBuffer = model.Append(log.headerBuffer[:0], header)
 	log.appended = log.Append(log.headerBuffer, payload)
+	if !n.deferral.isAppendingLazily || header.Entry != nil {
+		log.awaited = log.appended
+	}
+	n.health.report.LoggedBytes += int64(len(payload))
 	return log.appended
 }
 
@@ -82,7 +87,7 @@ func (n *Node) isDiskStalled() bool {
 }
 
 func (n *Node) requestSync() {
-	if n.log.requested < n.log.appended {
+	if n.log.requested < n.log.awaited {
 		n.log.requested = n.log.appended
 		n.driver.RequestSync()
 	}
@@ -104,20 +109,14 @@ func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 	} else if err != nil {
 		n.exitRun(fmt.Errorf("the log failed, so the disk is out of service: %w", err))
 	}
+	n.sendMarks()
 	if n.exited || prepared <= log.durable {
 		return
 	}
 	// The mark precedes every acknowledgement of these records.
 	n.storeMark(n.identity.current.Run, prepared)
 	log.durable, log.stalledTickCount = prepared, 0
-	awaiting := log.awaiting
-	log.awaiting = make([]*replica.Replica, 0, len(awaiting))
-	for _, r := range awaiting {
-		r.Marks &^= markAwaitsSync
-		if r.HandleDurable(prepared) {
-			enqueueReplica(&log.awaiting, r, markAwaitsSync)
-		}
-	}
+	n.releaseRecords()
 	for len(log.waiters) > 0 && log.waiters[0].lsn <= prepared {
 		callback := log.waiters[0].callback
 		log.waiters = log.waiters[1:]
@@ -128,7 +127,24 @@ func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 	}
 }
 
-func (n *Node) storeMark(run proto.RunID, lsn wal.LSN) {
+// releaseRecords tells the replicas which further records they may acknowledge.
+func (n *Node) releaseRecords() {
+	log, marked := &n.log, n.getMarkedLSN()
+	if marked <= n.marks.released {
+		return
+	}
+	n.marks.released = marked
+	awaiting := log.awaiting
+	log.awaiting = make([]*replica.Replica, 0, len(awaiting))
+	for _, r := range awaiting {
+		r.Marks &^= markAwaitsSync
+		if r.HandleDurable(marked) {
+			enqueueReplica(&log.awaiting, r, markAwaitsSync)
+		}
+	}
+}
+
+func (n *Node) storeMark(run model.RunID, lsn wal.LSN) {
 	n.options.Mark.Store(n.identity.current.LogID, run, lsn)
 }
 
@@ -137,15 +153,22 @@ func (n *Node) runWhenDurable(callback func()) {
 	if n.log.appended <= n.log.durable {
 		callback()
 	} else {
-		n.log.waiters = append(n.log.waiters, syncWaiter{n.log.appended, callback})
+		n.log.awaited = n.log.appended
+		n.log.addWaiter(callback)
 	}
+}
+
+// addWaiter has callback called when the last record, which is not prepared yet, is. It starts no group commit.
+func (s *logState) addWaiter(callback func()) {
+	s.waiters = append(s.waiters, syncWaiter{s.appended, callback})
 }
 
 // maintainLog starts a preallocation or a reclamation when the log needs one.
 func (n *Node) maintainLog(now time.Duration) {
 	log := &n.log
 	// A reclamation can end a full disk. A pause after that would let entries use up the reserve unnoticed.
-	if !log.preallocating && (now >= log.preallocateAt || log.HasSpace()) && log.NeedsPreallocation() {
+	isDeferred := n.defersMaintenance() && log.HasSpare()
+	if !log.preallocating && !isDeferred && (now >= log.preallocateAt || log.HasSpace()) && log.NeedsPreallocation() {
 		log.preallocating = true
 		var err error
 		n.driver.Go(func() { err = log.Preallocate() }, func() {
@@ -170,10 +193,11 @@ func (n *Node) maintainLog(now time.Duration) {
 func (n *Node) reclaimLog(cut wal.LSN, isRepair bool) {
 	log := &n.log
 	log.reclaiming = true
-	live := []wal.Record{{Header: proto.Append(nil, &proto.LogHeader{Revision: &n.identity.newest})}}
+	live := []wal.Record{{Header: model.Append(nil, n.newRevisionHeader())}}
 	if log.identity.Version != 0 {
-		live = append(live, wal.Record{Header: proto.Append(nil, &proto.LogHeader{Run: &log.identity})})
+		live = append(live, wal.Record{Header: model.Append(nil, &model.LogHeader{Run: &log.identity})})
 	}
+	live = n.heldMarks.appendRecords(live)
 	captures := make([]func([]wal.Record) []wal.Record, len(n.replicas))
 	for index, r := range n.replicas {
 		live, captures[index] = r.AppendStateRecords(live), r.CaptureEntries(cut)
@@ -181,10 +205,11 @@ func (n *Node) reclaimLog(cut wal.LSN, isRepair bool) {
 	n.runWhenDurable(func() {
 		var err error
 		n.driver.Go(func() {
+			parts := [][]wal.Record{live}
 			for _, appendEntries := range captures {
-				live = appendEntries(live)
+				parts = append(parts, appendEntries(nil))
 			}
-			err = log.Reclaim(cut, live)
+			err = log.Reclaim(cut, slices.Concat(parts...))
 		}, func() {
 			log.reclaiming, log.damaged = false, log.damaged || isRepair && err != nil
 			n.delayAfterFailure(&log.reclaimAt, "reclaim the log", err)
@@ -206,7 +231,8 @@ func (n *Node) limitMemory() {
 	for _, r := range n.replicas {
 		total += r.GetMemorySize()
 	}
-	limit := int64(n.options.Settings.MemoryTableSize)
+	n.log.SetLiveSize(total)
+	limit := n.fitToFreeSpace(total)
 	n.clients.replicaSizeLimit = 0
 	if total <= limit {
 		return

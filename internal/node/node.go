@@ -11,12 +11,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/replica"
-	"github.com/pinecrest-freight/salvor/internal/table"
-	"github.com/pinecrest-freight/salvor/internal/transfer"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // TickInterval is the period at which a driver calls Tick.
@@ -37,11 +38,11 @@ type Driver interface {
 	RequestSync()
 
 	// SetPeer announces a node's address.
-	SetPeer(address proto.NodeAddress)
-	SendLive(to proto.NodeID, message proto.Message)
-	SendBulk(to proto.NodeID, message proto.Message)
-	SendMeta(message proto.Message)
-	SendClient(connection uint64, message proto.Message)
+	SetPeer(address wire.NodeAddress)
+	SendLive(to model.NodeID, message wire.Message)
+	SendBulk(to model.NodeID, message wire.Message)
+	SendMeta(message wire.Message)
+	SendClient(connection uint64, message wire.Message)
 	// IsCongested reports whether a client reads its responses too slowly to be sent more values.
 	IsCongested(connection uint64) bool
 
@@ -55,20 +56,27 @@ type Options struct {
 	// PartitionCount must be the cluster's. Settings and Address.Node apply only until the node has a definition.
 	PartitionCount int
 	Settings       config.Settings
-	Address        proto.NodeAddress
+	Address        wire.NodeAddress
+	Zone           string
 	FS             vfs.FS
 	Mark           Mark
+	Archive        ArchiveAccess
 	// NewRun is the random identifier of this run.
-	NewRun proto.RunID
+	NewRun model.RunID
 	// TrustFsync declares that the disk never loses a synced write.
 	TrustFsync bool
+	// StartThreadCount above 1 lets Start use goroutines, so the order of its reads varies.
+	StartThreadCount int
 	// TableFileCount bounds the descriptors of the tables. 0 selects the default.
 	TableFileCount int
-	// TableBlockSize is 0 for the default.
+	// TableBlockSize and TableStepSize are 0 for the defaults.
 	TableBlockSize int
+	TableStepSize  int64
 	Logger         *slog.Logger
+	// TakeLiveByteCounts, if not nil, returns the bytes received and sent since its last call, other than table blocks.
+	TakeLiveByteCounts func() (inbound, outbound int64)
 	// OnDefinition, if not nil, receives the definition at the registration and after each change.
-	OnDefinition func(*proto.Definition)
+	OnDefinition func(*model.Definition)
 }
 
 // Node is one run of a storage node.
@@ -80,19 +88,26 @@ type Node struct {
 
 	// replicas is sorted by partition.
 	replicas    []*replica.Replica
-	byPartition map[proto.PartitionID]*replica.Replica
+	byPartition map[model.PartitionID]*replica.Replica
 	// flushQueue and changeQueue list the replicas with markFlush and markChanges.
 	flushQueue, changeQueue []*replica.Replica
 
 	log        logState
 	identity   identityState
 	lease      leaseState
+	time       timeState
 	outboxes   outboxSet
+	health     healthState
 	clients    clientState
 	quarantine quarantineState
 	tasks      taskState
 	budget     budgetState
+	reserve    reserveState
 	files      fileState
+	deferral   deferralState
+	archive    archiveState
+	marks      markSender
+	heldMarks  markStore
 
 	// entryBytesCopied counts the entries received for assembly and catch-up.
 	entryBytesCopied int64
@@ -116,15 +131,15 @@ func (n *Node) Close() error {
 }
 
 // GetReplica returns the node's copy of partition, or nil.
-func (n *Node) GetReplica(partition proto.PartitionID) *replica.Replica {
+func (n *Node) GetReplica(partition model.PartitionID) *replica.Replica {
 	return n.byPartition[partition]
 }
 
-func (n *Node) getOrCreateReplica(partition proto.PartitionID) *replica.Replica {
+func (n *Node) getOrCreateReplica(partition model.PartitionID) *replica.Replica {
 	found := n.byPartition[partition]
 	if found == nil {
 		found = replica.New(&n.env, partition)
-		index, _ := slices.BinarySearchFunc(n.replicas, partition, func(r *replica.Replica, target proto.PartitionID) int {
+		index, _ := slices.BinarySearchFunc(n.replicas, partition, func(r *replica.Replica, target model.PartitionID) int {
 			return cmp.Compare(r.GetPartition(), target)
 		})
 		n.replicas, n.byPartition[partition] = slices.Insert(n.replicas, index, found), found
@@ -133,25 +148,31 @@ func (n *Node) getOrCreateReplica(partition proto.PartitionID) *replica.Replica 
 }
 
 // HandlePeerMessage handles a message from another node.
-func (n *Node) HandlePeerMessage(from proto.NodeID, message proto.Message) {
+func (n *Node) HandlePeerMessage(from model.NodeID, message wire.Message) {
 	if !n.isActive() {
 		return
 	}
-	if batch, isReplication := message.(*proto.Replication); isReplication {
+	if batch, isReplication := message.(*wire.Replication); isReplication {
 		n.handleReplication(from, batch)
+	} else if probe, isProbe := message.(*wire.PeerProbe); isProbe {
+		n.handleProbe(from, probe)
 	} else {
 		n.env.Tables.HandleMessage(from, message)
 	}
 }
 
-func (n *Node) handleReplication(from proto.NodeID, batch *proto.Replication) {
+func (n *Node) handleReplication(from model.NodeID, batch *wire.Replication) {
 	for _, latency := range batch.Latencies {
 		n.budget.controller.AddSample(time.Duration(latency))
 	}
+	n.handleMarkExchange(from, &batch.Marks)
 	for index := range batch.Prepares {
 		if r := n.byPartition[batch.Prepares[index].Partition]; r != nil {
 			r.HandlePrepare(from, batch.Run, &batch.Prepares[index])
 		}
+	}
+	if len(batch.Acks) > 0 && len(n.health.probes.pending) > 0 {
+		n.health.probes.noteAcknowledgement(from, n.driver.Now())
 	}
 	for index := range batch.Acks {
 		if r := n.byPartition[batch.Acks[index].Partition]; r != nil {
@@ -170,7 +191,7 @@ func (n *Node) handleReplication(from proto.NodeID, batch *proto.Replication) {
 }
 
 // getOrEmptyReplica returns the node's copy of partition, or an empty one that the node does not keep.
-func (n *Node) getOrEmptyReplica(partition proto.PartitionID) *replica.Replica {
+func (n *Node) getOrEmptyReplica(partition model.PartitionID) *replica.Replica {
 	if found := n.byPartition[partition]; found != nil {
 		return found
 	}
@@ -178,11 +199,15 @@ func (n *Node) getOrEmptyReplica(partition proto.PartitionID) *replica.Replica {
 }
 
 // HandlePeerFailure reports that the live connection to peer broke.
-func (n *Node) HandlePeerFailure(peer proto.NodeID) {
+func (n *Node) HandlePeerFailure(peer model.NodeID) {
+	n.handleHolderFailure(peer)
 	for _, r := range n.replicas {
 		r.HandlePeerFailure(peer)
 	}
 }
+
+// IsWritingLargeFiles reports whether a flush, a compaction or a reclamation of the log is running.
+func (n *Node) IsWritingLargeFiles() bool { return n.env.Tables.IsWritingTables() || n.log.reclaiming }
 
 // isActive reports whether the run is registered and has not left the cluster.
 func (n *Node) isActive() bool { return n.identity.phase == phaseRegistered && !n.exited }
@@ -191,7 +216,8 @@ func (n *Node) isActive() bool { return n.identity.phase == phaseRegistered && !
 func (n *Node) Tick() {
 	now := n.driver.Now()
 	n.sendRegistration()
-	if n.log.durable < n.log.appended {
+	n.tickDeferral(now)
+	if n.log.durable < n.log.awaited {
 		n.log.stalledTickCount++
 	}
 	if n.log.isOutOfSpace {
@@ -202,12 +228,17 @@ func (n *Node) Tick() {
 		for _, r := range n.replicas {
 			r.Tick(now)
 		}
+		n.tickMarks()
 		n.tickBudget(now)
 		n.env.Tables.Tick()
+		n.tickHealth(now)
+		n.releaseTimeWaiters()
 		n.tickHeartbeat(now)
 		n.limitMemory()
 		n.maintainLog(now)
 		n.writeQuarantine()
+		n.tickNotices()
+		n.tickArchive()
 		n.tickTasks(now)
 		n.tickFiles(now)
 		n.reportFormerCopies(now)
@@ -216,6 +247,12 @@ func (n *Node) Tick() {
 
 // Flush sends what the last batch of events produced, one message for each peer and client.
 func (n *Node) Flush() {
+	n.FlushExceptPeers()
+	n.FlushPeers()
+}
+
+// FlushExceptPeers is Flush for a driver that lets the messages to peers grow until it calls FlushPeers.
+func (n *Node) FlushExceptPeers() {
 	if n.exited {
 		return
 	}
@@ -227,7 +264,6 @@ func (n *Node) Flush() {
 	}
 	n.flushQueue = n.flushQueue[:0]
 	n.requestSync()
-	n.flushOutboxes()
 	n.flushResponses()
 	n.flushChanges()
 }
@@ -244,15 +280,11 @@ func (n *Node) exitRun(err error) {
 type replicaHost struct{ *Node }
 
 func (h replicaHost) Now() time.Duration   { return h.driver.Now() }
-func (h replicaHost) GetWallTime() int64   { return h.driver.GetWallTime() }
 func (h replicaHost) Go(work, done func()) { h.driver.Go(work, done) }
 
-func (h replicaHost) CountCopied(bytes int64) {
-	h.entryBytesCopied += bytes
-	h.env.Tables.ChargeInbound(bytes)
-}
+func (h replicaHost) CountCopied(bytes int64) { h.entryBytesCopied += bytes }
 
-func (h replicaHost) SendBulk(to proto.NodeID, message proto.Message) { h.driver.SendBulk(to, message) }
+func (h replicaHost) SendBulk(to model.NodeID, message wire.Message) { h.driver.SendBulk(to, message) }
 
 func (h replicaHost) ScheduleFlush(r *replica.Replica) { enqueueReplica(&h.flushQueue, r, markFlush) }
 
@@ -268,7 +300,7 @@ func enqueueReplica(queue *[]*replica.Replica, r *replica.Replica, mark uint8) {
 	}
 }
 
-func (h replicaHost) GetHolders(partition proto.PartitionID) (holders []proto.NodeID) {
+func (h replicaHost) GetHolders(partition model.PartitionID) (holders []model.NodeID) {
 	if r := h.byPartition[partition]; r != nil && r.GetRecord() != nil {
 		for _, holder := range r.GetRecord().Copies {
 			if holder.Node != h.env.Node {

@@ -1,6 +1,9 @@
 package node
 
-import "github.com/pinecrest-freight/salvor/internal/proto"
+import (
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
 
 // maxBatchSize is the payload size at which a message to a peer or client is sent before the end of a batch
 // of events.
@@ -8,24 +11,24 @@ const maxBatchSize = 1 << 20
 
 // outbox is the next message to one peer.
 type outbox struct {
-	peer    proto.NodeID
-	message proto.Replication
+	peer    model.NodeID
+	message wire.Replication
 	size    int64
 	queued  bool
 }
 
 type outboxSet struct {
-	byPeer map[proto.NodeID]*outbox
+	byPeer map[model.NodeID]*outbox
 	// queue lists the outboxes that have content.
 	queue []*outbox
 }
 
-func (h replicaHost) GetOutbox(peer proto.NodeID, payloadBytes int64) *proto.Replication {
+func (h replicaHost) GetOutbox(peer model.NodeID, payloadBytes int64) *wire.Replication {
 	set := &h.outboxes
 	box := set.byPeer[peer]
 	if box == nil {
 		if set.byPeer == nil {
-			set.byPeer = make(map[proto.NodeID]*outbox)
+			set.byPeer = make(map[model.NodeID]*outbox)
 		}
 		box = &outbox{peer: peer}
 		set.byPeer[peer] = box
@@ -52,10 +55,14 @@ func (n *Node) sendOutbox(box *outbox) {
 	n.driver.SendLive(box.peer, message)
 	message.Prepares, message.Acks = resetSlice(message.Prepares), resetSlice(message.Acks)
 	message.EntryRequests, message.EntryReplies = resetSlice(message.EntryRequests), resetSlice(message.EntryReplies)
-	message.Latencies, box.size = message.Latencies[:0], 0
+	message.Latencies, message.Marks, box.size = message.Latencies[:0], wire.MarkExchange{}, 0
 }
 
-func (n *Node) flushOutboxes() {
+// FlushPeers sends one message to each peer for which the events since its last call produced any.
+func (n *Node) FlushPeers() {
+	if n.exited {
+		return
+	}
 	for _, box := range n.outboxes.queue {
 		n.sendOutbox(box)
 		box.queued = false

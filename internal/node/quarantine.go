@@ -6,28 +6,24 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/quarantine"
-	"github.com/pinecrest-freight/salvor/internal/table"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
-	"github.com/pinecrest-freight/salvor/internal/wal"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/quarantine"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// Bounds of one page of an export.
-const (
-	exportPageSize     = 4 << 20
-	exportPageKeyCount = 32
-)
-
-// The first byte of an export cursor tells whether a key of the tables or an entry index follows.
-const (
-	cursorTables  = 't'
-	cursorEntries = 'e'
-)
+// keptCheckpoint is the checkpoint of the item name. Its tables stay until the item is removed.
+type keptCheckpoint struct {
+	name     string
+	manifest *model.Manifest
+	// isDisplaced is Truncation.Replaced.
+	isDisplaced bool
+}
 
 type quarantineItem struct {
 	name string
-	data *proto.Quarantined
+	data *model.Quarantined
 }
 
 // quarantineState stores discarded data in the background. Until then the log holds it, and a replay
@@ -38,13 +34,16 @@ type quarantineState struct {
 	queue         []quarantineItem
 	writing       bool
 	retryAt       time.Duration
-	// manifests holds the discarded checkpoints, whose tables are never deleted.
-	manifests map[proto.PartitionID][]*proto.Manifest
+	// logged holds the names that the log has produced in this run. purged is the sorted names that must not return.
+	logged      map[string]bool
+	purged      []string
+	checkpoints map[model.PartitionID][]keptCheckpoint
+	notices     noticeState
 }
 
 func (n *Node) loadQuarantine() (err error) {
 	state := &n.quarantine
-	state.manifests = make(map[proto.PartitionID][]*proto.Manifest)
+	state.checkpoints, state.logged = make(map[model.PartitionID][]keptCheckpoint), make(map[string]bool)
 	if state.storedAtStart, err = quarantine.List(n.options.FS); err != nil {
 		return err
 	}
@@ -56,50 +55,57 @@ func (n *Node) loadQuarantine() (err error) {
 		case isDamaged(err):
 			n.options.Logger.Error("a quarantine item is damaged, so its partition's present tables are kept", "error", err)
 			partition := quarantine.GetPartition(name)
-			state.keepManifest(&proto.Truncation{Partition: partition, Manifest: n.listTables(partition)})
+			state.keepCheckpoint(name, &model.Truncation{Partition: partition, Manifest: n.listTables(partition)})
 		case err != nil:
 			return err // Without the item's manifest, the node would delete its tables.
 		default:
-			state.keepManifest(&data.Truncation)
+			state.keepCheckpoint(name, &data.Truncation)
 		}
 	}
-	return nil
+	if err := n.loadPurged(); err != nil {
+		return err
+	}
+	return n.loadNotices()
 }
 
 // listTables returns a manifest that identifies each of partition's stored files. It does not suffice to read them.
-func (n *Node) listTables(partition proto.PartitionID) *proto.Manifest {
-	manifest := &proto.Manifest{}
+func (n *Node) listTables(partition model.PartitionID) *model.Manifest {
+	manifest := &model.Manifest{}
 	for _, key := range n.store.ListFiles(partition) {
-		file := proto.TableFile{ID: key.ID, Size: key.Size}
+		file := model.TableFile{ID: key.ID, Size: key.Size}
 		binary.BigEndian.PutUint64(file.Digest[:], key.DigestPrefix)
 		manifest.Files = append(manifest.Files, file)
 	}
 	return manifest
 }
 
-func (s *quarantineState) keepManifest(truncation *proto.Truncation) {
+func (s *quarantineState) keepCheckpoint(name string, truncation *model.Truncation) {
 	if truncation.Manifest != nil {
-		s.manifests[truncation.Partition] = append(s.manifests[truncation.Partition], truncation.Manifest)
+		s.checkpoints[truncation.Partition] = append(s.checkpoints[truncation.Partition], keptCheckpoint{name, truncation.Manifest, truncation.Replaced})
 	}
 }
 
-func (h replicaHost) Quarantine(lsn wal.LSN, data *proto.Quarantined) {
+func (h replicaHost) Quarantine(lsn wal.LSN, data *model.Quarantined) {
 	state := &h.quarantine
 	name := quarantine.GetName(uint64(lsn), &data.Truncation)
-	if _, stored := slices.BinarySearch(state.storedAtStart, name); !stored {
+	state.logged[name] = true
+	if _, stored := slices.BinarySearch(state.storedAtStart, name); !stored && !state.isPurged(name) {
 		state.queue = append(state.queue, quarantineItem{name, data})
-		state.keepManifest(&data.Truncation)
+		state.keepCheckpoint(name, &data.Truncation)
 	}
 }
 
-func (h replicaHost) RetainTables(partition proto.PartitionID, keep []*proto.Manifest) {
-	h.env.Tables.Retain(partition, append(keep, h.quarantine.manifests[partition]...))
+func (h replicaHost) RetainTables(partition model.PartitionID, keep []*model.Manifest) {
+	for _, kept := range h.quarantine.checkpoints[partition] {
+		keep = append(keep, kept.manifest)
+	}
+	h.env.Tables.Retain(partition, keep)
 }
 
 // writeQuarantine stores the queued items, one at a time.
 func (n *Node) writeQuarantine() {
 	state := &n.quarantine
-	if state.writing || len(state.queue) == 0 || n.driver.Now() < state.retryAt || !n.isActive() {
+	if state.writing || len(state.queue) == 0 || n.driver.Now() < state.retryAt || !n.isActive() || n.IsDeferring() {
 		return
 	}
 	state.writing = true
@@ -116,7 +122,7 @@ func (n *Node) writeQuarantine() {
 }
 
 // readQuarantineItem returns a stored item, or one of queued. It runs off the event loop.
-func (n *Node) readQuarantineItem(queued []quarantineItem, name string) (*proto.Quarantined, error) {
+func (n *Node) readQuarantineItem(queued []quarantineItem, name string) (*model.Quarantined, error) {
 	if index := slices.IndexFunc(queued, func(item quarantineItem) bool { return item.name == name }); index >= 0 {
 		return queued[index].data, nil
 	}
@@ -134,9 +140,9 @@ func listQuarantineNames(fileSystem vfs.FS, queued []quarantineItem) ([]string, 
 	return slices.Compact(names), err
 }
 
-func (n *Node) listQuarantine(done func(proto.TaskReply, error)) {
+func (n *Node) listQuarantine(done func(wire.TaskReply, error)) {
 	queued := slices.Clone(n.quarantine.queue)
-	var reply proto.TaskReply
+	var reply wire.TaskReply
 	var err error
 	n.driver.Go(func() {
 		var names []string
@@ -148,68 +154,12 @@ func (n *Node) listQuarantine(done func(proto.TaskReply, error)) {
 				reply.Items = append(reply.Items, quarantine.Summarize(name, data))
 			}
 		}
-	}, func() { done(reply, err) })
-}
-
-// exportQuarantine reads one page of an item: the keys of its checkpoint first, and then its entries.
-func (n *Node) exportQuarantine(name string, cursor []byte, done func(proto.TaskReply, error)) {
-	queued := slices.Clone(n.quarantine.queue)
-	var data *proto.Quarantined
-	var err error
-	n.driver.Go(func() { data, err = n.readQuarantineItem(queued, name) }, func() {
-		switch {
-		case err != nil:
-			done(proto.TaskReply{}, err)
-		case data.Truncation.Manifest != nil && (len(cursor) == 0 || cursor[0] == cursorTables):
-			n.exportTables(&data.Truncation, cursor[min(1, len(cursor)):], done)
-		default:
-			first, _ := binary.Uvarint(cursor[min(1, len(cursor)):])
-			done(exportEntries(data, first), nil)
-		}
-	})
-}
-
-// exportTables omits the keys of lost blocks, so that a lost block does not hide the rest of the item.
-func (n *Node) exportTables(truncation *proto.Truncation, start []byte, done func(proto.TaskReply, error)) {
-	lost := n.env.Tables.GetLostBlocks(truncation.Partition, truncation.Manifest)
-	readable := table.HideLostBlocks(truncation.Manifest, lost)
-	n.env.Tables.Scan(truncation.Partition, readable, start, exportPageKeyCount, true, func(pairs []table.Pair, err error) {
-		if errors.Is(err, table.ErrDamaged) && len(n.env.Tables.GetLostBlocks(truncation.Partition, truncation.Manifest)) > len(lost) {
-			n.exportTables(truncation, start, done)
-			return
-		}
-		reply := proto.TaskReply{Cursor: []byte{cursorEntries}, Entries: convertPairs(pairs, truncation.Manifest)}
-		if len(pairs) == exportPageKeyCount {
-			reply.Cursor = slices.Concat([]byte{cursorTables}, pairs[len(pairs)-1].Key, []byte{0})
+	}, func() {
+		if !n.identity.current.Definition.HasVersion(3) {
+			for index := range reply.Items {
+				reply.Items[index].LastBallot, reply.Items[index].CheckpointDecree = 0, 0
+			}
 		}
 		done(reply, err)
 	})
-}
-
-// convertPairs describes keys of manifest as sets with decree 0.
-func convertPairs(pairs []table.Pair, manifest *proto.Manifest) (entries []proto.Entry) {
-	for _, pair := range pairs {
-		entries = append(entries, proto.Entry{Kind: proto.EntrySet, Time: manifest.Time, Key: pair.Key, Value: pair.Value})
-	}
-	return entries
-}
-
-// isExported reports whether entry is a client's write, or is invalid, which the export then reports.
-func isExported(entry *proto.Entry) bool {
-	return entry.Kind == proto.EntrySet || entry.Kind == proto.EntryDelete || entry.Validate() != nil
-}
-
-func exportEntries(data *proto.Quarantined, first uint64) proto.TaskReply {
-	reply, entries, size := proto.TaskReply{Damaged: data.Damaged}, data.Entries, 0
-	for index := first; index < uint64(len(entries)); index++ {
-		if size >= exportPageSize {
-			reply.Cursor = binary.AppendUvarint([]byte{cursorEntries}, index)
-			break
-		}
-		if entry := entries[index]; isExported(&entry) {
-			reply.Entries = append(reply.Entries, entry)
-			size += len(entry.Key) + len(entry.Value) + requestOverhead
-		}
-	}
-	return reply
 }

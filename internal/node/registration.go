@@ -3,7 +3,8 @@ package node
 import (
 	"fmt"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // phase is the progress of a run's registration (I5).
@@ -23,17 +24,17 @@ const (
 type identityState struct {
 	phase phase
 	// stored is the identity that the run found on disk, and current is its own.
-	stored, current proto.Identity
+	stored, current model.Identity
 	// newest is the newest revision in the log.
-	newest proto.Revision
+	newest model.Revision
 	// replaces is the registered run that this one does not continue, once that is known.
-	replaces         proto.RunID
-	startup          proto.Startup
+	replaces         model.RunID
+	startup          wire.Startup
 	unidentifiedLoss bool
 	writing          bool
 }
 
-func (s *identityState) noteRevision(revision proto.Revision) {
+func (s *identityState) noteRevision(revision model.Revision) {
 	if revision.IsAfter(s.newest) {
 		s.newest = revision
 	}
@@ -42,9 +43,10 @@ func (s *identityState) noteRevision(revision proto.Revision) {
 // saveRevision stores the newest revision that the run has seen. A later run shows it to the metadata
 // service, which so learns if it was rolled back.
 func (n *Node) saveRevision() {
-	if n.lease.applied.IsAfter(n.identity.newest) {
-		n.identity.newest = n.lease.applied
-		n.appendRecord(&proto.LogHeader{Revision: &n.identity.newest}, nil)
+	if n.lease.applied.IsAfter(n.identity.newest) || n.time.received > n.time.logged {
+		n.identity.noteRevision(n.lease.applied)
+		n.appendRecord(n.newRevisionHeader(), nil)
+		n.noteLoggedTime()
 	}
 }
 
@@ -75,7 +77,7 @@ func (n *Node) storeRegistration() {
 }
 
 // getRequestedIdentity returns the identity whose run the node is registering, or has registered.
-func (n *Node) getRequestedIdentity() *proto.Identity {
+func (n *Node) getRequestedIdentity() *model.Identity {
 	if n.identity.phase == phaseCompleting {
 		return &n.identity.stored
 	}
@@ -84,7 +86,7 @@ func (n *Node) getRequestedIdentity() *proto.Identity {
 
 // handleRefusal ends the run. If the run that this disk continues is alive, the disk is a copy that lacks that run's
 // later writes, so it first gives up its continuity.
-func (n *Node) handleRefusal(reply *proto.Registered) {
+func (n *Node) handleRefusal(reply *wire.Registered) {
 	exit := func() { n.exitRun(fmt.Errorf("the metadata service refused this run: %s", reply.Refusal)) }
 	if reply.Current == 0 || reply.Current != n.getRequestedIdentity().LastRun {
 		exit()
@@ -100,17 +102,17 @@ func (n *Node) sendRegistration() {
 		return
 	}
 	identity := n.getRequestedIdentity()
-	request := &proto.Register{
+	request := &wire.Register{
 		Address: n.options.Address, LastRun: identity.LastRun, Replaces: n.identity.replaces,
 		Stored: n.identity.phase == phaseCompleting, Newest: n.identity.newest, Startup: n.identity.startup,
-		Software: proto.GetSoftware(), PartitionCount: n.options.PartitionCount, Origin: identity.Definition.GetOrigin(),
+		Software: model.GetSoftware(), PartitionCount: n.options.PartitionCount, Origin: identity.Definition.GetOrigin(),
 		FollowsStop: n.identity.stored.Stopped && n.identity.phase == phaseRegistering,
 	}
-	request.Address.Run = identity.Run
+	request.Address.Run, request.LastRunEnd = identity.Run, identity.LastRunEnd
 	n.driver.SendMeta(request)
 }
 
-func (n *Node) handleRegistered(reply *proto.Registered) {
+func (n *Node) handleRegistered(reply *wire.Registered) {
 	state := &n.identity
 	switch {
 	case reply.Run != n.getRequestedIdentity().Run || state.phase == phaseStoring:
@@ -124,6 +126,7 @@ func (n *Node) handleRegistered(reply *proto.Registered) {
 	case state.phase == phaseRegistering:
 		state.phase, state.current.Generation, state.current.Registered = phaseRegistered, reply.Generation, true
 		n.adoptDefinition(reply.Definition)
+		n.updateDeferral(reply.IsMassRecovery)
 		n.logRun()
 		n.options.Logger.Info("registered", "generation", reply.Generation, "replicas", len(n.replicas),
 			"tail_verified", state.current.TailEpoch == state.stored.TailEpoch)

@@ -4,71 +4,89 @@ import (
 	"errors"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/replica"
-	"github.com/pinecrest-freight/salvor/internal/transfer"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/storage/scrub"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
-	// scrubDelay keeps the scrub that follows a recovery out of that recovery's way.
+	// scrubDelay keeps the scrub that follows a start or a recovery out of that recovery's way.
 	scrubDelay = 30 * time.Second
-	// scrubInterval is the period of the scrub of the whole node.
-	scrubInterval = 7 * 24 * time.Hour
+	// scrubSaveInterval is the least time between two writes of the scrubPlan.
+	scrubSaveInterval = 10 * time.Second
 )
 
 // backgroundScrub is the throttled scrub, and the reads that the retirement of a copy awaits.
 type backgroundScrub struct {
-	// queue lists the replicas with markScrub. Their scrub starts at startAt.
-	queue   []*replica.Replica
-	startAt time.Duration
-	running bool
-	// nextFullScrubAt is 0 until the first tick.
-	nextFullScrubAt time.Duration
+	plan      scrubPlan
+	planState scrubPlanState
+	// savedPlan is the encoding of the plan on the disk.
+	savedPlan       []byte
+	isRunning       bool
+	startAt, saveAt time.Duration
 	verifier        verifier
 }
 
 func (n *Node) scheduleScrub(r *replica.Replica) {
 	state := &n.tasks.scrub
-	if len(state.queue) == 0 {
-		state.startAt = n.driver.Now() + scrubDelay
+	if len(state.plan.Recovered) == 0 {
+		now := n.driver.Now()
+		state.startAt, state.saveAt = now+scrubDelay, now+scrubSaveInterval
 	}
-	enqueueReplica(&state.queue, r, markScrub)
+	state.plan.addRecovered(n.driver.GetWallTime(), r.GetPartition())
 }
 
 func (n *Node) tickScrub(now time.Duration) {
 	n.advanceVerifications()
-	state := &n.tasks.scrub
-	if now >= state.nextFullScrubAt {
-		if state.nextFullScrubAt != 0 {
-			for _, r := range n.replicas {
-				n.scheduleScrub(r)
-			}
-			n.scrubNodeFiles(func(_ proto.ScrubCounts, err error) {
-				if err != nil {
-					n.options.Logger.Warn("failed to scrub the node's files", "error", err)
-				}
-			})
-		}
-		state.nextFullScrubAt = now + scrubInterval
-	}
-	if state.running || len(state.queue) == 0 || now < state.startAt {
-		return
-	}
-	for _, r := range state.queue {
-		r.Marks &^= markScrub
-	}
-	n.scrubTables(state.queue, true, func() { state.running = false })
-	state.queue, state.running = nil, true
+	n.loadOrSaveScrubPlan(now)
+	n.advanceScrub()
 }
 
-func (n *Node) scrubTables(replicas []*replica.Replica, throttled bool, done func()) *transfer.Scrub {
-	partitions := make([]proto.PartitionID, len(replicas))
+// advanceScrub starts the scrub of the next partition, if one is due.
+func (n *Node) advanceScrub() {
+	state, plan := &n.tasks.scrub, &n.tasks.scrub.plan
+	if state.isRunning || state.planState < planIdle || n.driver.Now() < state.startAt || !n.isActive() {
+		return
+	}
+	if plan.startPassIfDue(n.driver.GetWallTime()) {
+		n.scrubQuarantinedTables(true, func() {
+			if _, err := n.findQuarantineDamage(); err != nil {
+				n.options.Logger.Warn("the quarantine is damaged", "error", err)
+			}
+		})
+		n.scrubNodeFiles(func(_ wire.ScrubCounts, err error) {
+			if err != nil {
+				n.options.Logger.Warn("failed to scrub the node's files", "error", err)
+			}
+		})
+	}
+	if plan.isFinished() {
+		return
+	}
+	sizes := make([]wire.PartitionBytes, len(n.replicas))
+	for index, r := range n.replicas {
+		sizes[index] = wire.PartitionBytes{Partition: r.GetPartition(), Bytes: r.GetManifest().GetSize()}
+	}
+	rate := plan.computeRate(n.driver.GetWallTime(), sizes)
+	if partition, found := plan.startPartition(sizes); found {
+		state.isRunning = true
+		n.scrubTables([]*replica.Replica{n.byPartition[partition]}, true, func() {
+			state.isRunning = false
+			plan.finishPartition()
+			n.advanceScrub()
+		}).SetRate(rate)
+	}
+}
+
+func (n *Node) scrubTables(replicas []*replica.Replica, throttled bool, done func()) *scrub.Pass {
+	partitions := make([]model.PartitionID, len(replicas))
 	for index, r := range replicas {
 		partitions[index] = r.GetPartition()
 	}
-	return n.env.Tables.Scrub(func(partition proto.PartitionID) *proto.Manifest {
+	return n.env.Tables.Scrub(func(partition model.PartitionID) *model.Manifest {
 		// A copy without a role may be stale, and no peer keeps the tables of a stale manifest.
-		if r := n.byPartition[partition]; r != nil && r.GetRole() != proto.RoleNone {
+		if r := n.byPartition[partition]; r != nil && r.GetRole() != model.RoleNone {
 			return r.GetScrubManifest()
 		}
 		return nil
@@ -77,25 +95,26 @@ func (n *Node) scrubTables(replicas []*replica.Replica, throttled bool, done fun
 
 // startScrub verifies everything on the node at full speed. It finishes when the repairs are durable.
 func (n *Node) startScrub(started *task) {
-	var fileCounts proto.ScrubCounts
+	var fileCounts wire.ScrubCounts
 	var fileErr error
-	runningCount := 2
+	runningCount := 3
+	quarantined := n.scrubQuarantinedTables(false, func() { runningCount-- })
 	tables := n.scrubTables(n.replicas, false, func() { runningCount-- })
-	n.scrubNodeFiles(func(counts proto.ScrubCounts, err error) {
+	n.scrubNodeFiles(func(counts wire.ScrubCounts, err error) {
 		fileCounts, fileErr = counts, err
 		runningCount--
 	})
 	started.poll = func() {
-		counts := tables.GetCounts()
-		started.reply.Scrub = proto.ScrubCounts{
-			Total: counts.Total + fileCounts.Total, Checked: counts.Checked + fileCounts.Checked,
-			Repaired: counts.Repaired + fileCounts.Repaired, Unrepairable: counts.Unrepairable + fileCounts.Unrepairable,
-		}
+		quarantinedCounts := quarantined.GetCounts()
+		quarantinedCounts.Unrepairable = 0
+		started.reply.Scrub = fileCounts.AddCounts(tables.GetCounts()).AddCounts(quarantinedCounts)
 		if runningCount == 0 && !n.log.damaged && !n.log.reclaiming && !n.identity.writing {
 			for _, r := range n.replicas {
 				started.reply.Scrub.Unrepairable += int64(r.CountDamagedEntries())
 			}
-			started.finish(errors.Join(fileErr, tables.GetError()))
+			lostCount, damage := n.findQuarantineDamage()
+			started.reply.Scrub.Unrepairable += lostCount
+			started.finish(errors.Join(fileErr, tables.GetError(), quarantined.GetError(), damage))
 		}
 	}
 }

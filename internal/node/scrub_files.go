@@ -2,18 +2,16 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/quarantine"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // scrubNodeFiles verifies the log, the identity and the quarantine, and starts to rewrite what is damaged.
 // It counts sectors of the log, and whole files otherwise.
-func (n *Node) scrubNodeFiles(done func(proto.ScrubCounts, error)) {
-	var counts proto.ScrubCounts
+func (n *Node) scrubNodeFiles(done func(wire.ScrubCounts, error)) {
+	var counts wire.ScrubCounts
 	var logDamaged, identityDamaged bool
 	var err error
 	n.driver.Go(func() {
@@ -39,27 +37,4 @@ func (n *Node) scrubNodeFiles(done func(proto.ScrubCounts, error)) {
 // isDamaged reports whether err, from reading a mirrored file, shows that its content is lost.
 func isDamaged(err error) bool {
 	return errors.Is(err, vfs.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
-}
-
-func (n *Node) scrubQuarantine(counts *proto.ScrubCounts) error {
-	names, err := quarantine.List(n.options.FS)
-	for _, name := range names {
-		data, degraded, itemErr := quarantine.Read(n.options.FS, name)
-		switch {
-		case isDamaged(itemErr):
-			counts.Checked++
-			counts.Unrepairable++
-			itemErr = fmt.Errorf("%w; remove its file to clear this", itemErr)
-		case itemErr != nil:
-		case degraded:
-			if itemErr = quarantine.Write(n.options.FS, name, data); itemErr == nil {
-				counts.Repaired++
-			}
-			fallthrough
-		default:
-			counts.Checked++
-		}
-		err = errors.Join(err, itemErr)
-	}
-	return err
 }

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 const (
@@ -36,10 +36,13 @@ func (n *Node) advanceStop() {
 	case n.clients.pendingBytes > 0 && n.driver.Now() < n.stopDeadline:
 		return
 	}
-	for _, r := range n.replicas {
-		r.Resign()
-	}
+	// An unregistered run appends only a zero revision, which the next start does not take for a record of an earlier run.
+	padding := &model.Revision{}
 	if state.phase == phaseRegistered {
+		padding = &state.newest
+		for _, r := range n.replicas {
+			r.Resign()
+		}
 		heartbeat := n.newHeartbeat(nil)
 		heartbeat.Leaving = true
 		n.driver.SendMeta(heartbeat)
@@ -50,7 +53,7 @@ func (n *Node) advanceStop() {
 		lastLSN := n.log.durable
 		if n.HasSpace() {
 			// With a frame after the marker's record, the loss of the last frame and its copy is no loss of data.
-			n.appendRecord(&proto.LogHeader{Revision: &state.newest}, nil)
+			n.appendRecord(&model.LogHeader{Revision: padding}, nil)
 		}
 		n.runWhenDurable(func() {
 			state.current.Stopped, state.current.LastLSN = true, uint64(lastLSN)

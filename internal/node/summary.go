@@ -1,15 +1,13 @@
 package node
 
 import (
-	"slices"
-
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // Summary is what a node tells monitoring.
 type Summary struct {
-	proto.NodeStats
+	wire.NodeStats
 	ReplicaCount int
 }
 
@@ -19,18 +17,20 @@ func (n *Node) GetSummary() Summary { return Summary{n.getStats(), len(n.replica
 // IsStopping reports whether Stop has been called, or the node has failed.
 func (n *Node) IsStopping() bool { return n.stopDeadline != 0 || n.exited }
 
-func (n *Node) getStats() proto.NodeStats {
+func (n *Node) getStats() wire.NodeStats {
 	tables := n.env.Tables.GetStats()
-	stats := proto.NodeStats{
+	stats := wire.NodeStats{
 		BytesCopied: n.entryBytesCopied + tables.BytesCopied, BytesRemaining: tables.BytesRemaining, TableBytes: tables.TableBytes,
-		DiskUnusable: n.isDiskUnusable(), Alarms: n.alarms,
+		DiskUnusable: n.isDiskUnusable(), Alarms: n.listAlarms(), Archive: n.getArchiveStats(),
+	}
+	if synced := n.files.syncedDefinition; synced.HasVersion(3) {
+		stats.SyncedDefinition, stats.UsesReserve = synced.Revision, n.reserve.isInUse
 	}
 	if err := n.getLocalError(); err != nil {
 		stats.LocalError = err.Error()
-		stats.Alarms = append(slices.Clip(n.alarms), "the node holds no role until this local error ends: "+stats.LocalError)
+		stats.Alarms = append(stats.Alarms, "the node holds no role until this local error ends: "+stats.LocalError)
 	} else if stats.DiskUnusable && vfs.IsExhausted(n.files.writeErr) {
-		stats.Alarms = append(slices.Clip(n.alarms),
-			"the node stores no write until it has descriptors and memory: "+n.files.writeErr.Error())
+		stats.Alarms = append(stats.Alarms, wire.ExhaustionAlarmPrefix+n.files.writeErr.Error())
 	}
 	return stats
 }

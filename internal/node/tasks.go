@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/replica"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 
 // task is an operator's request that takes time.
 type task struct {
-	reply    proto.TaskReply
+	reply    wire.TaskReply
 	polledAt time.Duration
 	// poll, if not nil, advances the task and updates reply.
 	poll func()
@@ -30,7 +31,7 @@ type taskState struct {
 	scrub backgroundScrub
 }
 
-func (n *Node) handleTask(request *proto.Task) {
+func (n *Node) handleTask(request *wire.Task) {
 	state := &n.tasks
 	index := slices.IndexFunc(state.tasks, func(known *task) bool { return known.reply.ID == request.ID })
 	if index < 0 {
@@ -47,15 +48,15 @@ func (n *Node) handleTask(request *proto.Task) {
 	if current.reply.Scrub.Unrepairable > 0 {
 		n.sendHeartbeat(current.polledAt) // The leader learns of the lost blocks before the operator does.
 	}
-	if current.reply.Done || request.Kind == proto.TaskCheckpoint || request.Kind == proto.TaskScrub {
+	if current.reply.Done || request.Kind == wire.TaskCheckpoint || request.Kind == wire.TaskScrub {
 		n.driver.SendMeta(&current.reply)
 	}
 }
 
-func (n *Node) startTask(request *proto.Task) *task {
-	started := &task{reply: proto.TaskReply{ID: request.ID}}
+func (n *Node) startTask(request *wire.Task) *task {
+	started := &task{reply: wire.TaskReply{ID: request.ID}}
 	// A result is sent once and not retained, because it may be large and can be read again.
-	sendResult := func(reply proto.TaskReply, err error) {
+	sendResult := func(reply wire.TaskReply, err error) {
 		reply.ID, reply.Done = request.ID, true
 		if err != nil {
 			reply.Error = err.Error()
@@ -64,14 +65,20 @@ func (n *Node) startTask(request *proto.Task) *task {
 		n.driver.SendMeta(&reply)
 	}
 	switch request.Kind {
-	case proto.TaskCheckpoint:
+	case wire.TaskCheckpoint:
 		n.startWithUsableFiles(started, n.startCheckpoint)
-	case proto.TaskScrub:
+	case wire.TaskScrub:
 		n.startWithUsableFiles(started, n.startScrub)
-	case proto.TaskListQuarantine:
+	case wire.TaskSyncArchive:
+		n.startArchiveSync(started)
+	case wire.TaskReadArchive:
+		n.readArchiveEvidence(request.Record, sendResult)
+	case wire.TaskListQuarantine:
 		n.listQuarantine(sendResult)
-	case proto.TaskExportQuarantine:
+	case wire.TaskExportQuarantine:
 		n.exportQuarantine(request.Name, request.Cursor, sendResult)
+	case wire.TaskPurgeQuarantine:
+		n.purgeQuarantine(request.Names, sendResult)
 	default:
 		started.finish(fmt.Errorf("task kind %d is unknown", request.Kind))
 	}
@@ -98,7 +105,7 @@ func (t *task) finish(err error) {
 
 // startCheckpoint flushes the writes that the node's primaries and backups hold now.
 func (n *Node) startCheckpoint(started *task) {
-	targets := make(map[*replica.Replica]proto.Decree, len(n.replicas))
+	targets := make(map[*replica.Replica]model.Decree, len(n.replicas))
 	for _, r := range n.replicas {
 		targets[r] = r.GetLastDecree()
 	}
@@ -133,18 +140,18 @@ func (n *Node) tickTasks(now time.Duration) {
 }
 
 // dumpRecords returns what a rebuild of the metadata service needs from this node.
-func (n *Node) dumpRecords() *proto.RecordDump {
+func (n *Node) dumpRecords() *wire.RecordDump {
 	identity := &n.identity.current
-	dump := &proto.RecordDump{
+	dump := &wire.RecordDump{
 		Address: n.options.Address, Generation: identity.Generation, HighestTerm: max(n.identity.newest.Term, n.lease.applied.Term),
-		Definition: identity.Definition, Software: proto.GetSoftware(),
+		Definition: identity.Definition, Software: model.GetSoftware(), ClusterTime: max(n.time.logged, n.time.received),
 	}
 	dump.Address.Run = identity.LastRun
 	if identity.Registered {
 		dump.Address.Run = identity.Run
 	}
 	for _, r := range n.replicas {
-		dump.HighestTerm = max(dump.HighestTerm, uint64(r.GetPromised()/proto.BallotsPerTerm))
+		dump.HighestTerm = max(dump.HighestTerm, uint64(r.GetPromised()/model.BallotsPerTerm))
 		if record := r.GetRecord(); record != nil {
 			dump.Records = append(dump.Records, record)
 		}

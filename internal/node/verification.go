@@ -4,16 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/replica"
-	"github.com/pinecrest-freight/salvor/internal/transfer"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/storage/scrub"
 )
 
 const (
-	// verificationPauseFactor is the pause after each read, as a multiple of its duration. It leaves the device to the clients.
-	verificationPauseFactor = 1
-	// verificationBurst is how far the reads may run ahead of those pauses. It exceeds a tick.
-	verificationBurst = 200 * time.Millisecond
+	// verificationRate is the bytes per second at which tables are read. A rebuild lowers it to a part of the budget.
+	verificationRate = 128 << 20
 	// verificationRetryInterval is the pause after a read that has failed or has found damage.
 	verificationRetryInterval = time.Second
 )
@@ -56,15 +54,13 @@ func (n *Node) advanceVerifications() {
 
 // startVerificationRead returns the function that ends the read. If the read has passed, that reports the progress of
 // replicas, and otherwise it moves the first of the batch to the next batch.
-func (n *Node) startVerificationRead(replicas ...*replica.Replica) (finish func(hasPassed bool)) {
-	state, startedAt := &n.tasks.scrub.verifier, n.driver.Now()
+func (n *Node) startVerificationRead(replicas ...*replica.Replica) (finish func(isVerified bool)) {
+	state := &n.tasks.scrub.verifier
 	state.isReading = true
-	return func(hasPassed bool) {
-		now := n.driver.Now()
+	return func(isVerified bool) {
 		state.isReading = false
-		state.readyAt = max(state.readyAt, startedAt-verificationBurst) + (1+verificationPauseFactor)*(now-startedAt)
-		if !hasPassed {
-			state.batch, state.readyAt = state.batch[1:], now+verificationRetryInterval
+		if !isVerified {
+			state.batch, state.readyAt = state.batch[1:], n.driver.Now()+verificationRetryInterval
 		}
 		for _, r := range replicas {
 			if r.GetPendingVerification() == nil {
@@ -78,6 +74,7 @@ func (n *Node) startVerificationRead(replicas ...*replica.Replica) (finish func(
 // verifyLog passes only a log that needs no repair, so the pass after a repair reads what that has written.
 func (n *Node) verifyLog(verifications []*replica.Verification) {
 	finish := n.startVerificationRead(n.tasks.scrub.verifier.batch...)
+	startedAt := n.driver.Now()
 	var damagedCount int64
 	var err error
 	n.driver.Go(func() { _, damagedCount, err = n.log.Verify() }, func() {
@@ -85,30 +82,33 @@ func (n *Node) verifyLog(verifications []*replica.Verification) {
 			n.options.Logger.Warn("failed to verify the log", "error", err)
 		}
 		n.log.damaged = n.log.damaged || damagedCount > 0
-		hasPassed := err == nil && !n.log.damaged
+		isVerified := err == nil && !n.log.damaged
 		for _, verification := range verifications {
-			verification.IsLogVerified = hasPassed
+			verification.IsLogVerified = isVerified
 		}
-		finish(hasPassed)
+		// A pause as long as the read leaves the device to the clients.
+		n.tasks.scrub.verifier.readyAt = 2*n.driver.Now() - startedAt
+		finish(isVerified)
 	})
 }
 
 // verifyTable passes only a table that needs no repair, like verifyLog.
-func (n *Node) verifyTable(r *replica.Replica, file proto.TableFile) {
+func (n *Node) verifyTable(r *replica.Replica, file model.TableFile) {
 	finish, verification := n.startVerificationRead(r), r.GetPendingVerification()
-	manifest := &proto.Manifest{Files: []proto.TableFile{file}}
-	var scrub *transfer.Scrub
-	scrub = n.env.Tables.Scrub(func(proto.PartitionID) *proto.Manifest {
+	manifest := &model.Manifest{Files: []model.TableFile{file}}
+	var pass *scrub.Pass
+	pass = n.env.Tables.Scrub(func(model.PartitionID) *model.Manifest {
 		if !slices.Contains(r.GetManifest().Files, file) {
 			manifest = nil
 		}
 		return manifest
-	}, []proto.PartitionID{r.GetPartition()}, false, func() {
-		counts := scrub.GetCounts()
-		hasPassed := scrub.GetError() == nil && counts.Repaired+counts.Unrepairable == 0
-		if hasPassed && manifest != nil {
+	}, []model.PartitionID{r.GetPartition()}, true, func() {
+		counts := pass.GetCounts()
+		isVerified := pass.GetError() == nil && counts.Repaired+counts.Unrepairable == 0
+		if isVerified && manifest != nil {
 			verification.Files[file.ID] = true
 		}
-		finish(hasPassed)
+		finish(isVerified)
 	})
+	pass.SetRate(verificationRate)
 }

@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/client"
-	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/credentials"
-	"github.com/pinecrest-freight/salvor/internal/credentials/credentialstest"
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/transport"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // sendHTTP presents the credential credentialName, or no certificate if that is empty.
@@ -135,23 +135,23 @@ func TestNodeCannotClaimAnotherIdentity(t *testing.T) {
 		ClusterID: c.ID, Name: "n1", Credential: credentialstest.Load(t, c.Cluster, "n1"), Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, test := range []struct {
-		claim    proto.Message
+		claim    wire.Message
 		expected string
 	}{
-		{&proto.Register{Address: proto.NodeAddress{Name: "n0", Run: 1}}, "the connection belongs to n1, not n0"},
-		{&proto.Heartbeat{Run: 1, Leaving: true}, "another run of the node has registered since"},
+		{&wire.Register{Address: wire.NodeAddress{Name: "n0", Run: 1}}, "the connection belongs to n1, not n0"},
+		{&wire.Heartbeat{Run: 1, Leaving: true}, "another run of the node has registered since"},
 	} {
 		socket, err := endpoint.Dial(t.Context(), "m0", c.Metas[0].Address, transport.ChannelMeta)
 		require.NoError(t, err)
 		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 		conn := transport.NewConn(socket)
 		conn.Send(test.claim)
-		for _, expected := range []proto.Message{&proto.Redirect{}, &proto.Registered{}} {
+		for _, expected := range []wire.Message{&wire.Redirect{}, &wire.Registered{}} {
 			message, err := conn.Receive()
 			require.NoError(t, err)
 			require.IsType(t, expected, message)
-			if _, isAnswer := expected.(*proto.Registered); isAnswer {
-				require.Equal(t, &proto.Registered{Run: 1, Refusal: test.expected}, message)
+			if _, isAnswer := expected.(*wire.Registered); isAnswer {
+				require.Equal(t, &wire.Registered{Run: 1, Refusal: test.expected}, message)
 			}
 		}
 		conn.Close()

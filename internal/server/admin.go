@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/credentials"
 	"github.com/pinecrest-freight/salvor/internal/meta"
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // maxAdminRequestSize bounds the body of an operator request.
@@ -21,7 +21,7 @@ var errMalformed = errors.New("the request lacks a required parameter")
 // auditedPaths lists the commands that the leader logs when they succeed.
 var auditedPaths = []string{
 	admin.PathApprove, admin.PathDecommission, admin.PathRecommission, admin.PathSetRebuild, admin.PathRebuildMeta,
-	admin.PathSetSettings, admin.PathFinalizeUpgrade,
+	admin.PathSetSettings, admin.PathFinalizeUpgrade, admin.PathQuarantinePurge, admin.PathRestore,
 }
 
 // adminOperation starts an operation on the event loop, and calls done once, at once or later.
@@ -29,14 +29,24 @@ type adminOperation[Result any] func(leader *meta.Leader, request *admin.Request
 
 func (s *metaServer) newAdminHandler() http.Handler {
 	mux := http.NewServeMux()
+	mux.HandleFunc("POST "+admin.PathMember, s.serveMemberReport)
+	mux.Handle("POST "+admin.PathView, newViewHandler(&s.loop, s.captureView))
 	handleAdmin(mux, s, admin.PathStatus, func(leader *meta.Leader, _ *admin.Request, done func(admin.Status, error)) {
 		status := leader.GetStatus()
 		status.Leader = s.name
-		done(status, nil)
+		// A leader that has just lost its quorum takes a moment to notice.
+		s.ConfirmLeadership(s.term, func(isConfirmed bool) {
+			if isConfirmed {
+				done(status, nil)
+			} else {
+				done(admin.Status{}, meta.ErrNotLeader)
+			}
+		})
 	})
 	handleAdmin(mux, s, admin.PathPartitions, func(leader *meta.Leader, _ *admin.Request, done func(admin.PartitionList, error)) {
 		done(leader.ListPartitions(), nil)
 	})
+	s.addArchiveHandlers(mux)
 	handleAdmin(mux, s, admin.PathEvents, listEvents)
 	handleAdmin(mux, s, admin.PathTimings, func(leader *meta.Leader, _ *admin.Request, done func(admin.Timings, error)) {
 		done(leader.GetTimings(), nil)
@@ -65,7 +75,7 @@ func (s *metaServer) newAdminHandler() http.Handler {
 		}
 		done(leader.GetHistory(*request.Partition), nil)
 	})
-	for path, kind := range map[string]proto.TaskKind{admin.PathCheckpoint: proto.TaskCheckpoint, admin.PathScrub: proto.TaskScrub} {
+	for path, kind := range map[string]wire.TaskKind{admin.PathCheckpoint: wire.TaskCheckpoint, admin.PathScrub: wire.TaskScrub} {
 		handleAdmin(mux, s, path, func(leader *meta.Leader, request *admin.Request, done func(admin.TaskState, error)) {
 			leader.PollTask(kind, request.TaskID, done)
 		})
@@ -77,11 +87,17 @@ func (s *metaServer) newAdminHandler() http.Handler {
 		func(leader *meta.Leader, request *admin.Request, done func(admin.QuarantinePage, error)) {
 			leader.ExportQuarantine(request.Node, request.Name, request.Cursor, done)
 		})
+	handleAdmin(mux, s, admin.PathQuarantinePurge, func(leader *meta.Leader, request *admin.Request, done func(admin.TaskState, error)) {
+		leader.PollPurge(request.TaskID, request.Node, request.Names, done)
+	})
 	handleAdmin(mux, s, admin.PathCheckStop, func(leader *meta.Leader, request *admin.Request, done func(admin.StopCheck, error)) {
 		leader.CheckStop(request.Nodes, done)
 	})
 	handleAdmin(mux, s, admin.PathDrain, func(leader *meta.Leader, request *admin.Request, done func(admin.DrainState, error)) {
 		leader.Drain(request.Node, done)
+	})
+	handleAdmin(mux, s, admin.PathCancelDrain, func(leader *meta.Leader, request *admin.Request, done func(struct{}, error)) {
+		leader.CancelDrain(request.Node, func(err error) { done(struct{}{}, err) })
 	})
 	handleAdmin(mux, s, admin.PathDecommission, func(leader *meta.Leader, request *admin.Request, done func(struct{}, error)) {
 		leader.Decommission(request.Nodes, func(err error) { done(struct{}{}, err) })
@@ -114,9 +130,11 @@ func (s *metaServer) newAdminHandler() http.Handler {
 		func(leader *meta.Leader, request *admin.Request, done func(admin.RebuildEstimate, error)) {
 			done(leader.EstimateRebuild(request.Nodes))
 		})
-	handleAdmin(mux, s, admin.PathRebuildMeta, func(leader *meta.Leader, request *admin.Request, done func(admin.MetaRebuild, error)) {
-		leader.Rebuild(request.Nodes, done)
-	})
+	for path, isDryRun := range map[string]bool{admin.PathRebuildMeta: false, admin.PathPreviewMetaRebuild: true} {
+		handleAdmin(mux, s, path, func(leader *meta.Leader, request *admin.Request, done func(admin.MetaRebuild, error)) {
+			leader.RestoreMetadata(admin.MetaRebuildRequest{Gone: request.Nodes, Listed: request.ListedNodes, DryRun: isDryRun}, done)
+		})
+	}
 	// A web page must not be able to make the operator's browser send a command.
 	return http.NewCrossOriginProtection().Handler(mux)
 }
@@ -134,7 +152,7 @@ func checkLeader(leader *meta.Leader, path string, request *admin.Request) error
 	if err == nil && request.PartitionCount != 0 {
 		return leader.CheckPartitionCount(request.PartitionCount)
 	}
-	worksAfterRollback := path == admin.PathStatus || path == admin.PathRebuildMeta
+	worksAfterRollback := path == admin.PathStatus || path == admin.PathRebuildMeta || path == admin.PathPreviewMetaRebuild
 	if worksAfterRollback && errors.Is(err, meta.ErrRolledBack) {
 		return nil
 	}
@@ -184,7 +202,11 @@ func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, ope
 
 // decodeAdminRequest takes the operator from the certificate, if the cluster has credentials.
 func decodeAdminRequest(writer http.ResponseWriter, httpRequest *http.Request) (request admin.Request, err error) {
-	err = json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxAdminRequestSize)).Decode(&request)
+	maxSize := int64(maxAdminRequestSize)
+	if httpRequest.URL.Path == admin.PathRestore {
+		maxSize = maxRestoreRequestSize
+	}
+	err = json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxSize)).Decode(&request)
 	if httpRequest.TLS != nil {
 		request.Operator = credentials.GetPeerIdentity(httpRequest.TLS).Name
 	}

@@ -3,8 +3,8 @@ package server
 import (
 	"encoding/json"
 
-	"github.com/pinecrest-freight/salvor/internal/admin"
 	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 func listEvents(leader *meta.Leader, request *admin.Request, done func(admin.EventPage, error)) {

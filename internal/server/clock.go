@@ -3,12 +3,20 @@ package server
 import (
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/clock"
+	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 )
 
 // processClock is the real time. Its Now counts suspensions of the host, so a lease expires during one.
-type processClock struct{ clock.Stopwatch }
+type processClock struct {
+	clock.Stopwatch
+	getOffset func() time.Duration
+}
 
-func newProcessClock() processClock { return processClock{clock.Start()} }
+func (p *Process) newClock() processClock { return processClock{clock.Start(), p.GetClockOffset} }
 
-func (processClock) GetWallTime() int64 { return time.Now().UnixNano() }
+func (c processClock) GetWallTime() int64 {
+	if c.getOffset != nil {
+		return time.Now().UnixNano() + int64(c.getOffset())
+	}
+	return time.Now().UnixNano()
+}

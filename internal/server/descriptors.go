@@ -7,10 +7,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/credentials"
-	"github.com/pinecrest-freight/salvor/internal/resp"
-	"github.com/pinecrest-freight/salvor/internal/transport"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/resp"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive/objectstore"
 )
 
 // Descriptors that a process needs whatever its limit.
@@ -43,12 +44,15 @@ type DescriptorBudget struct {
 	HTTPCount      int
 	RESPCount      int
 	TableFileCount int
+	// ArchiveCount applies to the cluster's archive, and again to the source of a restore.
+	ArchiveCount int
 }
 
 // maxDescriptorBudget is the budget under an ample limit.
 var maxDescriptorBudget = DescriptorBudget{
 	NodeCount: 2 * config.MaxNodeCount, InboundPeerCount: 2 * config.MaxNodeCount * peerLinkCount,
 	HandshakeCount: 1024, HTTPCount: 1024, GoClientCount: 16384, RESPCount: resp.MaxConnectionCount, TableFileCount: 1024,
+	ArchiveCount: objectstore.MaxRequestCount,
 }
 
 // descriptorUse is a count of DescriptorBudget that grows with the limit.
@@ -77,6 +81,7 @@ func divideDescriptors(limit int, role credentials.Role, nodeCount, memberCount 
 	// A use that reaches its maximum leaves the rest of its share to the later ones.
 	uses := []descriptorUse{
 		{&budget.TableFileCount, 128, maximum.TableFileCount, 1, 2},
+		{&budget.ArchiveCount, 8, maximum.ArchiveCount, 2, 1},
 		{&budget.RESPCount, 32, maximum.RESPCount, 1, 8},
 		{&budget.HTTPCount, 16, maximum.HTTPCount, 1, 1},
 		handshakes,

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/credentials"
-	"github.com/pinecrest-freight/salvor/internal/resp"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/resp"
 )
 
 func TestBudgetNeverExceedsTheLimit(t *testing.T) {
@@ -29,7 +29,7 @@ func TestBudgetNeverExceedsTheLimit(t *testing.T) {
 		require.GreaterOrEqual(t, b.NodeCount, nodeCount)
 		total := runtimeDescriptorCount + b.InboundPeerCount + b.HandshakeCount + b.GoClientCount + b.HTTPCount
 		if role == credentials.RoleNode {
-			total += nodeFileCount + b.TableFileCount + 5*metaLinkCount + b.NodeCount*peerLinkCount + b.RESPCount + resp.RefusalCount
+			total += nodeFileCount + b.TableFileCount + 2*b.ArchiveCount + 5*metaLinkCount + b.NodeCount*peerLinkCount + b.RESPCount + resp.RefusalCount
 		} else {
 			total += memberFileCount + 4*raftStreamCount + b.HTTPCount
 		}

@@ -37,6 +37,13 @@ func (l *eventLoop) run(event func()) {
 	}
 }
 
+// runBatch calls produce outside the loop, and flushes the events that run meanwhile together.
+func (l *eventLoop) runBatch(produce func()) {
+	l.waitingCount.Add(1)
+	produce()
+	l.run(func() { l.waitingCount.Add(-1) })
+}
+
 func (l *eventLoop) stop() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/transport"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
 )
 
 const (

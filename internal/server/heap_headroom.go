@@ -2,18 +2,23 @@ package server
 
 import (
 	"context"
+	"os"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/sleep"
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
 
 const (
 	// A member spends up to heapHeadroom on garbage, to keep collections, which scan every record, out of a mass recovery.
 	heapHeadroom               = 256 << 20
 	minGCPercent, maxGCPercent = 50, 300
-	headroomInterval           = 250 * time.Millisecond
+	// A node keeps room for the garbage of nodeCollectionInterval, within these percentages of its live heap. On one
+	// thread it uses only two thirds of that room.
+	nodeCollectionInterval             = 4 * time.Second
+	minNodeGCPercent, maxNodeGCPercent = 75, 200
+	headroomInterval                   = 250 * time.Millisecond
 )
 
 // computeGCPercent returns the percentage that lets a heap of liveBytes grow by about heapHeadroom.
@@ -21,13 +26,25 @@ func computeGCPercent(liveBytes uint64) int {
 	return int(min(max(100*heapHeadroom/max(liveBytes, 1), minGCPercent), maxGCPercent))
 }
 
-// limitHeapHeadroom adapts the collector's target to the live heap until ctx ends. A fixed percentage would multiply
-// the histories of an old cluster.
-func limitHeapHeadroom(ctx context.Context) {
-	samples, current := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}, 0
-	for {
+// computeNodeGCPercent spends memory only while collections would otherwise be frequent. A limit on the heap does the
+// opposite: it multiplies the collections in an overload (journal/overload.md).
+func computeNodeGCPercent(liveBytes, bytesPerSecond uint64) int {
+	headroom := bytesPerSecond * uint64(nodeCollectionInterval/time.Second)
+	return int(min(max(100*headroom/max(liveBytes, 1), minNodeGCPercent), maxNodeGCPercent))
+}
+
+// adaptGCPercent applies computePercent to the live heap and the allocation rate until ctx ends, unless GOGC is set.
+func adaptGCPercent(ctx context.Context, computePercent func(liveBytes, bytesPerSecond uint64) int) {
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	// The rate starts high, for the replay. It is a moving average over about two seconds.
+	allocatedBytes, bytesPerSecond, current := uint64(0), uint64(heapHeadroom), 0
+	for os.Getenv("GOGC") == "" {
 		runtimemetrics.Read(samples)
-		if percent := computeGCPercent(samples[0].Value.Uint64()); percent != current {
+		newBytes := samples[1].Value.Uint64() - allocatedBytes
+		allocatedBytes += newBytes
+		bytesPerSecond = (7*bytesPerSecond + newBytes*uint64(time.Second/headroomInterval)) / 8
+		// Each change stops the world, so small ones are skipped.
+		if percent := computePercent(samples[0].Value.Uint64(), bytesPerSecond); max(percent-current, current-percent) > current/8 {
 			current = percent
 			debug.SetGCPercent(percent)
 		}
@@ -36,3 +53,15 @@ func limitHeapHeadroom(ctx context.Context) {
 		}
 	}
 }
+
+// heapUsage holds sizes in bytes: of the objects that the last collection kept, of all objects, and of the collector's goal.
+type heapUsage struct{ live, allocated, goal uint64 }
+
+func readHeapUsage() heapUsage {
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	runtimemetrics.Read(samples)
+	return heapUsage{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()}
+}
+
+// isCollectionNear reports whether two thirds of the headroom are used. The runtime starts no collection below 70%.
+func (u heapUsage) isCollectionNear() bool { return u.allocated >= u.live/3+u.goal/3*2 }

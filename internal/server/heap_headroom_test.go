@@ -11,3 +11,17 @@ func TestGCPercentFallsAsTheHeapGrows(t *testing.T) {
 		require.Equal(t, expected, computeGCPercent(liveBytes), "liveBytes %d", liveBytes)
 	}
 }
+
+func TestNodeGCPercentFollowsTheAllocationRate(t *testing.T) {
+	for bytesPerSecond, expected := range map[uint64]int{0: minNodeGCPercent, 50 << 20: 100, 1 << 30: maxNodeGCPercent} {
+		require.Equal(t, expected, computeNodeGCPercent(200<<20, bytesPerSecond), "bytesPerSecond %d", bytesPerSecond)
+	}
+}
+
+func TestGOGCIsNotOverridden(t *testing.T) {
+	t.Setenv("GOGC", "77")
+	adaptGCPercent(t.Context(), func(_, _ uint64) int {
+		t.Fatal("a percentage was computed although GOGC is set")
+		return 0
+	})
+}

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/transport"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // Limits of an HTTP listener.
@@ -39,7 +39,9 @@ func (p *Process) serveHTTP(listener net.Listener, handler http.Handler, exitOnE
 // listener have the type *transport.QuotaConn, and are evictable between requests.
 func (p *Process) serveAdmittedHTTP(listener net.Listener, handler http.Handler, exitOnError func(error)) (stop func() error) {
 	if p.Credential != nil {
-		listener = tls.NewListener(listener, p.Credential.NewServerConfig(tls.VerifyClientCertIfGiven))
+		listener = tls.NewListener(listener, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			return p.Credential.NewServerConfig(tls.VerifyClientCertIfGiven), nil
+		}})
 	}
 	// Running requests leave a part of the quota to new connections, which can then be told of the limit.
 	requestLimit := min(maxHTTPRequestCount, p.getBudget().HTTPCount*3/4)
@@ -47,6 +49,7 @@ func (p *Process) serveAdmittedHTTP(listener net.Listener, handler http.Handler,
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if status, err := p.checkAccess(request); err != nil {
+				writer.Header().Set("Connection", "close") // The caller may have a newer certificate for its next handshake.
 				admin.WriteJSON(writer, status, admin.Error{Message: err.Error()})
 				return
 			}

@@ -14,9 +14,9 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
-	"github.com/pinecrest-freight/salvor/internal/wal"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
 const (
@@ -134,16 +134,16 @@ func (m *SharedMark) findSlot(logID uint64) *markSlot {
 }
 
 // Load returns the mark of logID, or run 0 when this boot has none.
-func (m *SharedMark) Load(logID uint64) (proto.RunID, wal.LSN) {
+func (m *SharedMark) Load(logID uint64) (model.RunID, wal.LSN) {
 	if slot := m.findSlot(logID); slot != nil {
-		return proto.RunID(slot.run.Load()), wal.LSN(slot.lsn.Load())
+		return model.RunID(slot.run.Load()), wal.LSN(slot.lsn.Load())
 	}
 	return 0, 0
 }
 
 // Store replaces the mark of logID. A new log takes the oldest slot. A kill at any point leaves the old mark, the new one
 // or none.
-func (m *SharedMark) Store(logID uint64, run proto.RunID, lsn wal.LSN) {
+func (m *SharedMark) Store(logID uint64, run model.RunID, lsn wal.LSN) {
 	layout := m.layout
 	if layout.boot.Load() != m.boot {
 		for index := range layout.slots {

@@ -7,17 +7,24 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
+	"sync/atomic"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/consensus"
 	"github.com/pinecrest-freight/salvor/internal/meta"
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/transport"
+	"github.com/pinecrest-freight/salvor/internal/meta/consensus"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-const routingKeepaliveInterval = 500 * time.Millisecond
+const (
+	routingKeepaliveInterval = 500 * time.Millisecond
+	clientExpiryInterval     = time.Second
+)
 
 // MetaOptions configures a metadata member.
 type MetaOptions struct {
@@ -36,12 +43,16 @@ type metaServer struct {
 	name         string
 	logger       *slog.Logger
 	clientMemory *transport.MemoryPool
+	// leaderlessSince is the last reading of Now at which the member knew a leader, or was reading its disk.
+	leaderlessSince atomic.Int64
 
 	loop    eventLoop
 	member  *consensus.Member
 	service *meta.Service
 	// term is nonzero while this member leads.
 	term uint64
+	// lastSubmitted is closed once member has the newest proposal. It is nil before the first.
+	lastSubmitted chan struct{}
 	// nodeConns is indexed by meta.Connection.ID.
 	nodeConns      map[uint64]*transport.Conn
 	lastConnection uint64
@@ -52,15 +63,18 @@ type metaServer struct {
 // RunMeta runs a metadata member until ctx ends or its disk fails.
 func RunMeta(ctx context.Context, options MetaOptions) error {
 	cluster, endpoint := options.Cluster, options.newEndpoint()
-	go limitHeapHeadroom(ctx)
+	go adaptGCPercent(ctx, func(liveBytes, _ uint64) int { return computeGCPercent(liveBytes) })
 	s := &metaServer{
-		processClock: newProcessClock(), cluster: cluster, name: options.Name, logger: options.Logger, exitSignal: make(exitSignal, 1),
+		processClock: options.newClock(), cluster: cluster, name: options.Name, logger: options.Logger, exitSignal: make(exitSignal, 1),
 		nodeConns:   make(map[uint64]*transport.Conn),
 		subscribers: make(map[*transport.Conn]bool), clientMemory: transport.NewMemoryPool(clientMemorySize),
 	}
 	s.service = meta.NewService(s, cluster, options.Logger)
-	s.service.SetMemberSoftware(options.Name, proto.GetSoftware())
-	endpoint.OnDial = func(name string, software proto.Software) {
+	s.service.SetMemberSoftware(options.Name, model.GetSoftware())
+	if options.Credential != nil {
+		s.service.SetCertificateExpiry(options.Name, options.Credential.GetExpiryTime())
+	}
+	endpoint.OnDial = func(name string, software model.Software) {
 		go s.loop.run(func() { s.service.SetMemberSoftware(name, software) })
 	}
 	s.loop.flush = s.service.Flush
@@ -86,20 +100,32 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	}
 
 	monitor.replayed.Store(true)
+	s.leaderlessSince.Store(int64(s.Now()))
 	running, stopRunning := context.WithCancel(ctx)
 	defer stopRunning()
-	go s.loop.runTicks(running, meta.TickInterval, s.service.Tick)
-	go s.loop.runTicks(running, routingKeepaliveInterval, func() {
-		s.PublishRoutes(&proto.RoutingReply{PartitionCount: len(s.service.GetState().Partitions)})
+	go s.loop.runTicks(running, meta.TickInterval, func() {
+		s.observeMembers()
+		s.service.Tick()
 	})
+	go s.loop.runTicks(running, routingKeepaliveInterval, func() {
+		s.PublishRoutes(&wire.RoutingReply{PartitionCount: len(s.service.GetState().Partitions)})
+	})
+	if options.Credential != nil {
+		go s.loop.runTicks(running, clientExpiryInterval, func() {
+			s.service.SetClientExpiries(options.Credential.ListPeerExpiries(credentials.RoleClient))
+		})
+	}
 	stopAdmin := options.serveHTTP(options.AdminListener, s.newAdminHandler(), s.exitOnError)
 	go func() {
 		s.exitOnError(endpoint.Serve(options.Listener, func(conn net.Conn, peerName string, channel transport.Channel) {
+			if secured, isTLS := conn.(credentials.Conn); isTLS && peerName != "" && channel != transport.ChannelRouting {
+				go s.loop.run(func() { s.service.SetCertificateExpiry(peerName, secured.GetPeerExpiryTime()) })
+			}
 			switch channel {
 			case transport.ChannelRaft:
 				raftListener.deliver(conn)
 			case transport.ChannelMeta:
-				s.serveNode(transport.NewConn(conn), peerName)
+				s.serveNode(transport.NewConn(conn), peerName, options.Credential)
 			case transport.ChannelRouting:
 				s.serveSubscriber(transport.NewConn(conn))
 			default:
@@ -116,7 +142,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	return cmp.Or(err, s.member.Stop(), stopAdmin(), options.Listener.Close())
 }
 
-func (s *metaServer) Apply(revision proto.Revision, command []byte) {
+func (s *metaServer) Apply(revision model.Revision, command []byte) {
 	s.loop.run(func() {
 		if err := s.service.Apply(revision, command); err != nil {
 			s.loop.stopped, s.loop.flush = true, func() {}
@@ -168,7 +194,7 @@ func (s *metaServer) BecomeFollower() {
 func (s *metaServer) announceTerm(term uint64) {
 	s.term = term
 	for _, conn := range s.nodeConns {
-		conn.Send(&proto.Redirect{Term: term})
+		conn.Send(&wire.Redirect{Term: term})
 	}
 }
 
@@ -180,7 +206,18 @@ func (s *metaServer) getOtherLeader() string {
 	return ""
 }
 
-func (s *metaServer) Propose(term uint64, command []byte) { s.member.Propose(term, command) }
+func (s *metaServer) Propose(term uint64, encode func() []byte) {
+	previous, submitted := s.lastSubmitted, make(chan struct{})
+	s.lastSubmitted = submitted
+	go func() {
+		defer close(submitted)
+		command := encode()
+		if previous != nil {
+			<-previous
+		}
+		s.member.Propose(term, command)
+	}()
+}
 
 func (s *metaServer) ConfirmLeadership(term uint64, done func(bool)) {
 	go func() {
@@ -189,26 +226,24 @@ func (s *metaServer) ConfirmLeadership(term uint64, done func(bool)) {
 	}()
 }
 
-func (s *metaServer) SendNode(connection uint64, message proto.Message) {
+func (s *metaServer) SendNode(connection uint64, message wire.Message) {
 	if conn := s.nodeConns[connection]; conn != nil {
 		conn.SendImmutable(message)
 	}
 }
 
-func (s *metaServer) PublishRoutes(reply *proto.RoutingReply) {
-	for conn := range s.subscribers {
-		conn.Send(reply)
-	}
+func (s *metaServer) PublishRoutes(reply *wire.RoutingReply) {
+	transport.Broadcast(maps.Keys(s.subscribers), reply)
 }
 
-func (s *metaServer) serveNode(conn *transport.Conn, peerName string) {
+func (s *metaServer) serveNode(conn *transport.Conn, peerName string, credential *credentials.Credential) {
 	connection := meta.Connection{Name: peerName}
 	s.loop.run(func() {
 		s.lastConnection++
 		connection.ID, s.nodeConns[s.lastConnection] = s.lastConnection, conn
-		conn.Send(&proto.Redirect{Term: s.term})
+		conn.Send(&wire.Redirect{Term: s.term})
 	})
-	receiveMessages(conn.Receive, &s.loop, func(message proto.Message) {
+	receiveMessages(exchangeRevocations(credential, conn), &s.loop, func(message wire.Message) {
 		if leader := s.service.GetLeader(); leader != nil {
 			leader.HandleNodeMessage(connection, message)
 		}
@@ -223,8 +258,8 @@ func (s *metaServer) serveNode(conn *transport.Conn, peerName string) {
 
 func (s *metaServer) serveSubscriber(conn *transport.Conn) {
 	s.clientMemory.AddConn(conn)
-	receiveMessages(conn.Receive, &s.loop, func(message proto.Message) {
-		request, isRequest := message.(*proto.RoutingRequest)
+	receiveMessages(conn.Receive, &s.loop, func(message wire.Message) {
+		request, isRequest := message.(*wire.RoutingRequest)
 		switch {
 		case !isRequest:
 			conn.Close()
@@ -240,5 +275,5 @@ func (s *metaServer) serveSubscriber(conn *transport.Conn) {
 
 func (s *metaServer) redirectSubscriber(conn *transport.Conn) {
 	delete(s.subscribers, conn)
-	conn.Send(&proto.Redirect{Leader: s.getOtherLeader()})
+	conn.Send(&wire.Redirect{Leader: s.getOtherLeader()})
 }

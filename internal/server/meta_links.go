@@ -6,9 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/transport"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
@@ -47,9 +48,10 @@ func newMetaLinks(server *nodeServer, members []config.Meta) *metaLinks {
 	return links
 }
 
+// start counts the links as background work, so that a stopping node waits until its last heartbeat is written.
 func (m *metaLinks) start(ctx context.Context) {
 	for _, link := range m.links {
-		go m.maintainLink(ctx, link)
+		m.server.work.Go(func() { m.maintainLink(ctx, link) })
 	}
 }
 
@@ -60,14 +62,16 @@ func (m *metaLinks) maintainLink(ctx context.Context, link *metaLink) {
 		cancel()
 		interval := searchInterval
 		if err == nil {
+			start := time.Now()
 			m.serveLink(ctx, link, transport.NewConn(raw))
+			interval -= time.Since(start) // The leader waits only briefly for a node whose connection has closed.
 		} else if errors.Is(err, transport.ErrMismatch) {
 			m.server.endpoint.Logger.Error("cannot join the metadata member", "member", link.member.Name, "error", err)
 			interval = metaDialTimeout
 		} else if m.hasLeader.Load() {
 			interval = standbyInterval
 		}
-		time.Sleep(interval)
+		_ = sleep.ForDuration(ctx, interval)
 	}
 }
 
@@ -75,8 +79,8 @@ func (m *metaLinks) serveLink(ctx context.Context, link *metaLink, conn *transpo
 	defer context.AfterFunc(ctx, func() { conn.CloseAfterFlush(closeTimeout) })()
 	loop := &m.server.loop
 	loop.run(func() { link.conn = conn })
-	receiveMessages(conn.Receive, loop, func(message proto.Message) {
-		if announcement, isRedirect := message.(*proto.Redirect); isRedirect {
+	receiveMessages(exchangeRevocations(m.server.endpoint.Credential, conn), loop, func(message wire.Message) {
+		if announcement, isRedirect := message.(*wire.Redirect); isRedirect {
 			m.setTerm(link, announcement.Term)
 			return
 		}
@@ -106,7 +110,10 @@ func (m *metaLinks) setTerm(changed *metaLink, term uint64) {
 	}
 }
 
-func (m *metaLinks) send(message proto.Message) {
+func (m *metaLinks) send(message wire.Message) {
+	if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat && m.server.endpoint.Credential != nil && m.server.definition.HasVersion(3) {
+		heartbeat.Stats.CredentialFailure = m.server.endpoint.Credential.GetFailure()
+	}
 	if m.leader != nil {
 		m.leader.conn.Send(message)
 	}
@@ -120,7 +127,7 @@ func (m *metaLinks) tick() {
 	}
 	for _, link := range m.links {
 		if link != m.leader && link.conn != nil {
-			link.conn.Send(&proto.Redirect{})
+			link.conn.Send(&wire.Redirect{})
 		}
 	}
 }

@@ -1,8 +1,11 @@
 package server
 
 import (
-	"github.com/pinecrest-freight/salvor/internal/metrics"
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"fmt"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/platform/metrics"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func (s *metaServer) getState() metrics.State {
@@ -20,9 +23,9 @@ func (s *metaServer) collectMetrics(snapshot *metrics.Snapshot) {
 		return
 	}
 	status, counts := leader.GetStatus(), leader.CountRecoveries()
-	for state, count := range map[proto.PartitionState]int{
-		proto.StateHealthy: status.Partitions.Healthy, proto.StateDegraded: status.Partitions.Degraded,
-		proto.StateReadOnly: status.Partitions.ReadOnly, proto.StateDead: status.Partitions.Dead,
+	for state, count := range map[wire.PartitionState]int{
+		wire.StateHealthy: status.Partitions.Healthy, wire.StateDegraded: status.Partitions.Degraded,
+		wire.StateReadOnly: status.Partitions.ReadOnly, wire.StateDead: status.Partitions.Dead,
 	} {
 		snapshot.Add(metrics.Partitions, float64(count), state.String())
 	}
@@ -40,6 +43,9 @@ func (s *metaServer) collectMetrics(snapshot *metrics.Snapshot) {
 	for state, count := range nodeCounts {
 		snapshot.Add(metrics.Nodes, float64(count), state)
 	}
+	failures := leader.GetFailureCounts()
+	snapshot.Add(metrics.NodeFailures, float64(failures.Down), "down")
+	snapshot.Add(metrics.NodeFailures, float64(failures.Impaired), "impaired")
 	snapshot.Add(metrics.LostBlockPartitions, float64(counts.LostBlocks))
 	snapshot.Add(metrics.RecoveringPartitions, float64(counts.Recovering))
 	snapshot.Add(metrics.RecoveredPartitions, float64(counts.Recovered))
@@ -47,4 +53,29 @@ func (s *metaServer) collectMetrics(snapshot *metrics.Snapshot) {
 	snapshot.Add(metrics.BytesCopied, float64(status.Rebuild.BytesCopied))
 	snapshot.Add(metrics.WriteLatency, status.Rebuild.LiveP99Milliseconds/1000)
 	snapshot.Add(metrics.Alarms, float64(len(status.Alarms)))
+	addConditionMetrics(snapshot, status.Conditions)
+}
+
+func addConditionMetrics(snapshot *metrics.Snapshot, conditions []admin.Condition) {
+	kindCounts, alarmCounts := map[admin.ConditionKind]int{}, map[admin.Severity]int{admin.SeverityCritical: 0, admin.SeverityWarning: 0}
+	for _, condition := range conditions {
+		kindCounts[condition.Kind]++
+		if condition.IsAlarm() {
+			alarmCounts[condition.Severity]++
+		}
+	}
+	for _, rule := range admin.ConditionRules {
+		snapshot.Add(metrics.Conditions, float64(kindCounts[rule.Kind]), string(rule.Kind))
+	}
+	for severity, count := range alarmCounts {
+		snapshot.Add(metrics.AlarmsBySeverity, float64(count), string(severity))
+	}
+}
+
+func (s *metaServer) listConditions() []admin.Condition {
+	if s.member.GetLeader() != "" {
+		return nil
+	}
+	cause := fmt.Sprintf("the member knows no metadata leader, and its data directory is %s", s.member.GetDisk())
+	return []admin.Condition{admin.NewCondition(admin.ConditionNoQuorum, s.name, cause)}
 }

@@ -1,24 +1,36 @@
 package server
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"sync/atomic"
+	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/credentials"
-	"github.com/pinecrest-freight/salvor/internal/metrics"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/platform/metrics"
 )
 
 // monitoredServer is a node or a member. Its methods run on its event loop.
 type monitoredServer interface {
 	getState() metrics.State
 	collectMetrics(snapshot *metrics.Snapshot)
+	// listConditions returns those that the process knows of itself.
+	listConditions() []admin.Condition
+	captureView(partition *model.PartitionID) viewEncoder
+	getDefinition() *model.Definition
 }
 
 // monitor implements metrics.Source. It stays off the event loop, which a replay holds, until replayed is set.
 type monitor struct {
-	server     monitoredServer
-	loop       *eventLoop
+	server monitoredServer
+	loop   *eventLoop
+	// credential and keeper are nil if the cluster has no credentials.
 	credential *credentials.Credential
+	keeper     *credentialKeeper
 	replayed   atomic.Bool
 	// stop closes the process's first port.
 	stop func()
@@ -30,8 +42,21 @@ func (p *Process) startMonitor(server monitoredServer, loop *eventLoop, exitOnEr
 	port := p.openFirstPort(exitOnError)
 	p.Listener = port.peerListener
 	m := &monitor{server: server, loop: loop, credential: p.Credential}
-	stopHTTP := p.serveAdmittedHTTP(port.httpListener, metrics.NewHandler(m), exitOnError)
-	m.stop = func() { _ = errors.Join(port.peerListener.Close(), stopHTTP()) }
+	mux := http.NewServeMux()
+	mux.Handle("/", metrics.NewHandler(m))
+	mux.Handle("POST "+admin.PathView, newViewHandler(loop, server.captureView))
+	ctx, stopKeeper := context.WithCancel(context.Background())
+	if p.Credential != nil {
+		m.keeper = newCredentialKeeper(p)
+		go m.keeper.maintainCredential(ctx)
+		mux.HandleFunc("POST "+admin.PathCredentials, m.serveCredentialReport)
+		mux.Handle("POST "+admin.PathRevoke, http.NewCrossOriginProtection().Handler(http.HandlerFunc(m.serveRevoke)))
+	}
+	stopHTTP := p.serveAdmittedHTTP(port.httpListener, mux, exitOnError)
+	m.stop = func() {
+		stopKeeper()
+		_ = errors.Join(port.peerListener.Close(), stopHTTP())
+	}
 	return m
 }
 
@@ -51,4 +76,21 @@ func (m *monitor) CollectMetrics(snapshot *metrics.Snapshot) {
 	if m.replayed.Load() {
 		m.loop.run(func() { m.server.collectMetrics(snapshot) })
 	}
+}
+
+func (m *monitor) DescribeConditions() (lines []string) {
+	var conditions []admin.Condition
+	if m.credential != nil {
+		conditions = admin.ListCertificateConditions(m.credential.Name, m.credential.GetExpiryTime(), time.Now())
+		if failure := m.credential.GetFailure(); failure != "" {
+			conditions = append(conditions, admin.NewCondition(admin.ConditionCredentialFiles, m.credential.Name, failure))
+		}
+	}
+	if m.replayed.Load() {
+		m.loop.run(func() { conditions = append(conditions, m.server.listConditions()...) })
+	}
+	for _, condition := range conditions {
+		lines = append(lines, fmt.Sprintf("%s: %s; next: %s", condition.Severity, condition, condition.Next))
+	}
+	return lines
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/client"
-	"github.com/pinecrest-freight/salvor/internal/metrics"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
+	"github.com/pinecrest-freight/salvor/internal/platform/metrics"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
 
 // blockedFS blocks a replay, at its first directory listing, until released is closed.

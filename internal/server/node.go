@@ -5,26 +5,22 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"runtime/debug"
+	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/node"
-	"github.com/pinecrest-freight/salvor/internal/proto"
-	"github.com/pinecrest-freight/salvor/internal/transport"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
 	// closeTimeout bounds how long a stopping node waits for its last messages and its background work.
 	closeTimeout = 500 * time.Millisecond
-	// syncBurst is the number of group commits that a quiet node runs without a pause.
-	syncBurst     = 16
-	nodeGCPercent = 200
-	// baseMemorySize is the heap allowed for buffers and pending requests.
-	baseMemorySize = 256 << 20
 )
 
 // NodeOptions configures a storage node.
@@ -35,11 +31,14 @@ type NodeOptions struct {
 	// SharedMemoryDirectory holds the log's high-water mark. It must be on tmpfs.
 	SharedMemoryDirectory string
 	TrustFsync            bool
+	// PrefersLatency turns cycles off. That saves a request up to three of them, and is off by default because it doubles the
+	// CPU time. It suits spare cores and clients that wait for each reply (journal/cycle-period.md).
+	PrefersLatency bool
 }
 
 // peer is the outbound connections to one node.
 type peer struct {
-	address proto.NodeAddress
+	address wire.NodeAddress
 	live    *transport.Link
 	bulk    *transport.BulkLink
 }
@@ -55,14 +54,14 @@ type nodeServer struct {
 	counters     nodeCounters
 	clientMemory *transport.MemoryPool
 
-	peers map[proto.NodeID]*peer
+	peers map[model.NodeID]*peer
 	// definition is nil until the run is registered.
-	definition *proto.Definition
+	definition *model.Definition
 	clients    map[uint64]*transport.Conn
 	lastClient uint64
 
-	syncRequests chan struct{}
-	work         sync.WaitGroup
+	cycle cycleState
+	work  sync.WaitGroup
 }
 
 // RunNode runs a storage node until ctx ends, and then stops it cleanly. It returns an error when the node
@@ -78,20 +77,34 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 		return fmt.Errorf("open the shared memory mark: %w", err)
 	}
 	defer mark.Close()
-	go reserveDescriptors()
-	debug.SetGCPercent(nodeGCPercent)
-	s := &nodeServer{
-		processClock: newProcessClock(), endpoint: options.newEndpoint(),
-		peers: make(map[proto.NodeID]*peer), clients: make(map[uint64]*transport.Conn),
-		syncRequests: make(chan struct{}, 1), exitSignal: make(exitSignal, 1), clientMemory: transport.NewMemoryPool(clientMemorySize),
+	poller, err := transport.NewPoller()
+	if err != nil {
+		return err
 	}
+	raiseTimerSlack()
+	go reserveDescriptors()
+	go adaptGCPercent(ctx, computeNodeGCPercent)
+	s := &nodeServer{
+		processClock: options.newClock(), endpoint: options.newEndpoint(),
+		peers: make(map[model.NodeID]*peer), clients: make(map[uint64]*transport.Conn),
+		cycle:      cycleState{poller: poller, parallelism: newParallelism(), syncRequests: make(chan struct{}, 1)},
+		exitSignal: make(exitSignal, 1), clientMemory: transport.NewMemoryPool(clientMemorySize),
+	}
+	s.cycle.budget.isUnlimited = options.PrefersLatency
 	budget := options.getBudget()
-	s.endpoint.DialQuotas = budget.newDialQuotas()
+	s.endpoint.DialQuotas, s.endpoint.LiveTraffic, s.endpoint.Poller = budget.newDialQuotas(), &transport.TrafficCounter{}, poller
+	// The poller outlasts the node, so that the last responses are written.
+	polling, stopPolling := context.WithCancel(context.Background())
+	defer time.AfterFunc(closeTimeout, stopPolling)
+	go s.runCycles(polling)
+	go s.cycle.parallelism.applyThreadCounts(polling)
 	running, stopRunning := context.WithCancel(context.Background())
 	defer stopRunning()
 	s.metas = newMetaLinks(s, cluster.Metas)
 	monitor := options.startMonitor(s, &s.loop, s.exitOnError)
 	defer monitor.stop()
+
+	respServer := options.newRESPServer(s.endpoint)
 
 	// The connections to the metadata service open while the log is replayed. Their events wait for the loop.
 	s.loop.mutex.Lock()
@@ -104,32 +117,34 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	})
 	s.node, err = node.Start(s, node.Options{
 		ClusterID: cluster.ID, PartitionCount: cluster.Partitions, Settings: cluster.Settings, FS: options.FS, Mark: mark,
-		Address: cluster.Nodes[id].GetAddress(id), NewRun: proto.RunID(newRandomID()), TrustFsync: options.TrustFsync, Logger: options.Logger,
-		TableFileCount: budget.TableFileCount,
-		OnDefinition: func(definition *proto.Definition) {
+		Address: cluster.Nodes[id].GetAddress(id), NewRun: model.RunID(newRandomID()), TrustFsync: options.TrustFsync, Logger: options.Logger,
+		TableFileCount: budget.TableFileCount, StartThreadCount: runtime.GOMAXPROCS(0), TakeLiveByteCounts: s.endpoint.LiveTraffic.TakeByteCounts, Zone: cluster.Nodes[id].Zone,
+		Archive: newArchiveAccess(running, budget.ArchiveCount),
+		OnDefinition: func(definition *model.Definition) {
 			settings := &definition.Settings
 			s.definition = definition
 			logDifferences()
+			respServer.SetLease(settings.Lease)
 			if nodeCount := len(definition.NodeNames); nodeCount > budget.NodeCount {
 				options.Logger.Error("the cluster has outgrown the file descriptor budget: update the cluster file, and restart",
 					"nodes", nodeCount, "budgeted_nodes", budget.NodeCount)
 			}
 			syncLimiter.SetLimit(rate.Limit(settings.SyncRate))
-			// Collections are rare while memory is plentiful, and keep the heap near what the settings allow.
-			debug.SetMemoryLimit(int64(4*settings.MemoryTableSize+settings.CacheSize) + baseMemorySize)
 		},
 	})
-	s.loop.flush, s.loop.stopped = s.node.Flush, err != nil
+	s.loop.flush, s.loop.stopped = s.flushEvents, err != nil
 	s.loop.mutex.Unlock()
 	if err != nil {
 		return err
 	}
 
 	monitor.replayed.Store(true)
-	respServer := options.newRESPServer(s.endpoint)
 	s.work.Go(func() { s.runSyncs(running, syncLimiter) })
 	go s.loop.runTicks(running, node.TickInterval, func() {
 		s.metas.tick()
+		for _, peer := range respServer.ListSilentNodes() {
+			s.node.WatchPeer(peer)
+		}
 		s.node.Tick()
 	})
 	go func() { s.exitOnError(s.endpoint.Serve(options.Listener, s.serveConn)) }()
@@ -175,44 +190,14 @@ func (s *nodeServer) Go(work, done func()) {
 		work()
 		s.loop.run(done)
 	})
+	// The goroutine that is woken last runs first, so the threads are restored before work can occupy the only one.
+	if s.cycle.parallelism.isSerial.Load() && s.node.IsWritingLargeFiles() {
+		s.cycle.parallelism.setSerial(false)
+	}
 }
 
 func (s *nodeServer) RunAfter(delay time.Duration, callback func()) {
 	time.AfterFunc(delay, func() { s.loop.run(callback) })
-}
-
-func (s *nodeServer) RequestSync() {
-	select {
-	case s.syncRequests <- struct{}{}:
-	default:
-	}
-}
-
-// runSyncs paces the group commits. Unpaced, a node syncs as often as its disk allows at any load. A record
-// is prepared by its second commit, so they run in pairs (journal/sync-pacing.md).
-func (s *nodeServer) runSyncs(ctx context.Context, limiter *rate.Limiter) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-s.syncRequests:
-		}
-		for more := true; more; {
-			time.Sleep(limiter.ReserveN(time.Now(), 2).Delay())
-			if more = s.syncLog(); more {
-				more = s.syncLog()
-			}
-		}
-	}
-}
-
-// syncLog runs one group commit, and reports whether another has work.
-func (s *nodeServer) syncLog() bool {
-	start := time.Now()
-	prepared, more, err := s.node.SyncLog()
-	s.counters.countSync(start)
-	s.loop.run(func() { s.node.HandleSynced(prepared, err) })
-	return more
 }
 
 func (p *peer) close() {
@@ -224,22 +209,25 @@ func (p *peer) close() {
 	}
 }
 
-func (s *nodeServer) SetPeer(address proto.NodeAddress) {
+func (s *nodeServer) SetPeer(address wire.NodeAddress) {
 	if known := s.peers[address.Node]; known != nil {
 		if known.address == address {
 			return
 		}
-		known.close()
+		if known.close(); known.live != nil {
+			s.cycle.budget.peerCount--
+		}
 	}
 	s.peers[address.Node] = &peer{address: address}
 }
 
-func (s *nodeServer) SendLive(to proto.NodeID, message proto.Message) {
+func (s *nodeServer) SendLive(to model.NodeID, message wire.Message) {
 	target := s.peers[to]
 	if target == nil {
 		return
 	}
 	if target.live == nil {
+		s.cycle.budget.peerCount++
 		target.live = s.endpoint.NewLink(target.address.Name, target.address.Address, transport.ChannelLive, func() {
 			s.loop.run(func() {
 				if s.peers[to] == target {
@@ -248,10 +236,11 @@ func (s *nodeServer) SendLive(to proto.NodeID, message proto.Message) {
 			})
 		})
 	}
+	s.cycle.budget.chargePacket(s.Now())
 	target.live.Send(message)
 }
 
-func (s *nodeServer) SendBulk(to proto.NodeID, message proto.Message) {
+func (s *nodeServer) SendBulk(to model.NodeID, message wire.Message) {
 	target := s.peers[to]
 	if target == nil {
 		return
@@ -262,9 +251,9 @@ func (s *nodeServer) SendBulk(to proto.NodeID, message proto.Message) {
 	target.bulk.Send(message)
 }
 
-func (s *nodeServer) SendMeta(message proto.Message) { s.metas.send(message) }
+func (s *nodeServer) SendMeta(message wire.Message) { s.metas.send(message) }
 
-func (s *nodeServer) SendClient(connection uint64, message proto.Message) {
+func (s *nodeServer) SendClient(connection uint64, message wire.Message) {
 	s.counters.countResponses(message)
 	if conn := s.clients[connection]; conn != nil {
 		conn.Send(message)
@@ -283,13 +272,13 @@ func (s *nodeServer) serveConn(raw net.Conn, peerName string, channel transport.
 	case transport.ChannelClient:
 		s.serveClient(conn)
 	case transport.ChannelLive, transport.ChannelBulk:
-		var from proto.NodeID
+		var from model.NodeID
 		var known bool
 		receive := conn.Receive
 		if channel == transport.ChannelBulk {
 			receive = conn.ReceiveBulk
 		}
-		receiveMessages(receive, &s.loop, func(message proto.Message) {
+		receiveMessages(receive, &s.loop, func(message wire.Message) {
 			if !known { // The definition that names the peer may arrive after its connection.
 				from, known = s.definition.FindNode(peerName)
 			}
@@ -307,8 +296,8 @@ func (s *nodeServer) serveClient(conn *transport.Conn) {
 		s.lastClient++
 		id, s.clients[s.lastClient] = s.lastClient, conn
 	})
-	receiveMessages(conn.Receive, &s.loop, func(message proto.Message) {
-		if batch, isBatch := message.(*proto.RequestBatch); isBatch {
+	receiveMessages(conn.Receive, &s.loop, func(message wire.Message) {
+		if batch, isBatch := message.(*wire.RequestBatch); isBatch {
 			s.node.HandleRequests(id, batch)
 		}
 	})
@@ -316,7 +305,7 @@ func (s *nodeServer) serveClient(conn *transport.Conn) {
 }
 
 // receiveMessages runs handle on loop for each message, until receive fails.
-func receiveMessages(receive func() (proto.Message, error), loop *eventLoop, handle func(proto.Message)) {
+func receiveMessages(receive func() (wire.Message, error), loop *eventLoop, handle func(wire.Message)) {
 	for {
 		message, err := receive()
 		if err != nil {

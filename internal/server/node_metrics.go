@@ -1,22 +1,24 @@
 package server
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/metrics"
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/platform/metrics"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 var statusLabels = [...]string{
-	proto.StatusOK:          "ok",
-	proto.StatusWrongNode:   "wrong_node",
-	proto.StatusUnavailable: "unavailable",
-	proto.StatusReadOnly:    "read_only",
-	proto.StatusTryAgain:    "try_again",
-	proto.StatusDamaged:     "damaged",
-	proto.StatusUnknown:     "unknown",
-	proto.StatusInvalid:     "invalid",
+	wire.StatusOK:          "ok",
+	wire.StatusWrongNode:   "wrong_node",
+	wire.StatusUnavailable: "unavailable",
+	wire.StatusReadOnly:    "read_only",
+	wire.StatusTryAgain:    "try_again",
+	wire.StatusDamaged:     "damaged",
+	wire.StatusUnknown:     "unknown",
+	wire.StatusInvalid:     "invalid",
 }
 
 // nodeCounters counts what passes through a node's driver.
@@ -26,8 +28,8 @@ type nodeCounters struct {
 	syncCount, syncTime atomic.Int64
 }
 
-func (c *nodeCounters) countResponses(message proto.Message) {
-	if batch, isBatch := message.(*proto.ResponseBatch); isBatch {
+func (c *nodeCounters) countResponses(message wire.Message) {
+	if batch, isBatch := message.(*wire.ResponseBatch); isBatch {
 		for index := range batch.Responses {
 			if status := batch.Responses[index].Status; int(status) < len(c.responses) {
 				c.responses[status]++
@@ -61,7 +63,20 @@ func (s *nodeServer) collectMetrics(snapshot *metrics.Snapshot) {
 	snapshot.Add(metrics.NodeAlarms, float64(len(summary.Alarms)))
 	snapshot.Add(metrics.LogSyncs, float64(s.counters.syncCount.Load()))
 	snapshot.Add(metrics.LogSyncTime, time.Duration(s.counters.syncTime.Load()).Seconds())
+	stats := cmp.Or(summary.Archive, &wire.ArchiveStats{})
+	snapshot.Add(metrics.ArchiveLag, time.Duration(stats.Lag).Seconds())
+	snapshot.Add(metrics.ArchiveRequests, float64(stats.RequestCount))
+	snapshot.Add(metrics.ArchiveBytes, float64(stats.UploadedBytes))
 	for status, count := range s.counters.responses {
 		snapshot.Add(metrics.Requests, float64(count), statusLabels[status])
 	}
+}
+
+func (s *nodeServer) listConditions() []admin.Condition {
+	summary := s.node.GetSummary()
+	conditions := admin.ListNodeConditions(s.endpoint.Name, &summary.NodeStats)
+	if !s.metas.hasLeader.Load() {
+		conditions = append(conditions, admin.NewCondition(admin.ConditionNoQuorum, s.endpoint.Name, "the node reaches no metadata leader"))
+	}
+	return conditions
 }

@@ -6,12 +6,13 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"net"
+	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/credentials"
-	"github.com/pinecrest-freight/salvor/internal/resp"
-	"github.com/pinecrest-freight/salvor/internal/transport"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/resp"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
 
 // Process is what every server needs.
@@ -25,6 +26,8 @@ type Process struct {
 	Listener net.Listener
 	// WrapConn, if not nil, puts the fault layer under a connection.
 	WrapConn func(conn net.Conn, peer string) net.Conn
+	// GetClockOffset, if not nil, returns the error that the fault layer adds to the wall clock.
+	GetClockOffset func() time.Duration
 	// Descriptors comes from PlanDescriptors. The zero value is the budget under an ample limit.
 	Descriptors DescriptorBudget
 	Logger      *slog.Logger

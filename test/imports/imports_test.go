@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -21,25 +22,42 @@ const (
 
 // layers lists the packages from the bottom up. A package imports only from earlier layers. Test files are exempt.
 var layers = [][]string{
-	{"proto", "vfs", "sleep", "bufferpool", "clock"},
-	{"config", "recovery", "placement", "wal", "table", "quarantine", "consensus"},
-	{"transfer", "credentials", "rebuild"},
-	{"replica", "transport", "admin"},
-	{"node", "meta", "router", "metrics", "triage"},
-	{"client", "resp", "inspect", "web"},
+	{"model", "storage/vfs", "platform/sleep", "platform/bufferpool", "platform/clock"},
+	{"wire"},
+	{"model/config", "meta/detector", "meta/clustertime", "meta/recovery", "meta/placement", "storage/wal", "storage/table", "storage/quarantine", "meta/consensus"},
+	{"storage/archive"},
+	{"storage/transfer", "storage/archive/objectstore", "network/credentials", "meta/rebuild", "meta/state"},
+	{"storage/scrub"},
+	{"storage/engine"},
+	{"node/replica", "network/transport", "operator/admin"},
+	{"node/archiver", "operator/archives", "meta/planner", "meta/report"},
+	{"node", "meta", "network/router", "platform/metrics", "operator/triage"},
+	{"operator/observer", "operator/replay"},
+	{"client", "network/resp", "operator/inspect", "operator/web"},
 	{"server"},
 	// No package above this line can use the tools that test it.
-	{"fault", "history"},
-	{"local", "load", "sim"},
-	{"drill"},
-	{"cli"},
+	{"testing/fault", "testing/history"},
+	{"testing/local", "testing/load", "testing/sim"},
+	{"testing/drill"},
+	{"operator/cli"},
 	{"cmd/salvor"},
 }
 
-// protocolPackages run under the simulator, so they open no socket and no file of the operating system.
-var protocolPackages = []string{"proto", "recovery", "placement", "rebuild", "replica", "node", "meta"}
+// protocolPackages run under the simulator, so neither they nor the packages that they import, directly or not, open a
+// socket or a file of the operating system.
+var protocolPackages = []string{"node", "meta"}
 
-var ioPackages = []string{"net", "net/http", "os", "transport", "consensus", "router", "sleep", "clock"}
+// ioFunctions names the packages that have both types that the protocol needs and functions that start I/O. The protocol may
+// import them, and must not refer to those functions.
+var ioFunctions = map[string]string{
+	"storage/vfs":    `vfs\.(NewOS|OpenOSReadOnly|LockDirectory|CheckDeviceReads)\b`,
+	"model/config":   `config\.(Load|ReadFile|GetSharedMemoryDirectory)\b`,
+	"operator/admin": `admin\.(Client|NewClient|OpenClient|WriteJSON)\b`,
+}
+
+var ioPackages = []string{
+	"net", "net/http", "os", "network/transport", "meta/consensus", "network/router", "platform/sleep", "platform/clock",
+}
 
 func findLayer(name string) int {
 	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, name) })
@@ -81,9 +99,31 @@ func TestImportsPointDownward(t *testing.T) {
 			if layer := findLayer(shortenPath(path)); strings.HasPrefix(path, modulePrefix) {
 				require.True(t, 0 <= layer && layer < findLayer(name), "package %s imports %s, which is in no earlier layer", name, path)
 			}
-			if slices.Contains(protocolPackages, name) {
-				require.NotContains(t, ioPackages, shortenPath(path), "protocol package %s", name)
+		}
+	}
+}
+
+func TestProtocolReachesNoIO(t *testing.T) {
+	reached := slices.Clone(protocolPackages)
+	for index := 0; index < len(reached); index++ {
+		name := reached[index]
+		found, err := build.ImportDir(filepath.Join(moduleRoot, "internal", name), 0)
+		require.NoError(t, err)
+		for _, path := range found.Imports {
+			imported := shortenPath(path)
+			require.NotContains(t, ioPackages, imported, "protocol package %s", name)
+			if pattern, hasIO := ioFunctions[imported]; hasIO {
+				for _, file := range found.GoFiles {
+					source, err := os.ReadFile(filepath.Join(found.Dir, file))
+					require.NoError(t, err)
+					require.Empty(t, regexp.MustCompile(pattern).FindString(string(source)), "protocol file %s/%s", name, file)
+				}
+			} else if strings.HasPrefix(path, modulePrefix) && !slices.Contains(reached, imported) {
+				reached = append(reached, imported)
 			}
 		}
 	}
+	require.Subset(t, reached, []string{
+		"model", "wire", "node/replica", "meta/planner", "meta/state", "meta/recovery", "meta/placement", "meta/rebuild", "meta/detector", "meta/clustertime",
+	})
 }

@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinecrest-freight/salvor/client"
-	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/local"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/local"
 )
 
 var nodeNames = []string{"n0", "n1", "n2"}
@@ -36,27 +36,29 @@ type cluster struct {
 // runOnClusters runs test on a new cluster for each file system type.
 func runOnClusters(t *testing.T, test func(*testing.T, *cluster)) {
 	t.Parallel()
-	runOnFileSystems(t, func(t *testing.T, fileSystemType string) {
-		directory := t.TempDir()
-		executable, err := buildExecutable()
-		require.NoError(t, err)
-		c := &cluster{t: t, executable: executable, devices: map[string]*device{}}
-		c.Cluster, err = local.Create(directory, local.Options{Nodes: 3, Racks: 3, Partitions: 1, Metas: 1, Executable: executable, Foreground: true})
-		require.NoError(t, err)
-		for _, name := range append([]string{"m0"}, nodeNames...) {
-			c.devices[name] = mountDevice(t, fileSystemType, filepath.Join(directory, name))
-		}
-		t.Cleanup(func() {
-			assert.NoError(t, c.Down())
-			for name := range c.devices {
-				if log, _ := os.ReadFile(c.GetLogFile(name)); t.Failed() {
-					t.Logf("log of %s:\n%s", name, log[max(0, len(log)-3000):])
-				}
+	runOnFileSystems(t, func(t *testing.T, fileSystemType string) { test(t, startCluster(t, fileSystemType)) })
+}
+
+func startCluster(t *testing.T, fileSystemType string) *cluster {
+	directory := t.TempDir()
+	executable, err := buildExecutable()
+	require.NoError(t, err)
+	c := &cluster{t: t, executable: executable, devices: map[string]*device{}}
+	c.Cluster, err = local.Create(directory, local.Options{Nodes: 3, Racks: 3, Partitions: 1, Metas: 1, Executable: executable, Foreground: true})
+	require.NoError(t, err)
+	for _, name := range append([]string{"m0"}, nodeNames...) {
+		c.devices[name] = mountDevice(t, fileSystemType, filepath.Join(directory, name))
+	}
+	t.Cleanup(func() {
+		assert.NoError(t, c.Down())
+		for name := range c.devices {
+			if log, _ := os.ReadFile(c.GetLogFile(name)); t.Failed() {
+				t.Logf("log of %s:\n%s", name, log[max(0, len(log)-3000):])
 			}
-		})
-		c.startProcesses()
-		test(t, c)
+		}
 	})
+	c.startProcesses()
+	return c
 }
 
 func (c *cluster) newContext() context.Context {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/pinecrest-freight/salvor/internal/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
 
 const (
@@ -32,6 +33,8 @@ type device struct {
 	// directory holds the image, and the files that control its server.
 	directory                  string
 	fileSystemType, mountPoint string
+	// extraOptions is appended to the options of the next mount.
+	extraOptions string
 }
 
 func runProgram(t *testing.T, arguments ...string) {
@@ -89,7 +92,7 @@ func (d *device) startServer() {
 
 // mountFileSystem attaches a free loop device, which detaches itself at unmount.
 func (d *device) mountFileSystem() {
-	options := map[string]string{"ext4": "loop,noinit_itable", "xfs": "loop"}[d.fileSystemType]
+	options := map[string]string{"ext4": "loop,noinit_itable", "xfs": "loop"}[d.fileSystemType] + d.extraOptions
 	runProgram(d.t, "mount", "--no-mtab", "-t", d.fileSystemType, "-o", options, d.getPath(mountPointName+"/"+imageName), d.mountPoint)
 }
 
@@ -102,6 +105,27 @@ func (d *device) unmountFileSystem() {
 func (d *device) remountFileSystem() {
 	d.unmountFileSystem()
 	d.mountFileSystem()
+}
+
+func (d *device) evictFile(name string) {
+	file, err := os.Open(filepath.Join(d.mountPoint, name))
+	require.NoError(d.t, err)
+	defer file.Close()
+	require.NoError(d.t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+}
+
+// mapFile maps every page of a file, as a backup agent may. The kernel ignores advice to evict such pages.
+func (d *device) mapFile(name string) (unmap func()) {
+	file, err := os.Open(filepath.Join(d.mountPoint, name))
+	require.NoError(d.t, err)
+	defer file.Close()
+	info, err := file.Stat()
+	require.NoError(d.t, err)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED|unix.MAP_POPULATE)
+	require.NoError(d.t, err)
+	unmap = sync.OnceFunc(func() { assert.NoError(d.t, unix.Munmap(mapping)) })
+	d.t.Cleanup(unmap)
+	return unmap
 }
 
 // findSector returns the index in the image of the sector at offset of a synced file.

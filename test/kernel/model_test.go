@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/fault"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 )
 
 const (
@@ -35,6 +35,8 @@ type subject struct {
 	syncWithFailure func(file vfs.File, errno syscall.Errno) error
 	// restartProcess and dropCache require that no file is open.
 	restartProcess, dropCache func()
+	// evictFile removes the clean pages of fileName from the page cache.
+	evictFile func()
 }
 
 func newKernelSubject(t *testing.T, fileSystemType string) subject {
@@ -51,6 +53,7 @@ func newKernelSubject(t *testing.T, fileSystemType string) subject {
 		},
 		restartProcess: func() {}, // Closing its files is all that an exit does to the page cache.
 		dropCache:      device.remountFileSystem,
+		evictFile:      func() { device.evictFile(fileName) },
 	}
 }
 
@@ -69,6 +72,7 @@ func newDiskSubject(t *testing.T, isUnreadable bool) subject {
 		},
 		restartProcess: disk.Crash,
 		dropCache:      disk.EvictCache,
+		evictFile:      disk.EvictCache,
 	}
 }
 
@@ -92,6 +96,7 @@ func newLayerSubject(t *testing.T, isUnreadable bool) subject {
 			require.NoError(t, err)
 		},
 		dropCache: func() { require.NoError(t, fault.EvictCache(data, state)) },
+		evictFile: func() { require.NoError(t, fault.EvictCache(data, state)) },
 	}
 }
 
@@ -128,6 +133,11 @@ func (f *fixture) useFile(action func(file vfs.File, kernel vfs.KernelFile)) {
 	require.NoError(f.t, err)
 	defer func() { require.NoError(f.t, file.Close()) }()
 	action(file, file.(vfs.SectorFile).KernelFile)
+}
+
+func (f *fixture) syncAndEvictFile(file vfs.File) {
+	require.NoError(f.t, vfs.SyncInheritedFile(file))
+	f.evictFile()
 }
 
 func (f *fixture) requireContent(read func([]byte, int64) (int, error), expected []byte) {
@@ -232,7 +242,7 @@ func TestIncident39CachedPageHidesABadSector(t *testing.T) {
 			require.Empty(t, f.listFailedSectors(kernel.ReadAt))
 			require.Equal(t, []int64{badOffset}, f.listFailedSectors(file.ReadDeviceAt))
 			require.Empty(t, f.listFailedSectors(kernel.ReadAt), "a read of the device evicts nothing")
-			require.NoError(t, file.Evict())
+			f.evictFile()
 			require.Equal(t, []int64{badOffset}, f.listFailedSectors(file.ReadAt))
 		})
 	})
@@ -271,7 +281,7 @@ func TestIncident38FailedSyncLeavesCleanPagesThatTheDeviceLacks(t *testing.T) {
 					f.requireContent(file.ReadAt, cached)
 					f.requireContent(f.allowLostGrowth(file.ReadDeviceAt), durable)
 					f.requireContent(file.ReadAt, cached)
-					require.NoError(t, file.SyncAndEvict())
+					f.syncAndEvictFile(file)
 					f.requireContent(f.allowLostGrowth(file.ReadAt), durable)
 				})
 				f.dropCache()
@@ -304,7 +314,7 @@ func TestIncident38LostWritesCanBeWrittenAgain(t *testing.T) {
 			runOnSubjects(t, oldSize, func(t *testing.T, f *fixture) {
 				cached, _ := f.loseWrites(syscall.EIO)
 				f.useFile(func(file vfs.File, _ vfs.KernelFile) {
-					require.NoError(t, file.SyncAndEvict())
+					f.syncAndEvictFile(file)
 					writeAt(t, file, newContent, sectorSize)
 					rewriteGrowth(t, file, cached[oldSize:])
 					require.NoError(t, file.Sync())
@@ -337,7 +347,7 @@ func TestIncident38SyncAndEvictKeepsAnEarlierRunsUnsyncedWrites(t *testing.T) {
 		f.restartProcess()
 		f.useFile(func(file vfs.File, _ vfs.KernelFile) {
 			f.requireContent(file.ReadDeviceAt, expected)
-			require.NoError(t, file.SyncAndEvict())
+			f.syncAndEvictFile(file)
 			f.requireContent(file.ReadAt, expected)
 		})
 		f.requireDurableContent(expected)
@@ -353,11 +363,12 @@ func TestFileSystemsInMemorySupportReadsOfTheDevice(t *testing.T) {
 		t.Cleanup(func() { require.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
 		fileSystem, err := vfs.NewOS(directory)
 		require.NoError(t, err)
+		require.NoError(t, vfs.CheckDeviceReads(directory))
 		require.NoError(t, fileSystem.MakeDirectory(filepath.Dir(fileName)))
 		f := &fixture{subject: subject{getFS: func() vfs.FS { return fileSystem }}, t: t, content: slices.Repeat(newContent, 3)[1:]}
 		require.NoError(t, vfs.WriteAtomic(fileSystem, fileName, f.content))
 		f.useFile(func(file vfs.File, _ vfs.KernelFile) {
-			require.NoError(t, file.SyncAndEvict())
+			require.NoError(t, vfs.SyncInheritedFile(file))
 			f.requireContent(file.ReadDeviceAt, f.content)
 			require.Empty(t, f.listFailedSectors(file.ReadDeviceAt))
 		})

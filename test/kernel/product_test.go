@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/local"
-	"github.com/pinecrest-freight/salvor/internal/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/testing/local"
 )
 
 // damageTables damages a different sector of one table on each node, about 40 KiB apart.
@@ -156,20 +156,38 @@ func (c *cluster) requireIntactCopy(node, subdirectory string, index int) {
 	c.requireAllKeys()
 }
 
+// failRaftLogSync kills every process once the member has failed to write a frame.
+func (c *cluster) failRaftLogSync() {
+	c.writeKeys(10)
+	// A registration stores the node's address.
+	c.devices["m0"].failWrites([]byte(c.Config.Nodes[0].ClientAddress), syscall.EIO)
+	require.NoError(c.t, c.Kill("n0"))
+	require.NoError(c.t, c.Start("n0"))
+	c.devices["m0"].waitForFailedWrite()
+	require.NoError(c.t, c.Kill(local.TargetAll))
+	c.devices["m0"].acceptWrites()
+}
+
 func TestIncident38RaftLogDoesNotTrustThePageCache(t *testing.T) {
-	runOnClusters(t, func(t *testing.T, c *cluster) {
-		c.writeKeys(10)
-		// A registration stores the node's address.
-		c.devices["m0"].failWrites([]byte(c.Config.Nodes[0].ClientAddress), syscall.EIO)
-		require.NoError(t, c.Kill("n0"))
-		require.NoError(t, c.Start("n0"))
-		c.devices["m0"].waitForFailedWrite()
-		require.NoError(t, c.Kill(local.TargetAll))
-		c.devices["m0"].acceptWrites()
+	runOnClusters(t, func(_ *testing.T, c *cluster) {
+		c.failRaftLogSync()
 		c.startProcesses()
 		c.writeKeys(10)
 		c.rebootMachines()
 		c.startProcesses() // A sole member that has lost entries never serves.
+		c.requireAllKeys()
+	})
+}
+
+func TestIncident64MappedRaftLogIsReadFromTheDevice(t *testing.T) {
+	runOnClusters(t, func(_ *testing.T, c *cluster) {
+		c.failRaftLogSync()
+		unmap := c.devices["m0"].mapFile(raftLogName)
+		c.startProcesses()
+		c.writeKeys(10)
+		unmap()
+		c.rebootMachines()
+		c.startProcesses()
 		c.requireAllKeys()
 	})
 }

@@ -36,9 +36,10 @@ func buildMutant(t *testing.T, row mutation, packageName string) mutant {
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 
 	built := mutant{filepath.Join(directory, "mutant.test"), filepath.Join(sourceRoot, packageName)}
-	command := exec.CommandContext(t.Context(), "go", "test", "-overlay",
-		overlayPath, "-vet=off", "-ldflags=-s -w", "-c", "-o", built.binaryPath)
-	command.Dir = built.packageDirectory
+	// Without inlining, debug information and most of its garbage collection, the compiler needs half the CPU time.
+	command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-ldflags=-s -w",
+		"-gcflags=github.com/pinecrest-freight/salvor/...=-l -dwarf=false", "-c", "-o", built.binaryPath)
+	command.Dir, command.Env = built.packageDirectory, append(os.Environ(), "GOGC=400")
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "the mutant does not compile: %s", output)
 	return built

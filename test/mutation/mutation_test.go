@@ -19,7 +19,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/config"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
 )
 
 // sourceRoot is the directory to which the table's files and packages are relative.
@@ -110,7 +110,7 @@ func TestNamedTestFailsWithoutGuard(t *testing.T) {
 		output, err := runOriginal.(func() ([]byte, error))()
 		require.NoError(t, err, "%s fails with the guard: %s", row.Test, output)
 		built := buildMutant(t, row, row.Package)
-		output, err = built.newCommand(t.Context(), selection, timeoutFlag, parallelFlag).CombinedOutput()
+		output, err = built.newCommand(t.Context(), selection, "-test.failfast", timeoutFlag, parallelFlag).CombinedOutput()
 		if err != nil {
 			require.Regexp(t, failedTest, string(output), "the test binary failed, and no test did: %v", err)
 			t.Log(failedTest.FindString(string(output)))
@@ -127,7 +127,7 @@ func TestSimulationFindsMissingGuard(t *testing.T) {
 		t.Skip("needs -schedules")
 	}
 	runMutations(t, func(row mutation) bool { return row.Simulation != "" }, func(t *testing.T, row mutation) {
-		if violation := buildMutant(t, row, "sim").findViolation(t, *scheduleCount); violation != "" {
+		if violation := buildMutant(t, row, "testing/sim").findViolation(t, *scheduleCount); violation != "" {
 			t.Logf("caught: %s", violation)
 		} else {
 			t.Log("missed")

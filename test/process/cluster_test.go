@@ -15,10 +15,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/admin"
-	"github.com/pinecrest-freight/salvor/internal/cli"
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/local"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/cli"
+	"github.com/pinecrest-freight/salvor/internal/testing/local"
 )
 
 const (
@@ -58,9 +58,13 @@ type cluster struct {
 
 // newCluster creates one member and three nodes, and starts none of them.
 func newCluster(t *testing.T) *cluster {
-	created, err := local.Create(t.TempDir(), local.Options{
+	return createCluster(t, local.Options{
 		Nodes: 3, Metas: 1, Partitions: 256, Foreground: true, Settings: config.Settings{LogSize: 32 << 20, MemoryTableSize: 4 << 20},
 	})
+}
+
+func createCluster(t *testing.T, options local.Options) *cluster {
+	created, err := local.Create(t.TempDir(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		require.NoError(t, created.Kill("all"))
@@ -82,7 +86,10 @@ func (c *cluster) newContext() context.Context {
 }
 
 func (c *cluster) waitUntilHealthy() {
-	require.NoError(c.t, admin.NewClient(c.Config).WaitUntilHealthy(c.newContext()))
+	client := admin.NewClient(c.Config)
+	if err := client.WaitUntilHealthy(c.newContext()); err != nil {
+		require.NoError(c.t, err, c.printReport("status"))
+	}
 }
 
 // lineConn is a connection of a text protocol.
@@ -101,6 +108,7 @@ func (c *cluster) dialAddress(address string) *lineConn {
 }
 
 func (c *lineConn) sendLine(format string, arguments ...any) *lineConn {
+	require.NoError(c.t, c.SetDeadline(time.Now().Add(testTimeout)))
 	_, err := fmt.Fprintf(c, format+"\r\n", arguments...)
 	require.NoError(c.t, err)
 	return c

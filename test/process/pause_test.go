@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 func TestIncident56PausedNodeRunsNoBufferedCommand(t *testing.T) {

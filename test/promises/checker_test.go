@@ -39,9 +39,17 @@ func indexWrites(operations []operation) map[string]operation {
 
 func checkRecord(r *record) []violation {
 	violations := slices.Concat(checkReplies(r), checkWindows(r), checkAbsentKeys(r), checkSingleFaults(r), checkPauses(r),
-		checkLoggedWrites(r))
+		checkLoggedWrites(r), checkLocks(r), checkExpiries(r))
+	for _, restored := range r.Restorations {
+		violations = append(violations, checkRestoration(r, restored)...)
+	}
+	for _, lookup := range r.Lookups {
+		violations = append(violations, checkLookup(r, lookup)...)
+	}
 	for key, operations := range groupOperations(r.Operations, func(op operation) string { return op.Key }) {
-		violations = append(violations, checkKey(operations, r.getApprovals(r.getPartition(key)))...)
+		approvals := r.getApprovals(r.getPartition(key))
+		violations = append(violations, checkKey(operations, approvals)...)
+		violations = append(violations, checkFailedConditions(operations, approvals)...)
 	}
 	writes := filterOperations(r.Operations, func(op operation) bool { return op.Receipt != nil })
 	for partition, group := range groupOperations(writes, func(op operation) uint64 { return r.getPartition(op.Key) }) {
@@ -51,7 +59,7 @@ func checkRecord(r *record) []violation {
 	return violations
 }
 
-var documentedPrefixes = []string{"UNAVAILABLE", "READONLY", "TRYAGAIN", "DAMAGED", "UNKNOWN", connectionError}
+var documentedPrefixes = []string{"UNAVAILABLE", "READONLY", "TRYAGAIN", "DAMAGED", "UNKNOWN", connectionError, conditionFailure}
 
 func getErrorPrefix(message string) string {
 	prefix, _, _ := strings.Cut(message, " ")
@@ -59,7 +67,7 @@ func getErrorPrefix(message string) string {
 }
 
 func checkReplies(r *record) (violations []violation) {
-	for _, op := range r.Operations {
+	for _, op := range r.getAllOperations() {
 		prefix := getErrorPrefix(op.Error)
 		if op.Error != "" && !slices.Contains(documentedPrefixes, prefix) || op.isRead() && prefix == "READONLY" {
 			violations = append(violations, newViolation("unexpected_reply", op))

@@ -16,6 +16,9 @@ import (
 // connectionError is the prefix that the record gives to a command without a reply.
 const connectionError = "CONNECTION"
 
+// conditionFailure is the error that the record gives to a write whose condition did not hold.
+const conditionFailure = "CONDITION"
+
 type reply struct {
 	Type     byte
 	Text     string

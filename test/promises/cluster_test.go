@@ -23,7 +23,7 @@ const (
 	rackCount        = 4
 	partitionCount   = 24 // The default, and the most partitions whose seals are recorded.
 	isolationTimeout = 6 * time.Second
-	lease            = 1500 * time.Millisecond // The default setting.
+	lease            = 400 * time.Millisecond // The default setting.
 	conditionTimeout = 60 * time.Second
 )
 
@@ -44,13 +44,19 @@ type cluster struct {
 	uniqueKeys []string
 	// tableKeys belong to one partition, and fill the table that a scenario damages. Every restoreService reads them.
 	tableKeys []string
+	// logs has the processes' output by file name, also of the other cluster of a restore.
+	logs               map[string][]byte
+	archivePath        string
+	looksUpPendingKeys bool
+	// sourceApprovalCount counts the approvals of the record that precede a restore.
+	sourceApprovalCount int
 
 	// Each pipeline of the load holds a read lock of loadMutex, which guards suspendedPartitions.
 	loadMutex           sync.RWMutex
 	suspendedPartitions []uint64
 
 	pipelineCount atomic.Int64
-	mutex         sync.Mutex // Guards record.Operations while the load runs.
+	mutex         sync.Mutex // Guards the operations of the record while the load runs.
 	record        record
 }
 
@@ -66,6 +72,13 @@ type statusOutput struct {
 	Metas      []struct{ Name, Version string }
 	Partitions map[string]int
 	Alarms     []any
+
+	ClusterVersion int `json:"cluster_version"`
+	Provisional    bool
+	Metadata       struct {
+		Quorum     bool
+		WaitingFor []string `json:"waiting_for"`
+	}
 }
 
 type partitionOutput struct {
@@ -73,8 +86,9 @@ type partitionOutput struct {
 	State, Primary   string
 	Replicas, Copies []string
 	Verdict, Reason  string
-	RecoveryPoint    *position `json:"recovery_point"`
-	WaitingFor       []string  `json:"waiting_for"`
+	RecoveryPoint    *position  `json:"recovery_point"`
+	WaitingFor       []string   `json:"waiting_for"`
+	MarkProofs       [][]string `json:"mark_proofs"`
 	Loss             *lossReport
 	Survivors        []struct{ Node string }
 }
@@ -139,6 +153,21 @@ func (c *cluster) requireExitCode(expected int, result any, arguments ...string)
 	require.Equal(c.t, expected, exitCode, "exit code of salvor %v: %.1500s", arguments, output)
 }
 
+func (c *cluster) tryCommand(arguments ...string) (bool, any) {
+	exitCode, output := c.runCommand(nil, arguments...)
+	return exitCode == 0, output[max(0, len(output)-1500):]
+}
+
+// startCluster creates the cluster in c.directory, with further flags of "salvor local up".
+func (c *cluster) startCluster(nodeCount int, flags ...string) {
+	c.runLocal(fmt.Sprintf("up --nodes %d --racks %d --partitions %d --recovery %s --set isolation_timeout=%v",
+		nodeCount, rackCount, c.record.PartitionCount, c.mode, isolationTimeout), strings.Join(flags, " "))
+	c.nodes, c.addresses = nil, map[string]string{}
+	for _, node := range c.getStatus().Nodes {
+		c.nodes, c.addresses[node.Name] = append(c.nodes, node.Name), node.ClientAddress
+	}
+}
+
 // runLocal runs "salvor local" with the space-separated words of the arguments.
 func (c *cluster) runLocal(arguments ...string) {
 	c.t.Helper()
@@ -185,6 +214,12 @@ func (c *cluster) waitForPartition(id uint64, description string, condition func
 	return partition
 }
 
+// getPartition waits for a metadata leader.
+func (c *cluster) getPartition(id uint64) partitionOutput {
+	c.t.Helper()
+	return c.waitForPartition(id, "is listed", func(partitionOutput) bool { return true })
+}
+
 func (c *cluster) waitForState(id uint64, state string) partitionOutput {
 	c.t.Helper()
 	return c.waitForPartition(id, "is "+state, func(partition partitionOutput) bool { return partition.State == state })
@@ -218,6 +253,7 @@ func (c *cluster) restoreService() {
 	for keys := range slices.Chunk(slices.Concat(c.getKeys(), c.uniqueKeys, c.tableKeys), keyCount) {
 		c.requireSuccess("GET", keys, c.nodes...)
 	}
+	c.readExpiringKeys()
 	for _, node := range c.nodes { // Every node must route to every partition.
 		c.requireSuccess("PUT", probeKeys, node)
 	}
@@ -240,10 +276,14 @@ func (c *cluster) waitUntilHealthy() {
 func (c *cluster) waitForAlarm(texts ...string) {
 	c.t.Helper()
 	c.waitUntil(fmt.Sprintf("an alarm contains %q", texts), func() (bool, any) {
-		alarms := c.getStatus().Alarms
-		return slices.ContainsFunc(alarms, func(alarm any) bool {
-			return !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(fmt.Sprint(alarm), text) })
-		}), alarms
+		status := c.getStatus()
+		return status.hasAlarm(texts...), status.Alarms
+	})
+}
+
+func (s statusOutput) hasAlarm(texts ...string) bool {
+	return slices.ContainsFunc(s.Alarms, func(alarm any) bool {
+		return !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(fmt.Sprint(alarm), text) })
 	})
 }
 
@@ -252,7 +292,7 @@ func (c *cluster) recordSeals() {
 		var history struct {
 			Seals []struct {
 				Epoch         uint64
-				Kind          string
+				Rule          string
 				Time          time.Time
 				RecoveryPoint position `json:"recovery_point"`
 			}
@@ -260,7 +300,7 @@ func (c *cluster) recordSeals() {
 		c.requireExitCode(0, &history, "history", "--partition", fmt.Sprint(partition))
 		for _, entry := range history.Seals {
 			c.record.Seals = append(c.record.Seals,
-				seal{partition, c.generation, entry.Epoch, entry.Time.Sub(c.record.Start), entry.RecoveryPoint})
+				seal{partition, c.generation, entry.Epoch, c.record.correctTime(entry.Time).Sub(c.record.Start), entry.RecoveryPoint, entry.Rule})
 		}
 	}
 }

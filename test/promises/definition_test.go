@@ -105,7 +105,7 @@ func runEditedClusterFile(c *cluster) {
 	for _, edit := range []struct{ targets, lease string }{{"nodes", "5s"}, {"metas", "300ms"}} {
 		c.runLocal("stop", edit.targets)
 		restoreFile := c.editClusterFile(func(content string) string {
-			return strings.Replace(content, "lease: 1.5s", "lease: "+edit.lease, 1)
+			return strings.Replace(content, "lease: 400ms", "lease: "+edit.lease, 1)
 		})
 		c.runLocal("start", edit.targets)
 		restoreFile()

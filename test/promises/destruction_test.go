@@ -46,7 +46,10 @@ func runRandomDestruction(c *cluster) {
 	}
 }
 
-var unreadableItemPattern = regexp.MustCompile(`quarantine item "([^"/]+)".*; remove its file`)
+var (
+	unreadableItemPattern = regexp.MustCompile(`quarantine item "([^"/]+)".*; remove its file`)
+	purgeAdvicePattern    = regexp.MustCompile("quarantined tables .* `salvor (quarantine purge [^`]+)`")
+)
 
 // runScrub returns the exit code of a scrub, and follows its advice to remove each unreadable quarantine item. Only
 // corruptedNodes may have such an item.
@@ -60,6 +63,12 @@ func (c *cluster) runScrub(corruptedNodes []string) int {
 			require.True(c.t, slices.Contains(corruptedNodes, node), "no sector of %s was corrupted: %s", node, message)
 			require.NoError(c.t, os.Remove(filepath.Join(c.directory, node, "data", "quarantine", match[1])))
 			c.t.Log("removed the file after:", message)
+		}
+		for _, match := range purgeAdvicePattern.FindAllStringSubmatch(message, -1) {
+			require.Equal(c.t, 3, exitCode, "exit code of a scrub that reports %s", message)
+			require.True(c.t, slices.Contains(corruptedNodes, node), "no sector of %s was corrupted: %s", node, message)
+			c.runCommand(nil, strings.Fields(match[1])...)
+			c.t.Log("purged the items after:", message)
 		}
 	}
 	return exitCode

@@ -229,10 +229,15 @@ func runUnrelatedFiles(c *cluster) {
 
 var clusterIDPattern = regexp.MustCompile(`(?m)^id: "?'?(\w+)`)
 
-// runImageWithMemory restores a node's directory together with its shared memory, as a snapshot of a virtual machine does.
 func runImageWithMemory(c *cluster) {
 	_, replicas := c.choosePartition()
-	node, savedMemory := replicas[0], c.t.TempDir()
+	c.revertToSnapshot(replicas[0])
+}
+
+// revertToSnapshot saves the directory and the shared memory of node, as a snapshot of a virtual machine does. It restores
+// both after further writes and a power cut of all processes.
+func (c *cluster) revertToSnapshot(node string) {
+	savedMemory := c.t.TempDir()
 	sharedMemory := filepath.Join("/dev/shm", "salvor-"+clusterIDPattern.FindStringSubmatch(c.readFile(c.getClusterFile()))[1], node)
 	c.runLocal("pause all") // No process notices the pause, so the node stays in every write set.
 	c.saveImage(node)

@@ -98,7 +98,9 @@ func runExportOfDecommissionedNodes(c *cluster) {
 	c.runLocal("start all")
 	c.waitUntil("the quarantine export has the last value of every key", func() (bool, any) {
 		var export struct{ Writes []exportedWrite }
-		c.requireExitCode(0, &export, "quarantine", "export", "--partition", fmt.Sprint(id))
+		if exitCode, output := c.runCommand(&export, "quarantine", "export", "--partition", fmt.Sprint(id)); exitCode != 0 {
+			return false, output // A node has yet to register.
+		}
 		missing := findMissingKey(export.Writes)
 		return missing == "", missing
 	})

@@ -40,7 +40,7 @@ func checkKey(operations []operation, approvals []approval) []violation {
 		operations = removeApprovedLoss(operations, approved, approvals)
 	}
 	return slices.Concat(violations, checkRegister(operations), checkPipelines(operations), checkDecreeOrder(operations),
-		checkUnknownWrites(operations))
+		checkUnknownWrites(operations), checkSwaps(operations))
 }
 
 func removeApprovedLoss(operations []operation, approved approval, approvals []approval) []operation {
@@ -55,10 +55,7 @@ func removeApprovedLoss(operations []operation, approved approval, approvals []a
 	}
 	return filterOperations(operations, func(op operation) bool {
 		if op.isRead() && op.Value == "" { // A key of a lost block reads as absent until it is written again.
-			return op.Return < approved.Call || followsRetainedWrite(op, rewrites, approvals) ||
-				!slices.ContainsFunc(approved.Loss.KeyRanges, func(keys keyRange) bool {
-					return keys.Start <= op.Key && (keys.End == "" || op.Key <= keys.End)
-				})
+			return op.Return < approved.Call || followsRetainedWrite(op, rewrites, approvals) || !approved.coversKey(op.Key)
 		}
 		write := writes[op.Value] // A write with an unknown outcome has no receipt, so it may be in the range.
 		possiblyLost := write.Outcome == unknown && write.Call < approved.Return && !readAfterApproval[op.Value]

@@ -41,10 +41,14 @@ func (c *cluster) executePipeline(socket *connection, node string, timeout time.
 		operations[index].Return = c.getTime()
 		applyReply(&operations[index], result, err)
 	}
+	c.recordOperations(operations...)
+	return err == nil
+}
+
+func (c *cluster) recordOperations(operations ...operation) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.record.Operations = append(c.record.Operations, operations...)
-	return err == nil
 }
 
 func newOperations(command string, keys []string) (operations []operation) {

@@ -2,8 +2,12 @@ package promises
 
 import (
 	"slices"
+	"strconv"
+	"strings"
+	"syscall"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // runRollingRestart drains and restarts every node without waiting for its catch-up. Only drain keeps the partitions
@@ -57,6 +61,28 @@ func newUpgrade(localCommand string) func(*cluster) {
 	}
 }
 
+// runUpgradeWithFaults fails processes while both binaries run, rolls all of them back, and then completes the upgrade.
+func runUpgradeWithFaults(c *cluster) {
+	id := c.startMergeLoad()
+	previous := c.binary
+	restartWith := func(binary, fault, targets string) {
+		c.binary = binary
+		c.runLocal(fault, targets)
+		c.runLoadFor(0, 2000)
+		c.restoreService()
+	}
+	for _, targets := range []string{"m0 r0", "m1 m2 r1", "r2 r3"} {
+		restartWith(c.currentBinary, c.chooseOne("stop", "kill", "power-cut --torn"), targets)
+	}
+	restartWith(previous, c.chooseOne("stop", "kill"), "all")
+	restartWith(c.currentBinary, "power-cut --torn", "all")
+	require.Equal(c.t, 2, c.getStatus().ClusterVersion, "cluster version before upgrade finalize")
+	c.restartUntilSuccess("upgrade", "finalize")
+	require.Equal(c.t, 3, c.getStatus().ClusterVersion, "cluster version after upgrade finalize")
+	c.requireExitCode(0, nil, "settings", "set", "lease=400ms", "replace_lone_after=5s", "mark_holders=3")
+	c.recoverFromLoneSurvivor(id, c.chooseOne(c.waitForState(id, "healthy").Replicas...))
+}
+
 // runPacedDecommission decommissions a node, and interrupts the paced rebuild with a power cut. Afterwards, the
 // remaining nodes must hold three copies of every partition without the disk of the decommissioned node.
 func runPacedDecommission(c *cluster) {
@@ -85,4 +111,21 @@ func runPacedDecommission(c *cluster) {
 	c.runLocal("kill", node)
 	c.runLocal("wipe", node)
 	c.nodes = remainingNodes
+}
+
+// runHangupSignal requires every server to keep running after SIGHUP.
+func runHangupSignal(c *cluster) {
+	processIDs := map[string]string{}
+	for _, process := range append([]string{"m0", "m1", "m2"}, c.nodes...) {
+		processIDs[process] = c.getProcessID(process)
+		processID, err := strconv.Atoi(strings.Fields(processIDs[process])[0])
+		require.NoError(c.t, err)
+		require.Greater(c.t, processID, 1, "process ID of %s", process)
+		require.NoError(c.t, syscall.Kill(processID, syscall.SIGHUP))
+	}
+	c.runLoadFor(1000, 1000)
+	c.runLocal("start all")
+	for process, processID := range processIDs {
+		assert.Equal(c.t, processID, c.getProcessID(process), "process of %s", process)
+	}
 }

@@ -41,6 +41,12 @@ type scenario struct {
 	isUpgrade bool
 	// keepsLogs prevents every flush, so that the logs hold all writes.
 	keepsLogs bool
+	// markHolders is the setting mark_holders. Empty selects 0 or 3 at random.
+	markHolders string
+	// upFlags are further flags of "salvor local up".
+	upFlags string
+	// hasConditions adds conditional writes and expiring keys to the load.
+	hasConditions bool
 	// isShort selects the scenario for -short.
 	isShort bool
 }
@@ -66,6 +72,8 @@ var scenarios = []scenario{
 	{name: "stale_copy", run: runStaleCopy, isShort: true},
 	{name: "false_witnesses", run: runFalseWitnesses},
 	{name: "lone_reader", run: runLoneReader},
+	{name: "lone_survivor_of_power_cut", run: runLoneSurvivorOfPowerCut, isShort: true, markHolders: "3"},
+	{name: "lone_survivor_below_its_mark", run: runLoneSurvivorBelowItsMark, markHolders: "3"},
 	{name: "isolation_timeout", run: runIsolationTimeout},
 	{name: "unreadable_quarantine", run: runUnreadableQuarantine, receiptsOnly: true},
 	{name: "rolling_restart", run: runRollingRestart},
@@ -77,14 +85,22 @@ var scenarios = []scenario{
 	{name: "upgrade_after_kill", run: newUpgrade("kill"), isUpgrade: true},
 	{name: "salvage", run: newSalvage(lostBlockOptions{}), isShort: true},
 	{name: "salvage_by_replaced_copy", run: newSalvage(lostBlockOptions{isReplaced: true}), replacesCopies: true},
+	{name: "blocks_from_archive", run: runBlocksFromArchive},
+	{name: "seal_from_archive", run: runSealFromArchive, receiptsOnly: true},
+	{name: "approval_from_archive", run: runApprovalFromArchive, receiptsOnly: true, replacesCopies: true},
+	{name: "salvage_from_previous_binary", run: newSalvageDuringUpgrade(false), isUpgrade: true},
+	{name: "salvage_after_upgraded_donor", run: newSalvageDuringUpgrade(true), isUpgrade: true},
 	{name: "salvage_interrupted", run: runInterruptedSalvage},
+	{name: "return_after_pruned_seal", run: runReturnAfterPrunedSeal, receiptsOnly: true},
 	{name: "stale_copy_of_lost_block", run: runStaleCopyOfLostBlock, receiptsOnly: true},
 	{name: "upgrade_with_lost_block", run: runStaleCopyOfLostBlock, receiptsOnly: true, isUpgrade: true},
 	{name: "missed_approval", run: newMissedApproval(lostBlockOptions{}), receiptsOnly: true},
 	{name: "missed_approval_with_table", run: newMissedApproval(lostBlockOptions{holdsTable: true}), receiptsOnly: true},
-	{name: "missed_approval_of_replaced_copy", run: newReplacedCopyReturn(0), receiptsOnly: true, replacesCopies: true},
-	{name: "late_return_of_replaced_copy", run: newReplacedCopyReturn(2 * lease), receiptsOnly: true, replacesCopies: true},
+	{name: "missed_approval_of_replaced_copy", run: newReplacedCopyReturn(0, false), receiptsOnly: true, replacesCopies: true},
+	{name: "late_return_of_replaced_copy", run: newReplacedCopyReturn(2*lease, false), receiptsOnly: true, replacesCopies: true},
+	{name: "late_return_with_full_disk", run: newReplacedCopyReturn(2*lease, true), receiptsOnly: true, replacesCopies: true},
 	{name: "missed_approval_with_slow_link", run: runMissedApprovalWithSlowLink, receiptsOnly: true},
+	{name: "missed_approval_before_finalize", run: runMissedApprovalWithSlowLink, receiptsOnly: true, isUpgrade: true},
 	{name: "approval_outlives_its_copies", run: runApprovalOutlivesItsCopies, receiptsOnly: true, isShort: true},
 	{name: "former_copy_of_unread_block", run: runFormerCopyOfUnreadBlock, replacesCopies: true, isShort: true},
 	{name: "single_node_faults", run: newSingleNodeFaults("kill", "pause", "isolate", "power-cut --torn"), isShort: true},
@@ -121,6 +137,75 @@ var scenarios = []scenario{
 	{name: "recommission", run: runRecommission},
 	{name: "export_of_decommissioned_nodes", run: runExportOfDecommissionedNodes, receiptsOnly: true},
 	{name: "rolling_upgrade", run: runRollingUpgrade},
+	{name: "upgrade_with_faults", run: runUpgradeWithFaults, isUpgrade: true},
+	{name: "long_outage_during_merges", run: runLongOutageDuringMerges, upFlags: "--set replace_after=2s", isShort: true, markHolders: "3"},
+	{name: "returning_copies_during_merges", run: runReturningCopiesDuringMerges, replacesCopies: true},
+	{name: "wiped_backup_during_merges", run: runWipedBackupDuringMerges},
+	{name: "power_cuts_during_merges", run: runPowerCutsDuringMerges},
+	{name: "full_disks_during_merges", run: runFullDisksDuringMerges, replacesCopies: true},
+	{name: "successive_lone_survivors", run: runSuccessiveLoneSurvivors, replacesCopies: true, markHolders: "3"},
+	{name: "repeated_power_cuts_of_lone_survivor", run: runRepeatedPowerCutsOfLoneSurvivor, markHolders: "3"},
+	{name: "restarts_of_lying_survivor", run: runRestartsOfLyingSurvivor, isShort: true, markHolders: "3"},
+	{name: "lying_mark_holder", run: runLyingMarkHolder, markHolders: "3"},
+	{name: "wiped_mark_holder", run: newLostMarkHolder(func(c *cluster, node string) { c.runLocal("wipe", node) }), markHolders: "3"},
+	{name: "restored_mark_holder", run: newLostMarkHolder((*cluster).restoreImage), markHolders: "3"},
+	{name: "former_mark_holders", run: runFormerMarkHolders, markHolders: "3"},
+	{name: "disabled_remote_marks", run: runDisabledRemoteMarks, markHolders: "3"},
+	{name: "lone_image_with_memory", run: runLoneImageWithMemory, markHolders: "3"},
+	{name: "random_power_cuts_with_lying_disk", run: runRandomPowerCutsWithLyingDisk, replacesCopies: true, markHolders: "3"},
+	{name: "slow_disk", run: newImpairedNode(newLimitFault("--disk-latency 500ms"))},
+	{name: "slow_link", run: newImpairedNode(newLimitFault("--bandwidth 50KB/s"))},
+	{name: "repeated_pauses", run: newImpairedNode((*cluster).startPauses)},
+	{name: "asymmetric_cuts", run: runAsymmetricCuts},
+	{name: "single_node_faults_with_long_lease", run: newSingleNodeFaults("pause", "isolate --from nodes"), upFlags: "--set lease=3s"},
+	{name: "faults_near_lease_expiry", run: runFaultsNearLeaseExpiry, isShort: true},
+	{name: "unreachable_rebuild_target", run: runUnreachableRebuildTarget, replacesCopies: true},
+	{name: "quorum_loss", run: runQuorumLoss, isShort: true},
+	{name: "outage_without_quorum", run: runOutageWithoutQuorum},
+	{name: "leader_in_minority", run: runLeaderInMinority},
+	{name: "hangup_signal", run: runHangupSignal},
+	{name: "zone_loss", run: runZoneLoss, upFlags: "--zones 3"},
+	{name: "gone_nodes_with_later_history", run: runGoneNodesWithLaterHistory, receiptsOnly: true},
+	{name: "second_bootstrap", run: runSecondBootstrap},
+	{name: "lost_catalogs", run: runLostCatalogs, markHolders: "3"},
+	{name: "contradiction", run: runContradiction, keepsLogs: true, markHolders: "0"},
+	{name: "conditions_with_failovers", run: runFailoversWithSlowDisks, hasConditions: true},
+	{name: "conditions_with_power_cuts", run: runPowerCutsOfEverything, hasConditions: true},
+	{name: "conditions_with_lying_disk", run: runPowerCutWithLyingDisk, hasConditions: true},
+	{name: "conditions_near_lease_expiry", run: runFaultsNearLeaseExpiry, hasConditions: true},
+	{name: "conditions_without_quorum", run: runQuorumLoss, hasConditions: true},
+	{name: "conditions_with_metadata_loss", run: runMetadataLoss, hasConditions: true},
+	{name: "conditions_with_lost_blocks", run: withPendingLookups(runLostBlocks), hasConditions: true, receiptsOnly: true},
+	{name: "expiry_with_one_wrong_clock", run: runOneWrongClock, hasConditions: true},
+	{name: "expiry_after_power_cut", run: runPowerCutWithClocksSetBack, hasConditions: true, isShort: true},
+	{name: "expiry_on_lone_readers", run: runLoneReadersWithClocksSetBack, hasConditions: true},
+	{name: "expiry_after_metadata_loss", run: runMetadataLossWithClocksSetBack, hasConditions: true},
+	{name: "expiry_after_approval", run: runApprovalWithClocksSetBack, hasConditions: true, receiptsOnly: true},
+	{name: "expiry_after_restore", run: runRestoreWithClocksSetBack, hasConditions: true},
+	{name: "restore_after_crashes", run: withRestore(runOverlappingCrashes), hasConditions: true, replacesCopies: true},
+	{name: "restore_after_network_cuts", run: withRestore(runNetworkCuts), hasConditions: true, replacesCopies: true},
+	{name: "restore_after_metadata_loss", run: withRestore(runMetadataLoss)},
+	{name: "restore_after_destruction", run: withRestore(withPendingLookups(runRandomDestruction)), receiptsOnly: true},
+	{name: "restore_after_garbage_collection", run: withRestore(runGarbageCollection)},
+	{name: "restore_after_repair", run: withRestore(runRepairOfArchive)},
+	{name: "restore_after_store_outages", run: runRestoreAfterStoreOutages, receiptsOnly: true},
+	{name: "restore_to_times", run: runRestoreToTimes, receiptsOnly: true},
+	{name: "restore_of_abandoned_history", run: withPendingLookups(runAbandonedHistory), receiptsOnly: true},
+	{name: "lookup_during_destruction", run: withPendingLookups(runRandomDestruction), hasConditions: true, receiptsOnly: true},
+	{name: "lookup_after_metadata_loss", run: runMetadataLossAfterApproval, receiptsOnly: true},
+	{name: "replay_from_log", run: withPendingLookups(newReplay(false, func(*cluster, uint64) {})), receiptsOnly: true},
+	{name: "replay_after_merges", run: newReplay(false, mergeAndCutPower), receiptsOnly: true},
+	{name: "replay_from_tables", run: newReplay(true, mergeAndCutPower), receiptsOnly: true},
+	{name: "conditions_with_archive_as_donor", run: withPendingLookups(runApprovalFromArchive), hasConditions: true, receiptsOnly: true,
+		replacesCopies: true},
+	{name: "restore_at_retention_limit", run: runRestoreAtRetentionLimit, receiptsOnly: true},
+	{name: "restore_interrupted_and_repeated", run: runInterruptedAndRepeatedRestore, hasConditions: true},
+	{name: "restore_of_abandoned_end", run: runAbandonedHistoryOfLoneReader, receiptsOnly: true},
+	{name: "restore_after_upgrade", run: runRestoreAfterUpgrade, isUpgrade: true},
+	{name: "damaged_entry", run: withPendingLookups(runDamagedEntry), receiptsOnly: true, keepsLogs: true},
+	{name: "deletes_on_full_cluster", run: runDeletesOnFullCluster},
+	{name: "slots_follow_failures", run: runSlotsFollowFailures},
+	{name: "revocation", run: runRevocation},
 }
 
 func TestPromises(t *testing.T) {
@@ -168,34 +253,46 @@ func runScenario(c *cluster, current scenario) {
 	c.directory = filepath.Join(c.t.TempDir(), "cluster")
 	c.record = record{Start: time.Now(), PartitionCount: uint64(cmp.Or(current.partitionCount, partitionCount))}
 	c.keyCount = max(keyCount, 12*current.partitionCount)
-	settings := fmt.Sprint("--set isolation_timeout=", isolationTimeout)
+	settings := current.upFlags
 	if !current.keepsLogs {
 		settings += " --set memory_table_size=512KiB"
 	}
 	if current.replacesCopies {
 		settings += " --set replace_lone_after=500ms --set replace_after=1s"
 	}
-	c.runLocal(fmt.Sprintf("up --nodes %d --racks %d --partitions %d --recovery %s",
-		nodeCount, rackCount, c.record.PartitionCount, c.mode), settings)
-	c.stopLoad = func() {}
+	c.startCluster(nodeCount, settings)
+	c.stopLoad, c.logs = func() {}, map[string][]byte{}
 	defer finishScenario(c, current.name)
-	c.addresses = map[string]string{}
-	for _, node := range c.getStatus().Nodes {
-		c.nodes, c.addresses[node.Name] = append(c.nodes, node.Name), node.ClientAddress
+	if !current.isUpgrade { // The previous binary lacks the setting.
+		c.requireExitCode(0, nil, "settings", "set", "mark_holders="+cmp.Or(current.markHolders, c.chooseOne("0", "3")))
 	}
 	c.requireSuccess("PUT", c.getKeys(), c.nodes...)
 	c.stopLoad = c.startLoad(current.receiptsOnly)
+	if current.hasConditions {
+		c.startConditionLoad(current.receiptsOnly)
+		c.startExpiryLoad(current.receiptsOnly)
+	}
 	c.runLoadFor(1000, 1500)
 	current.run(c)
 	c.restoreService()
 	c.stopLoad()
 	c.verifyScan()
+	c.lookUpApprovedKeys()
 	// Memory and caches must not hide a loss on disk.
 	c.runLocal("power-cut --torn all")
 	c.restoreService()
 }
 
 var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+
+// collectLogs requires that no process has crashed, and adds each log to c.logs, with prefix before its name.
+func (c *cluster) collectLogs(prefix string) {
+	for _, process := range slices.Concat(c.nodes, []string{"m0", "m1", "m2"}) {
+		content := []byte(c.readLog(process))
+		assert.Empty(c.t, string(crashPattern.Find(content)), "crash of %s%s", prefix, process)
+		c.logs[prefix+process+".log"] = content
+	}
+}
 
 // finishScenario checks the record, also after a failed step, and keeps the evidence of any failure.
 func finishScenario(c *cluster, name string) {
@@ -211,8 +308,15 @@ func finishScenario(c *cluster, name string) {
 	}
 	counts := map[string]int{
 		"approvals": len(c.record.Approvals), "seal_observations": len(c.record.Seals), "logged_writes": len(c.record.LoggedWrites),
+		"expiring_keys": len(c.record.ExpiringKeys), "lock_attempts": len(c.record.Locks),
 	}
-	for _, op := range c.record.Operations {
+	for _, lookup := range c.record.Lookups {
+		counts["lookup_lines"] += len(lookup.Results)
+	}
+	for _, op := range c.record.getAllOperations() {
+		if op.Previous != "" {
+			counts["swaps"]++
+		}
 		if op.Outcome == succeeded {
 			counts[op.Command]++
 		} else {
@@ -224,15 +328,12 @@ func finishScenario(c *cluster, name string) {
 	}
 	c.t.Log("counts:", counts)
 
-	files := map[string][]byte{"commands.log": c.transcript.Bytes()}
-	for _, process := range slices.Concat(c.nodes, []string{"m0", "m1", "m2"}) {
-		content := []byte(c.readLog(process))
-		assert.Empty(c.t, string(crashPattern.Find(content)), "crash of %s", process)
-		files[process+".log"] = content
-	}
+	c.collectLogs("")
 	if !c.t.Failed() {
 		return
 	}
+	files := c.logs
+	files["commands.log"] = c.transcript.Bytes()
 	files["record.json"], _ = json.Marshal(c.record) // Record types always encode.
 	directory := filepath.Join(*outputDirectory, fmt.Sprint(name, "-", c.mode, "-", c.record.Start.Format("150405")))
 	require.NoError(c.t, os.MkdirAll(directory, 0o755))

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"hash/crc32"
+	"slices"
 	"time"
 )
 
@@ -27,6 +28,7 @@ type operation struct {
 	Outcome      outcome
 	Error        string   `json:",omitempty"`
 	Receipt      *receipt `json:",omitempty"`
+	Previous     string   `json:",omitempty"` // The value that the write replaces if it takes effect, where that is known.
 }
 
 func (o operation) isRead() bool { return o.Command == "GET" || o.Command == "MGET" }
@@ -39,17 +41,20 @@ type position struct{ Ballot, Decree uint64 }
 // keyRange includes both ends. An empty End means no upper bound.
 type keyRange struct{ Start, End string }
 
+type decreeRange struct{ First, Last uint64 }
+
 type lossReport struct {
-	BestCopy         position   `json:"best_copy"`
-	FirstDecree      uint64     `json:"first_decree"`
-	LastDecree       uint64     `json:"last_decree"`
-	LastDecreeSource string     `json:"last_decree_source"`
-	CommittedThrough uint64     `json:"committed_through"`
-	FromTime         time.Time  `json:"from_time"`
-	ToTime           time.Time  `json:"to_time"`
-	Keys             []string   `json:"keys"`
-	KeyRanges        []keyRange `json:"key_ranges"`
-	Token            string     `json:"token"`
+	BestCopy         position      `json:"best_copy"`
+	FirstDecree      uint64        `json:"first_decree"`
+	LastDecree       uint64        `json:"last_decree"`
+	LastDecreeSource string        `json:"last_decree_source"`
+	CommittedThrough uint64        `json:"committed_through"`
+	FromTime         time.Time     `json:"from_time"`
+	ToTime           time.Time     `json:"to_time"`
+	Keys             []string      `json:"keys"`
+	KeyRanges        []keyRange    `json:"key_ranges"`
+	Token            string        `json:"token"`
+	DamagedDecrees   []decreeRange `json:"damaged_decrees"`
 }
 
 // approval is a loss report that the test approved between Call and Return.
@@ -59,18 +64,30 @@ type approval struct {
 	Loss         lossReport
 }
 
+// coversKey reports whether key is in the range of a lost block.
+func (a approval) coversKey(key string) bool {
+	return slices.ContainsFunc(a.Loss.KeyRanges, func(keys keyRange) bool { return keys.Start <= key && (keys.End == "" || key <= keys.End) })
+}
+
 func (a approval) coversWrite(write operation) bool {
 	return write.Receipt != nil && write.Call < a.Return &&
-		a.Loss.FirstDecree <= write.Receipt.Decree && write.Receipt.Decree <= a.Loss.LastDecree
+		a.Loss.FirstDecree <= write.Receipt.Decree && write.Receipt.Decree <= a.Loss.LastDecree && !a.Loss.isKept(write.Receipt.Decree)
+}
+
+// isKept reports whether decree is an intact entry between damaged ones.
+func (l lossReport) isKept(decree uint64) bool {
+	return len(l.DamagedDecrees) > 0 && decree <= l.BestCopy.Decree &&
+		!slices.ContainsFunc(l.DamagedDecrees, func(damaged decreeRange) bool { return damaged.First <= decree && decree <= damaged.Last })
 }
 
 // seal is one observation of a proven recovery point in the output of salvor history.
 type seal struct {
 	Partition  uint64
-	Generation int // The count of metadata rebuilds before the observation.
+	Generation int // The count of metadata rebuilds and restores before the observation.
 	Epoch      uint64
 	Time       time.Duration
 	Point      position
+	Rule       string
 }
 
 // refusalWindow is an interval in which the faults forbid any success on Partition, or through Node if it is set.
@@ -109,6 +126,24 @@ type record struct {
 	Pauses []nodeFault
 	// LoggedWrites come from replicas that hold the whole history of their partitions.
 	LoggedWrites []loggedWrite
+	Locks        []lockAttempt
+	ExpiringKeys []*expiringKey
+	// ClockFault is the time from which most wall clocks may be wrong, or 0.
+	ClockFault   time.Duration
+	Restorations []restoration
+	Lookups      []keyLookup
+}
+
+// getAllOperations also returns the operations on locks and expiring keys, which have their own rules.
+func (r *record) getAllOperations() []operation {
+	operations := slices.Clone(r.Operations)
+	for _, attempt := range r.Locks {
+		operations = append(operations, attempt.Acquisition, attempt.Release)
+	}
+	for _, history := range r.ExpiringKeys {
+		operations = append(append(operations, history.Write), history.Observations...)
+	}
+	return operations
 }
 
 func (r *record) getPartition(key string) uint64 {

@@ -70,10 +70,19 @@ func (c *cluster) requireTokenRefused(id uint64, token string) {
 
 // approveLoss records the approval unless the command refuses the token, and returns the exit code.
 func (c *cluster) approveLoss(id uint64, loss lossReport) int {
+	var results map[string]lookupResult
+	if c.looksUpPendingKeys {
+		results = c.lookUpKeys(id)
+	}
+	loss.FromTime, loss.ToTime = c.record.correctTime(loss.FromTime), c.record.correctTime(loss.ToTime)
 	call := c.getTime()
 	exitCode, _ := c.runCommand(nil, "recover", "--partition", fmt.Sprint(id), "--accept-loss", loss.Token)
 	if exitCode != 1 {
-		c.record.Approvals = append(c.record.Approvals, approval{id, call, c.getTime(), loss})
+		approved := approval{id, call, c.getTime(), loss}
+		c.record.Approvals = append(c.record.Approvals, approved)
+		if results != nil {
+			c.record.Lookups = append(c.record.Lookups, keyLookup{[]approval{approved}, results})
+		}
 	}
 	return exitCode
 }
@@ -213,7 +222,13 @@ func runDestroyedWriteSet(c *cluster) {
 		c.runLocal("kill metas")
 		c.runLocal("wipe metas")
 		c.runLocal("start all")
-		c.rebuildMetadata()
+		c.waitUntil("meta rebuild refuses the empty data directories", func() (bool, any) {
+			exitCode, output := c.runCommand(nil, "meta", "rebuild")
+			require.Equal(c.t, 1, exitCode, "exit code of meta rebuild without --gone: %s", output)
+			return strings.Contains(output, "empty") && strings.Contains(output, replicas[1]) && strings.Contains(output, replicas[2]), output
+		})
+		c.rebuildMetadata("--gone", strings.Join(replicas[1:], ","))
+		c.requireExitCode(0, nil, "recommission", replicas[1], replicas[2])
 	}
 	c.runLocal("start all")
 	c.runCommand(nil, "recover", "--wait", "3s")

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -208,7 +207,10 @@ func (c *cluster) requireSalvage(block lostBlock) {
 		exitCode, diagnosed := c.runScrub(nil), c.getPartitions("diagnose")
 		return exitCode == 0 && len(diagnosed) == 0, diagnosed
 	})
-	assert.Empty(c.t, c.getStatus().Alarms, "alarms after a salvage")
+	c.waitUntil("no alarm is left after the salvage", func() (bool, any) {
+		alarms := c.getStatus().Alarms
+		return len(alarms) == 0, alarms
+	})
 	c.runLocal("kill nodes")
 	c.waitUntilDown(c.nodes...)
 	c.runLocal("wipe", block.formerNode)
@@ -232,6 +234,22 @@ func runInterruptedSalvage(c *cluster) {
 	}
 	c.waitUntilDown(targets...)
 	c.runLocal("limit nodes")
+	c.requireSalvage(block)
+}
+
+// runReturnAfterPrunedSeal returns the former copy once the record has dropped the seal of its ballot. If its stored committed
+// point is below its last writes, the salvage needs the entries that the seals have clipped.
+func runReturnAfterPrunedSeal(c *cluster) {
+	block := c.createLostBlock(lostBlockOptions{})
+	others := c.getOtherNodes(block.formerNode)
+	for range 4 {
+		c.runLocal("stop", strings.Join(others, " "))
+		c.waitUntilDown(others...)
+		c.runLocal("start", strings.Join(others, " "))
+		c.requireExitCode(0, nil, "recover", "--wait", "1m")
+		c.requireSuccess("PUT", c.getKeys(block.partition)[:1], others...)
+	}
+	c.runLocal("start", block.formerNode)
 	c.requireSalvage(block)
 }
 
@@ -337,18 +355,26 @@ func newMissedApproval(options lostBlockOptions) func(*cluster) {
 }
 
 // newReplacedCopyReturn returns a scenario in which a replaced copy starts at least delay after an approval. It must be
-// deleted. Within one lease of the approval, the leader still has a report of the block, and a quarantine is also correct.
-func newReplacedCopyReturn(delay time.Duration) func(*cluster) {
+// deleted, or go to quarantine if it displaces its replacement, which it cannot with a full disk. Within one lease
+// of the approval, the leader still has a report of the block, and a quarantine is correct in any case.
+func newReplacedCopyReturn(delay time.Duration, isDiskFull bool) func(*cluster) {
 	return func(c *cluster) {
 		block := c.createLostBlock(lostBlockOptions{isReplaced: true})
 		formerTables := c.listTables(block.formerNode, block.partition)
 		require.NotEmpty(c.t, formerTables)
+		if isDiskFull {
+			defer newLimitFault("--disk-free 1KB")(c, block.formerNode)()
+		}
 		c.approveLostBlock(block, c.getOtherNodes(block.formerNode)...)
 		time.Sleep(delay)
 		c.runLocal("start", block.formerNode)
 		c.waitUntil("the replaced copy is deleted", func() (bool, any) {
-			if delay < lease && c.hasQuarantineAlarm(block) {
+			isReplica := c.getPartition(block.partition).hasReplica(block.formerNode)
+			if (delay < lease || isReplica && !isDiskFull) && c.hasQuarantineAlarm(block) {
 				c.requireQuarantine(block)
+				if isReplica {
+					c.readFromFormerCopy(block)
+				}
 				return true, nil
 			}
 			for name := range c.listTables(block.formerNode, block.partition) { // The node may get a new copy.
@@ -363,12 +389,21 @@ func newReplacedCopyReturn(delay time.Duration) func(*cluster) {
 
 // runMissedApprovalWithSlowLink makes the former copy the primary while it fetches the tables that apply an approval.
 // A live replica supplies them, but the transfer takes longer than the isolation timeout.
+// From cluster version 3 on, its node may be impaired instead of rejoining. In an upgrade before its finalization, it must rejoin.
 func runMissedApprovalWithSlowLink(c *cluster) {
+	isUpgrade := c.binary != c.currentBinary
+	if isUpgrade {
+		c.runLocal("stop all")
+		c.binary = c.currentBinary
+		c.restoreService()
+	}
 	block := c.createLostBlock(lostBlockOptions{holdsTable: true, isIdle: true})
 	c.approveLostBlock(block, c.getOtherNodes(block.formerNode)...)
 	c.runLocal("limit --bandwidth 10KB/s", block.formerNode)
 	c.runLocal("start", block.formerNode)
-	primary := c.waitForState(block.partition, "healthy").Primary
+	primary := c.waitForPartition(block.partition, "is healthy, or its former copy impaired", func(partition partitionOutput) bool {
+		return partition.State == "healthy" || !isUpgrade && partition.State == "degraded" && c.getStatus().hasAlarm(block.formerNode, "impaired")
+	}).Primary
 	c.runLocal("kill", primary)
 	c.waitUntilDown(primary)
 	reader := c.getOtherNodes(block.formerNode, primary)[0]
@@ -376,4 +411,25 @@ func runMissedApprovalWithSlowLink(c *cluster) {
 		c.executeOnKeys(reader, "GET", block.damagedKeys[:2])
 	}
 	c.runLocal("limit", block.formerNode)
+	c.requireSuccess("PUT", c.getKeys(block.partition), reader) // The former copy is the second replica.
+}
+
+// newSalvageDuringUpgrade loses a block under the previous binary. Either the former copy or all other processes are then upgraded.
+func newSalvageDuringUpgrade(isDonorFirst bool) func(*cluster) {
+	return func(c *cluster) {
+		block, previous := c.createLostBlock(lostBlockOptions{}), c.binary
+		if c.binary = c.currentBinary; isDonorFirst {
+			c.runLocal("start", block.formerNode)
+			c.waitUntilHealthy()
+			c.requireQuarantine(block)
+		}
+		c.runLocal("stop all")
+		c.runLocal("start metas", strings.Join(c.getOtherNodes(block.formerNode), " "))
+		if !isDonorFirst {
+			c.binary = previous
+			c.runLocal("start", block.formerNode)
+			c.binary = c.currentBinary
+		}
+		c.requireSalvage(block)
+	}
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	// The tests build the binary. This import makes a change of its code invalidate their cached result.
-	_ "github.com/pinecrest-freight/salvor/internal/cli"
+	_ "github.com/pinecrest-freight/salvor/internal/operator/cli"
 )
 
 const (
@@ -45,9 +45,15 @@ var expectations = map[string]expectation{
 	"Safe rolling restart": {verification: checkHistory, patterns: []string{`n3 holds no role`}, hasLoad: true},
 	"Bad sectors":          {verification: checkHistory, patterns: []string{`[1-9]\d* repaired, 0 unrepairable\.`}},
 	"Lost metadata":        {verification: checkHistory, patterns: []string{`6 partitions can be proven, 0 need an approval`}},
+	"No metadata quorum": {verification: checkHistory, patterns: []string{
+		`would lose its quorum`, `FIRST: no metadata quorum: power on at least 1 of m0 \(zone z0, [^)]*\), m1 \(zone z1, `, `RACK PROVES`,
+	}},
+	"Restored metadata members": {verification: checkHistory, patterns: []string{`Rebuilt the metadata: 6 partitions can be proven, 0 need`}},
 	"Approve a loss": {patterns: []string{
 		`Dry run: nothing was changed`, `[1-9]\d* writes to send again`, `### Partition 0 .{8}Approved by operator at`,
 	}},
+	"Review many losses":        {patterns: []string{`partition,impact,certainly_lost.* \d+,loses seconds,`, `At risk: 20 of 20 keys`}},
+	"Put lost writes back":      {verification: checkHistory, patterns: []string{`Dry run: nothing was written`, `applied [1-9]`, `Purged [1-9]`}},
 	"Replace a metadata member": {verification: verifyHistoryWithout("m0") + checkHistory},
 	"Grow to five metadata members": {
 		verification: verifyHistoryWithout("m0 m1") + checkHistory, patterns: []string{`n2 holds no role`}, hasLoad: true,

@@ -11,13 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/proto"
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 // buildNextProgram returns the path of a salvor that also supports the next cluster version.
 func buildNextProgram(t *testing.T) string {
 	directory := t.TempDir()
-	sourcePath, err := filepath.Abs("../../internal/proto/version.go")
+	sourcePath, err := filepath.Abs("../../internal/model/version.go")
 	require.NoError(t, err)
 	source, err := os.ReadFile(sourcePath)
 	require.NoError(t, err)
@@ -68,7 +68,7 @@ done
 
 // verifyRollingUpgrade upgrades under load, rolls back before the finalization, and is refused that afterwards.
 func verifyRollingUpgrade(t *testing.T, setup string) {
-	directory, oldVersion, newVersion := t.TempDir(), proto.MaxClusterVersion, proto.MaxClusterVersion+1
+	directory, oldVersion, newVersion := t.TempDir(), model.MaxClusterVersion, model.MaxClusterVersion+1
 	t.Cleanup(func() { runScript(t, directory, "salvor local down --dir rehearsal") })
 	variables := fmt.Sprintf("next=%q old=%d new=%d\n", buildNextProgram(t), oldVersion, newVersion)
 	output := runScript(t, directory, setup+variables+rollingUpgradeScript+checkHistory)

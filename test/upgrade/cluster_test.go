@@ -35,7 +35,7 @@ var (
 type cluster struct {
 	t                 *testing.T
 	binary, directory string
-	processes         []*exec.Cmd
+	processes         map[string]*process
 }
 
 func (c *cluster) getClusterFile() string { return filepath.Join(c.directory, "cluster.yaml") }
@@ -54,6 +54,9 @@ func (c *cluster) writeClusterFile(content string) {
 // process is down.
 func (c *cluster) assignFreePorts() {
 	host := fmt.Sprintf("127.%d.%d.%d", 128+rand.IntN(127), rand.IntN(256), 1+rand.IntN(254))
+	// A child that a parallel test forks meanwhile would keep the listeners open until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	var listeners []net.Listener
 	c.writeClusterFile(goldenAddressPattern.ReplaceAllStringFunc(c.readClusterFile(), func(string) string {
 		listener, err := net.Listen("tcp", host+":0")
@@ -73,43 +76,15 @@ func (c *cluster) listProcesses() (names []string) {
 	return names
 }
 
-// startProcesses starts every process as a deployment does: without the fault layer.
-func (c *cluster) startProcesses(sharedMemoryDirectory string) {
-	for _, name := range c.listProcesses() {
-		arguments := []string{"meta"}
-		if strings.HasPrefix(name, "n") {
-			arguments = []string{"node", "--shared-memory-dir", filepath.Join(sharedMemoryDirectory, name)}
-		}
-		log, err := os.OpenFile(filepath.Join(c.directory, name, "log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-		require.NoError(c.t, err)
-		process := c.newCommand(append(arguments, "--name", name, "--data-dir", filepath.Join(c.directory, name, "data"))...)
-		process.Stderr, process.Env = log, append(process.Env, "GOMAXPROCS=2")
-		require.NoError(c.t, process.Start())
-		c.processes = append(c.processes, process)
-		require.NoError(c.t, log.Close())
-	}
-}
-
-// killProcesses ends the processes of startProcesses, and requires that none has exited before.
-func (c *cluster) killProcesses() {
-	for _, process := range c.processes {
-		_ = process.Process.Kill() // An earlier exit is reported below.
-	}
-	for _, process := range c.processes {
-		_ = process.Wait()
-		if process.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGKILL {
-			c.t.Errorf("%v ended with %v", process.Args, process.ProcessState)
-		}
-	}
-	c.processes = nil
-}
-
 func (c *cluster) printLogsOnFailure() {
 	if !c.t.Failed() {
 		return
 	}
 	for _, name := range c.listProcesses() {
 		content, _ := os.ReadFile(filepath.Join(c.directory, name, "log")) // The process may not have started.
+		if index := bytes.Index(content, []byte("panic:")); index >= 0 {
+			content = content[:min(len(content), index+1000)]
+		}
 		c.t.Logf("end of the log of %s:\n%s", name, content[max(0, len(content)-1500):])
 	}
 }
@@ -148,6 +123,7 @@ func (c *cluster) requireSuccess(result any, format string, arguments ...any) {
 func (c *cluster) waitUntil(description string, getDifference func() string) {
 	c.t.Helper()
 	for deadline := time.Now().Add(conditionTimeout); ; time.Sleep(50 * time.Millisecond) {
+		c.requireProcessesRun()
 		difference := getDifference()
 		if difference == "" {
 			return

@@ -1,10 +1,14 @@
-// Package upgrade starts the current binary on golden directories: the data of whole clusters, as the released commit
-// 96aa0f9 wrote it. It imports no other package of this module.
+// Package upgrade tests the upgrades from the released commits 96aa0f9 and 877d2b1. It imports no other package of this
+// module.
 //
 //	go test ./test/upgrade
-//	go test ./test/upgrade -run TestGenerateGoldenDirectories -generate
+//	go test ./test/upgrade -run TestRollingUpgrade -rolling
+//	go test ./test/upgrade -run TestGenerateGoldenDirectories -generate COMMIT
 //
-// Each testdata/*.tar.zst holds a cluster file, NAME/data of each process, and expected.json. The second command builds
-// the released commit from the repository's history, writes the archives with it, and requires the released binary to
-// pass the same checks. It needs git, tar and unshare. Never regenerate an archive to make a test pass.
+// The first command starts the current binary on golden directories. Each testdata/COMMIT/*.tar.zst holds a whole cluster
+// as that commit wrote it: a cluster file, NAME/data of each process, and expected.json.
+//
+// The other two build a released commit from the repository's history, and need git and tar. The second runs 877d2b1
+// beside the current binary under load. The third writes the archives, and requires the released binary to pass the same
+// checks. It needs unshare too. Never regenerate an archive to make a test pass.
 package upgrade

@@ -16,9 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const releasedCommit = "96aa0f9"
-
-var generatesArchives = flag.Bool("generate", false, "write the golden directories with commit "+releasedCommit)
+var generatedCommit = flag.String("generate", "", "write the golden directories of this released commit")
 
 // dataPathPattern matches what a deployment has on its disks. The marker belongs to the fault layer.
 var dataPathPattern = regexp.MustCompile(`^(cluster\.yaml|expected\.json|\w+/data(/(identity|log|tables|quarantine|raft)(/.*)?)?)$`)
@@ -30,21 +28,18 @@ type generator struct {
 }
 
 func TestGenerateGoldenDirectories(t *testing.T) {
-	if !*generatesArchives {
+	if *generatedCommit == "" {
 		t.Skip("needs -generate")
 	}
-	sourceDirectory := t.TempDir()
-	const script = `git -C ../.. archive "$0" | tar -x -C "$1"`
-	output, err := exec.Command("sh", "-c", script, releasedCommit, sourceDirectory).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	binary := buildBinary(t, sourceDirectory)
+	binary := buildBinary(t, extractRelease(t, *generatedCommit))
+	require.NoError(t, os.MkdirAll(filepath.Join("testdata", *generatedCommit), 0o755))
 	for _, golden := range goldenDirectories {
 		t.Run(golden.name, func(t *testing.T) {
 			t.Parallel()
 			archive := generateArchive(t, binary, golden)
 			c, restartProcesses := startGoldenDirectory(t, binary, golden, archive)
 			c.verifyGoldenDirectory(restartProcesses)
-			require.NoError(t, os.WriteFile(golden.getArchivePath(), archive, 0o644))
+			require.NoError(t, os.WriteFile(golden.getArchivePath(*generatedCommit), archive, 0o644))
 		})
 	}
 }
@@ -61,7 +56,11 @@ func generateArchive(t *testing.T, binary string, golden goldenDirectory) []byte
 	g.requireSuccess(nil, "local down")
 	g.requireSuccess(nil, "local wipe all")
 	g.writeClusterFile(strings.ReplaceAll(g.readClusterFile(), "127.0.0.1", goldenHost))
-	g.requireSuccess(nil, "local up")
+	g.requireSuccess(nil, "local start all")
+	if *generatedCommit != firstRelease {
+		g.requireSuccess(nil, "bootstrap")
+	}
+	g.waitForHealthyCount(partitionCount)
 
 	g.writeKeys(generateValues(keyPrefix, keyCount, 1, "first"))
 	g.writeKeys(replies{"binary\x00\r\n key": "binary\x00\r\n value", "empty value": "", "large value": strings.Repeat("large ", 20_000)})

@@ -31,8 +31,8 @@ type goldenDirectory struct {
 	isLocalCluster bool
 }
 
-func (g goldenDirectory) getArchivePath() string {
-	return filepath.Join("testdata", g.name+archiveSuffix)
+func (g goldenDirectory) getArchivePath(commit string) string {
+	return filepath.Join("testdata", commit, g.name+archiveSuffix)
 }
 
 const (

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -13,22 +12,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// buildBinary builds the salvor command of the module in sourceDirectory.
-func buildBinary(t *testing.T, sourceDirectory string) string {
-	binary := filepath.Join(t.TempDir(), "salvor")
-	output, err := exec.Command("go", "build", "-C", sourceDirectory, "-o", binary, "./cmd/salvor").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return binary
-}
-
-// TestGoldenDirectoriesOpenWhole upgrades each directory twice: "salvor bootstrap" is not needed, and does no harm.
 func TestGoldenDirectoriesOpenWhole(t *testing.T) {
 	binary := buildBinary(t, "../..")
+	for _, commit := range []string{firstRelease, lastRelease} {
+		verifyRelease(t, binary, commit)
+	}
+}
+
+// verifyRelease upgrades each directory of commit twice: "salvor bootstrap" is not needed, and does no harm.
+func verifyRelease(t *testing.T, binary, commit string) {
 	for _, golden := range goldenDirectories {
 		for _, runsBootstrap := range []bool{false, true} {
-			t.Run(fmt.Sprint(golden.name, "/bootstrap=", runsBootstrap), func(t *testing.T) {
+			t.Run(fmt.Sprint(commit, "/", golden.name, "/bootstrap=", runsBootstrap), func(t *testing.T) {
 				t.Parallel()
-				archive, err := os.ReadFile(golden.getArchivePath())
+				archive, err := os.ReadFile(golden.getArchivePath(commit))
 				require.NoError(t, err)
 				c, restartProcesses := startGoldenDirectory(t, binary, golden, archive)
 				if runsBootstrap {
@@ -57,8 +54,7 @@ func startGoldenDirectory(t *testing.T, binary string, golden goldenDirectory, a
 			c.requireSuccess(nil, "local start all")
 		}
 	}
-	sharedMemoryDirectory, err := os.MkdirTemp("/dev/shm", "salvor-upgrade-")
-	require.NoError(t, err)
+	sharedMemoryDirectory := createSharedMemoryDirectory(t)
 	stopProcesses := func() {
 		c.killProcesses()
 		require.NoError(t, os.RemoveAll(sharedMemoryDirectory))

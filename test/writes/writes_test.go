@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinecrest-freight/salvor/client"
-	"github.com/pinecrest-freight/salvor/internal/config"
-	"github.com/pinecrest-freight/salvor/internal/local"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/testing/local"
 )
 
 const (

@@ -2,88 +2,88 @@
   file: meta/definition.go
   text: 'max(stored.Settings.Lease, stored.FormerLease)'
   replacement: 'stored.Settings.Lease'
-  package: incident
+  package: testing/incident
   test: TestIncident46ShorterLeaseWaitsOutTheLongerOne
 - name: lease_former_period_outlasts_its_renewals
   file: meta/settings.go
-  text: ' && l.now >= l.addDrift(l.definition.changedAt, *period)'
-  replacement: ''
-  package: incident
+  text: ' && l.now >= planner.AddDrift(l.definition.changedAt, *period)'
+  replacement: ' && l.now >= planner.AddDrift(0, 0)'
+  package: testing/incident
   test: TestIncident46ShorterLeaseWaitsOutTheLongerOne
 - name: lease_is_the_stored_one
   file: meta/definition.go
   text: 'max(stored.Settings.Lease, stored.FormerLease)'
   replacement: 's.file.Settings.Lease'
-  package: incident
+  package: testing/incident
   test: TestIncident46LongerLeaseAppliesOnlyToLaterRenewals
 - name: node_id_follows_the_name
   file: meta/registration.go
   text: 'request.Address.Node = node'
   replacement: ''
-  package: incident
+  package: testing/incident
   test: TestIncident47IdentityIsTheNameAndNotTheOrder
 - name: former_disk_resumes_its_generation
-  file: meta/generations.go
+  file: meta/state/generations.go
   text: 'former.LastRun == request.LastRun'
   replacement: 'false'
-  package: incident
+  package: testing/incident
   test: TestIncident48IntactDiskResumesItsGeneration
 - name: former_disk_of_a_write_set_is_kept
-  file: meta/generations.go
+  file: meta/state/generations.go
   text: ' && !s.isInAnyWriteSet(member)'
   replacement: ' && member.Generation > 0'
-  package: incident
+  package: testing/incident
   test: TestIncident48IntactDiskResumesItsGeneration
 - name: generation_is_never_reused
-  file: meta/generations.go
+  file: meta/state/generations.go
   text: 'max(n.Generation, n.HighestGeneration) + 1'
   replacement: 'n.Generation + 1'
-  package: incident
+  package: testing/incident
   test: TestIncident48IntactDiskResumesItsGeneration
 - name: only_bootstrap_defines_the_cluster
   file: meta/definition.go
   text: 'case len(s.state.Partitions) > 0:'
-  replacement: "case true:\n\t\ts.state.Definition = newDefinition(s.file, s.state, proto.MinClusterVersion)\n\t\treturn s.loadDefinition()\n\tcase false:"
-  package: incident
+  replacement: "case true:\n\t\ts.state.Definition = newDefinition(s.file, s.state, model.MinClusterVersion)\n\t\treturn s.loadDefinition()\n\tcase false:"
+  package: testing/incident
   test: TestIncident49OnlyBootstrapCreatesPartitions
 - name: live_run_keeps_its_identity
   file: meta/registration.go
-  text: 'return session.live && !session.disconnected'
+  text: 'return session.health.isConnected()'
   replacement: 'return false'
-  package: incident
+  package: testing/incident
   test: TestIncident50RunThatRenewsItsLeaseKeepsTheIdentity
 - name: live_run_keeps_its_identity_against_another_disk
   file: meta/registration.go
   text: 'takesEffect && session.mayBeAlive()'
   replacement: 'takesEffect && false'
-  package: incident
+  package: testing/incident
   test: TestIncident50RunThatRenewsItsLeaseKeepsTheIdentity
 - name: refused_copy_loses_its_continuity
   file: node/registration.go
   text: 'n.writeIdentity(exit)'
   replacement: 'exit()'
-  package: incident
+  package: testing/incident
   test: TestIncident50RefusedCopyGivesUpItsContinuity
 - name: decommission_leaves_enough_nodes
   file: meta/decommission.go
-  text: 'remainingCount < proto.ReplicaCount'
+  text: 'remainingCount < model.ReplicaCount'
   replacement: 'remainingCount < 0'
-  package: incident
+  package: testing/incident
   test: TestIncident52DecommissionLeavesEnoughNodesAndCanBeUndone
 - name: decommission_counts_proposals
   file: meta/decommission.go
   text: 'l.isDecommissionProposed(session.node)'
   replacement: 'l.state.GetNode(session.node).Decommissioned'
-  package: incident
+  package: testing/incident
   test: TestIncident52ConcurrentDecommissionsCountEachOther
 - name: unknown_field_is_refused
-  file: proto/unknown_field.go
+  file: model/unknown_field.go
   text: '} else if !isZero {'
   replacement: '} else if !isZero && false {'
   package: meta
   test: TestIncident57CommandWithAnUnknownFieldIsRefused
 - name: later_cluster_version_is_refused
-  file: proto/version.go
+  file: model/version.go
   text: ' || version > s.Max'
   replacement: ''
   package: meta
@@ -92,35 +92,35 @@
   file: meta/session.go
   text: 'heartbeat.Nonce != 0 && heartbeat.Nonce == session.challenge.nonce'
   replacement: 'true'
-  package: incident
+  package: testing/incident
   test: TestLateHeartbeatsOfADeadRunDoNotRefuseItsSuccessor
 - name: new_leader_waits_for_the_running_node
   file: meta/registration.go
-  text: ' || session.presumed && !request.FollowsStop && l.now-l.startedAt < settleTimeout'
+  text: ' || session.health == healthPresumed && !request.FollowsStop && l.now-l.startedAt < settleTimeout'
   replacement: ''
-  package: incident
+  package: testing/incident
   test: TestIncident50CopyLosesToTheRunningNodeUnderANewLeader
 - name: leader_settles_after_the_restarted_nodes
   file: meta/leader.go
   text: ' && l.registerRestartedNodes()'
   replacement: ''
-  package: incident
+  package: testing/incident
   test: TestRecoverFollowsNodesThatRestartedWithTheLeader
 - name: disk_of_another_bootstrap_is_refused
   file: meta/registration.go
   text: 'origin == l.cluster.Origin'
   replacement: 'true'
-  package: incident
+  package: testing/incident
   test: TestIncident49DiskOfAnotherBootstrapIsRefused
 - name: rebuild_refuses_empty_and_foreign_disks
-  file: meta/rebuild.go
+  file: meta/restore_metadata.go
   text: 'cmp.Or(err, checkDumps(definition, indexed))'
   replacement: 'err'
-  package: incident
+  package: testing/incident
   test: TestRebuildRefusesAnEmptyOrForeignDisk
-- name: copy_is_forgotten_once_that_is_stored
+- name: copy_is_removed_once_that_is_stored
   file: meta/plan_retirement.go
-  text: 'state.forgotten = append(state.forgotten, node)'
-  replacement: "state.forgotten = append(state.forgotten, node)\n\tl.removeForgottenCopies(next)"
-  package: incident
-  test: TestServerThatReturnsWhileItsCopyIsBeingForgottenLearnsOfItsSuccessor
+  text: 'state.removedNodes = append(state.removedNodes, node)'
+  replacement: "state.removedNodes = append(state.removedNodes, node)\n\tl.finishCopyRemovals(next)"
+  package: testing/incident
+  test: TestServerThatReturnsWhileItsCopyIsBeingRemovedLearnsOfItsSuccessor

@@ -1,92 +1,92 @@
 - name: i1_wait_for_followers
-  file: replica/primary.go
+  file: node/replica/primary.go
   text: 'decree = min(decree, follower.prepared)'
   replacement: '_ = follower'
-  package: incident
+  package: testing/incident
   test: TestIncident09PowerCutDuringWritesNeedsNoApproval
   simulation: caught
 - name: i1_wait_for_own_log
-  file: replica/primary.go
+  file: node/replica/primary.go
   text: 'decree := r.prepared'
   replacement: 'decree := r.log.getLast().Decree'
-  package: replica
+  package: node/replica
   test: TestPrimaryCommitsOnlyItsDurableEntries
   simulation: caught
 - name: i1_acknowledge_durable_only
-  file: replica/follower.go
+  file: node/replica/follower.go
   text: 'r.grantBallot, r.prepared,'
   replacement: 'r.grantBallot, r.log.getIntactEnd(),'
-  package: replica
+  package: node/replica
   test: TestBackupAcknowledgesOnlyItsDurableEntries
   simulation: caught
 - name: i1_prepared_needs_sync
-  file: replica/replica.go
+  file: node/replica/replica.go
   text: 'r.log.slots[index].lsn > lsn'
   replacement: 'false'
-  package: replica
+  package: node/replica
   test: TestBackupAcknowledgesOnlyItsDurableEntries
-  simulation: missed
+  simulation: caught
 - name: i1_keep_last_backup
-  file: meta/plan_open.go
+  file: meta/planner/serving.go
   text: 'case len(healthy) == 0:'
   replacement: 'case false:'
-  package: incident
+  package: testing/incident
   test: TestIncident18FencedPrimaryIgnoresLateAcks
   simulation: caught
 - name: i1_open_with_two
-  file: meta/plan_sealed.go
+  file: meta/planner/4_assemble.go
   text: 'case len(writable) >= 2:'
   replacement: 'case len(writable) >= 1:'
-  package: incident
+  package: testing/incident
   test: TestIncident03OneOfLastTwoReplicasIsProvenAlone
   simulation: caught
 - name: i1_read_committed_only
-  file: replica/reads.go
+  file: node/replica/reads.go
   text: 'r.findCommittedEntry(key); entry != nil'
   replacement: 'r.findNewestEntry(key); entry != nil'
-  package: replica
+  package: node/replica
   test: TestReadSeesNoUncommittedWrite
   simulation: caught
 - name: i1_tables_after_commit
-  file: replica/tables.go
+  file: node/replica/tables.go
   text: 'state.installs[count].decree <= r.committed'
   replacement: 'true'
-  package: replica
+  package: node/replica
   test: TestManifestIsInstalledOnlyOnceItsEntryIsCommitted
-  simulation: missed
+  simulation: caught
 - name: i2_record_before_drop
-  file: replica/primary.go
+  file: node/replica/primary.go
   text: 'follower.suspected = true'
-  replacement: 'follower.suspected, follower.awaited = true, follower.grant.Role == proto.RoleLearner'
-  package: replica
+  replacement: 'follower.suspected, follower.awaited = true, follower.grant.Role == model.RoleLearner'
+  package: node/replica
   test: TestSuspectedFollowerIsAwaitedUntilTheRecordExcludesIt
   simulation: caught
 - name: i2_await_learner_until_excluded
-  file: replica/primary.go
+  file: node/replica/primary.go
   text: 'follower.suspected = true'
-  replacement: 'follower.suspected, follower.awaited = true, follower.grant.Role == proto.RoleBackup'
-  package: replica
+  replacement: 'follower.suspected, follower.awaited = true, follower.grant.Role == model.RoleBackup'
+  package: node/replica
   test: TestSuspectedFollowerIsAwaitedUntilTheRecordExcludesIt
-  simulation: missed
+  simulation: caught
 - name: i2_await_learner_before_request
-  file: replica/primary.go
-  text: 'proto.RoleLearner && follower.awaited &&'
-  replacement: 'proto.RoleLearner &&'
-  package: replica
+  file: node/replica/primary.go
+  text: 'model.RoleLearner && follower.awaited &&'
+  replacement: 'model.RoleLearner &&'
+  package: node/replica
   test: TestLearnerIsPromotedOnlyWhileAwaitedAndCurrent
-  simulation: missed
+  simulation: caught
 - name: i2_learner_holds_committed
-  file: replica/primary.go
+  file: node/replica/primary.go
   text: 'RoleLearner && follower.awaited && follower.prepared >= r.committed'
   replacement: 'RoleLearner && follower.awaited'
-  package: incident
+  package: testing/incident
   test: TestIncident34LearnerJoinsOnlyWithEveryCommittedWrite
   simulation: caught
 - name: i2_promote_on_request
-  file: meta/plan_open.go
-  text: 'state.findRequest(proto.ChangePromote, holder) != nil'
-  replacement: 'true'
-  package: incident
+  file: meta/plan_learners.go
+  text: 'state.FindRequest(wire.ChangePromote, holder) != nil'
+  replacement: 'wire.ChangePromote != 0'
+  package: testing/incident
   test: TestIncident34LearnerJoinsOnlyWithEveryCommittedWrite
   simulation: caught
 - name: i2_request_names_grant
@@ -95,151 +95,151 @@
   replacement: "request.Node, request.Since = session.node, sender.Since\n\tdefault:\n\t\tif named := record.FindCopy(request.Node); named != nil {\n\t\t\trequest.Since = named.Since\n\t\t}\n\t}"
   package: meta
   test: TestPromotionNeedsARequestForThePresentGrant
-  simulation: missed
+  simulation: caught
 - name: i2_ack_names_grant
-  file: replica/primary.go
+  file: node/replica/primary.go
   text: 'known.grant.Since == ack.Since'
   replacement: 'true'
-  package: replica
+  package: node/replica
   test: TestAckOfAnotherBallotRunOrGrantIsIgnored
-  simulation: missed
+  simulation: caught
 - name: i2_epoch_compare_and_swap
-  file: meta/state.go
+  file: meta/state/state.go
   text: 's.Partitions[record.Partition].Record.Epoch+1 != record.Epoch'
   replacement: 'false'
-  package: meta
+  package: meta/state
   test: TestChangeNeedsTheNextEpoch
   simulation: missed
 - name: i3_role_names_run
-  file: replica/replica.go
+  file: node/replica/replica.go
   text: 'grant.Run == r.env.Identity.Run'
   replacement: 'true'
-  package: replica
+  package: node/replica
   test: TestRoleOfAnotherRunIsNotTaken
   simulation: caught
 - name: i3_prepare_from_primary
-  file: replica/follower.go
+  file: node/replica/follower.go
   text: 'prepare.Ballot != r.grantBallot || from != follower.primary.Node || run != follower.primary.Run'
   replacement: 'false'
-  package: incident
+  package: testing/incident
   test: TestIncident26DeposedPrimaryCannotCatchUpMember
   simulation: caught
 - name: i3_ack_ballot
-  file: replica/primary.go
+  file: node/replica/primary.go
   text: 'ack.Ballot != r.grantBallot'
   replacement: 'false'
-  package: replica
+  package: node/replica
   test: TestAckOfAnotherBallotRunOrGrantIsIgnored
   simulation: missed
 - name: i3_fence_ends_role
-  file: replica/replica.go
+  file: node/replica/replica.go
   text: "r.promised = ballot\n\t\tr.dropRole()"
   replacement: 'r.promised = ballot'
-  package: incident
+  package: testing/incident
   test: TestIncident18FencedPrimaryIgnoresLateAcks
   simulation: caught
 - name: i3_promise_refuses_record
-  file: replica/replica.go
+  file: node/replica/replica.go
   text: 'record.Ballot < r.promised'
   replacement: 'false'
-  package: replica
+  package: node/replica
   test: TestFencedReplicaTakesNoRoleOfALowerBallot
-  simulation: missed
+  simulation: caught
 - name: i3_evidence_after_sync
   file: node/heartbeat.go
   text: 'n.runWhenDurable(sendEvidence)'
   replacement: 'sendEvidence()'
   package: node
-  test: TestEvidenceIsSentOnceTheFenceIsDurable
-  simulation: missed
+  test: TestEvidenceWaitsOnlyForTheReplicasUnsyncedChanges
+  simulation: caught
 - name: i3_evidence_has_fence
-  file: meta/plan_recovery.go
-  text: 'evidence.Promised < round.ballot'
+  file: meta/planner/1_fence.go
+  text: 'evidence.Promised < r.Ballot'
   replacement: 'false'
   package: meta
   test: TestEvidenceNeedsTheFenceOfItsRound
-  simulation: missed
+  simulation: caught
 - name: i3_round_ends_with_epoch
   file: meta/leader.go
-  text: 'state.proposed, state.round, state.changedAt = false, nil, l.now'
-  replacement: 'state.proposed, state.changedAt = false, l.now'
-  package: incident
+  text: 'state.proposed, state.Round, state.ChangedAt = false, nil, l.now'
+  replacement: 'state.proposed, state.ChangedAt = false, l.now'
+  package: testing/incident
   test: TestIncident19EvidenceExpiresWithItsEpoch
   simulation: caught
 - name: i3_ballot_embeds_term
-  file: meta/plan.go
-  text: 'record.Ballot, l.getBallotBase())'
+  file: meta/planner/1_fence.go
+  text: 'record.Ballot, p.BallotBase)'
   replacement: 'record.Ballot)'
   package: meta
   test: TestBallotIsAboveThoseOfEarlierTerms
-  simulation: missed
+  simulation: caught
 - name: i3_assignment_order
   file: node/heartbeat.go
   text: '!lease.applied.IsAfter(assignment.Revision)'
   replacement: 'true'
   package: node
   test: TestOlderAssignmentIsIgnored
-  simulation: missed
+  simulation: caught
 - name: i3_report_fenced_role
-  file: replica/replica.go
-  text: 'r.getRecordedGrant().Role != proto.RoleNone'
+  file: node/replica/replica.go
+  text: 'r.getRecordedGrant().Role != model.RoleNone'
   replacement: 'false'
-  package: incident
+  package: testing/incident
   test: TestIncident30NewLeaderFinishesAbandonedFence
   simulation: caught
 - name: i4_decree_limit
-  file: replica/writes.go
-  text: 'r.getNextDecree() <= r.record.DecreeLimit'
+  file: node/replica/writes.go
+  text: 'r.getNextDecree() <= r.getDecreeLimit()'
   replacement: 'true'
-  package: replica
+  package: node/replica
   test: TestWriteAboveTheDecreeLimitAwaitsAHigherLimit
-  simulation: missed
+  simulation: caught
 - name: i4_range_ends_at_limit
-  file: recovery/loss.go
+  file: meta/recovery/loss.go
   text: 'record.DecreeLimit, SourceDecreeLimit'
-  replacement: 'max(kept.Decree, decision.Floor), SourceDecreeLimit'
-  package: incident
+  replacement: 'max(decision.Point.Decree, decision.Floor), SourceDecreeLimit'
+  package: testing/incident
   test: TestIncident15LossRangeEndsAtDecreeLimit
   simulation: caught
 - name: i4_decrees_above_loss
-  file: replica/limit.go
+  file: node/replica/limit.go
   text: ', r.record.LostThrough) + 1'
   replacement: ') + 1'
-  package: incident
+  package: testing/incident
   test: TestIncident31ApprovalResetsFloor
   simulation: caught
 - name: i5_new_generation
-  file: meta/generations.go
+  file: meta/state/generations.go
   text: 'max(n.Generation, n.HighestGeneration) + 1'
   replacement: 'max(n.Generation, 1)'
-  package: incident
+  package: testing/incident
   test: TestIncident04WipedCopyIsNoWitness
   simulation: caught
 - name: i5_continuity
-  file: meta/generations.go
+  file: meta/state/generations.go
   text: 'n.Address.Run == request.LastRun'
   replacement: 'true'
-  package: incident
+  package: testing/incident
   test: TestIncident16NewGenerationIsNoSecondWitness
   simulation: caught
 - name: i5_replaces
-  file: meta/generations.go
+  file: meta/state/generations.go
   text: 'request.Replaces == n.Address.Run'
   replacement: 'true'
-  package: incident
+  package: testing/incident
   test: TestLateRegistrationOfADeadRunEndsNoLaterRun
-  simulation: missed
+  simulation: caught
 - name: i5_completion_starts_no_generation
-  file: meta/generations.go
+  file: meta/state/generations.go
   text: '!request.Stored && '
   replacement: ''
-  package: meta
+  package: meta/state
   test: TestStoredRegistrationStartsNoGeneration
 - name: i5_complete_stored_registration
   file: node/registration.go
   text: '|| stored.Registered'
   replacement: '|| true'
-  package: incident
+  package: testing/incident
   test: TestIncident35StoredRegistrationCompletesFirst
   simulation: caught
 - name: i5_store_before_register
@@ -248,11 +248,11 @@
   replacement: 'n.identity.phase != phaseRegistering && n.identity.phase != phaseStoring {'
   package: node
   test: TestRegistrationIsStoredBeforeItIsSent
-  simulation: missed
+  simulation: caught
 - name: i5_witness_generation
-  file: recovery/survivor.go
+  file: meta/recovery/survivor.go
   text: 'slices.Contains(record.WriteSet, evidence.Member)'
-  replacement: 'slices.ContainsFunc(record.WriteSet, func(m proto.Member) bool { return m.Node == evidence.Member.Node })'
-  package: incident
+  replacement: 'slices.ContainsFunc(record.WriteSet, func(m model.Member) bool { return m.Node == evidence.Member.Node })'
+  package: testing/incident
   test: TestIncident16NewGenerationIsNoSecondWitness
   simulation: caught

@@ -1,48 +1,48 @@
 - name: lease_wait_before_open
-  file: meta/plan_sealed.go
-  text: 'completedAt+delay)) && l.areLeasesOver(record, successor.Run)'
-  replacement: 'completedAt+delay))'
-  package: incident
+  file: meta/planner/5_open.go
+  text: 'else if !p.awaitLeases(record, writable[0].Run)'
+  replacement: 'else'
+  package: testing/incident
   test: TestIncident33EveryEarlierLeaseIsWaitedOut
   simulation: caught
 - name: lease_wait_before_reader
-  file: meta/plan_sealed.go
-  text: 'readerDelay)) && l.areLeasesOver(record, successor.Run)'
-  replacement: 'readerDelay))'
-  package: incident
+  file: meta/planner/4_assemble.go
+  text: 'case !p.awaitLeases(record, successor.Run):'
+  replacement: 'default:'
+  package: testing/incident
   test: TestIncident33EveryEarlierLeaseIsWaitedOut
   simulation: caught
 - name: lease_holder_is_reader_too
-  file: meta/plan.go
-  text: '(record.Sealed || !state'
-  replacement: '(!record.Sealed && !state'
+  file: meta/planner/3_seal.go
+  text: '(record.Sealed || !p'
+  replacement: '(!record.Sealed && !p'
   package: meta
   test: TestReplacedReaderJoinsEarlierLeaseHolders
   simulation: caught
 - name: lease_holders_outlast_seal
-  file: meta/plan.go
+  file: meta/planner/3_seal.go
   text: 'append(slices.Clip(next.LeaseHolders), holder)'
-  replacement: '[]proto.LeaseHolder{holder}'
+  replacement: '[]model.LeaseHolder{holder}'
   package: meta
   test: TestReplacedReaderJoinsEarlierLeaseHolders
   simulation: missed
 - name: lease_isolation_wait
-  file: meta/lease.go
+  file: meta/planner/5_open_leases.go
   text: 'if holder.Unfenced {'
   replacement: 'if false {'
-  package: incident
-  test: TestIncident06WrittenOffNodesAreFencedAndQuarantined
-  simulation: missed
+  package: testing/incident
+  test: TestIncident06WrittenOffNodesAreFencedInClusterVersion2
+  simulation: caught
 - name: lease_of_replaced_machine
-  file: meta/lease.go
-  text: 'return l.addDrift(session.formerRenewedAt, period)'
+  file: meta/planner/5_open_leases.go
+  text: 'return AddDrift(lease.FormerRenewedAt, period)'
   replacement: 'return 0'
   package: meta
   test: TestNewLeaderWaitsOutEachHolderWithDrift
-  simulation: missed
+  simulation: caught
 - name: lease_drift_margin
-  file: meta/lease.go
-  text: ' + period*proto.MaxClockDriftPercent/100'
+  file: meta/planner/5_open_leases.go
+  text: ' + period*model.MaxClockDriftPercent/100'
   replacement: ''
   package: meta
   test: TestNewLeaderWaitsOutEachHolderWithDrift
@@ -51,7 +51,7 @@
   file: meta/session.go
   text: ', renewedAt: l.startedAt,'
   replacement: ', renewedAt: -time.Hour,'
-  package: incident
+  package: testing/incident
   test: TestIncident33EveryEarlierLeaseIsWaitedOut
   simulation: caught
 - name: lease_needs_confirmed_leader
@@ -60,14 +60,14 @@
   replacement: 'func(_ uint64, done func(bool)) { done(true) }(l.term, func('
   package: meta
   test: TestRenewalNeedsAConfirmedLeadership
-  simulation: missed
+  simulation: caught
 - name: lease_needs_revision
   file: node/heartbeat.go
   text: "lease.resume = true, true\n\t\treturn"
   replacement: "lease.resume = true, true\n\t\tassignment.Records, assignment.Revision = nil, lease.applied"
-  package: incident
+  package: testing/incident
   test: TestIncident17RenewalCountsOnlyWithItsRevision
-  simulation: missed
+  simulation: caught
 - name: lease_from_send_time
   file: node/heartbeat.go
   text: 'lease.sentAt[sequence%uint64(len(lease.sentAt))]'
@@ -79,87 +79,87 @@
   file: node/heartbeat.go
   text: 'n.driver.Now() < n.lease.expiresAt'
   replacement: 'true'
-  package: incident
+  package: testing/incident
   test: TestIncident33EveryEarlierLeaseIsWaitedOut
   simulation: caught
 - name: lease_checked_by_read
-  file: replica/reads.go
-  text: 'case r.env.HasLease():'
+  file: node/replica/reads.go
+  text: 'case r.env.HasLease() && barrier <= r.committed:'
   replacement: 'case r.env.HasLease() || r.primary != nil:'
-  package: incident
-  test: TestIncident33EveryEarlierLeaseIsWaitedOut
+  package: testing/incident
+  test: TestResumedPrimaryServesNoStaleRead
   simulation: caught
 - name: lease_checked_by_lone_reader
-  file: replica/reads.go
-  text: 'case r.env.HasLease():'
+  file: node/replica/reads.go
+  text: 'case r.env.HasLease() && barrier <= r.committed:'
   replacement: 'case r.env.HasLease() || r.primary == nil:'
-  package: incident
+  package: testing/incident
   test: TestLoneReaderRefusesWithoutMetadataAfterItsLease
-  simulation: missed
+  simulation: caught
 - name: lease_read_check_awaits_backups
-  file: replica/reads.go
+  file: node/replica/reads.go
   text: 'confirmed = min(confirmed, follower.check)'
   replacement: '_ = follower'
-  package: replica
+  package: node/replica
   test: TestReadWithoutLeaseAwaitsEveryBackup
   simulation: caught
 - name: lease_isolation_timeout
   file: node/heartbeat.go
   text: 'n.driver.Now() >= n.lease.isolatedAt'
   replacement: 'false'
-  package: incident
+  package: testing/incident
   test: TestPartitionsServeWithoutMetadataUntilIsolationTimeout
-  simulation: missed
+  simulation: caught
 - name: lease_isolated_write
-  file: replica/writes.go
+  file: node/replica/writes.go
   text: 'isolated := r.env.IsIsolated()'
   replacement: 'isolated := false'
-  package: replica
+  package: node/replica
   test: TestIsolatedPrimaryCompletesNoRequest
-  simulation: missed
+  simulation: caught
 - name: lease_isolated_read
-  file: replica/reads.go
+  file: node/replica/reads.go
   text: ' || r.env.IsIsolated()'
   replacement: ''
-  package: replica
+  package: node/replica
   test: TestIsolatedPrimaryCompletesNoRequest
-  simulation: missed
+  simulation: caught
 - name: lease_expelled_run
-  file: meta/state.go
+  file: meta/state/state.go
   text: 'node.ExpelledRun = node.Address.Run'
   replacement: '_ = node'
-  package: incident
+  package: testing/incident
   test: TestDecommissionedServerServesNoStaleRead
-  simulation: missed
+  simulation: caught
 - name: rollback_in_heartbeat
   file: meta/session.go
   text: 'l.checkRollback(connection.Name, heartbeat.Applied)'
   replacement: ''
-  package: incident
+  package: testing/incident
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_in_registration
   file: meta/registration.go
   text: 'l.checkRollback(connection.Name, request.Newest)'
   replacement: ''
-  package: incident
+  package: testing/incident
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_index
-  file: meta/state.go
+  file: meta/state/state.go
   text: 'revision.Index <= s.Applied.Index'
   replacement: 'true'
-  package: incident
+  package: testing/incident
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_stamp
-  file: meta/state.go
+  file: meta/state/state.go
   text: 's.Leaderships[count-1].Stamp == revision.Stamp'
   replacement: 'true'
-  package: meta
+  package: meta/state
   test: TestLogLacksRevisionsOfAnotherHistory
 - name: rollback_is_stored
-  file: meta/state.go
+  file: meta/state/state.go
   text: 'cmp.Or(s.Rollback, command.Rollback)'
   replacement: '""'
-  package: incident
+  package: testing/incident
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_settle_timeout
   file: meta/leader.go
@@ -168,14 +168,14 @@
   package: meta
   test: TestNewLeaderDecidesNothingUntilEveryNodeCanHaveAnswered
 - name: rollback_revision_is_saved
-  file: node/load.go
-  text: 'n.identity.noteRevision(*header.Revision)'
+  file: node/replay.go
+  text: 'p.node.identity.noteRevision(*header.Revision)'
   replacement: ''
-  package: incident
+  package: testing/incident
   test: TestIncident27NodeWithoutChangedRecordRemembersRevision
 - name: rollback_revision_outlasts_reclaim
   file: node/log.go
-  text: 'LogHeader{Revision: &n.identity.newest}'
-  replacement: 'LogHeader{Revision: &proto.Revision{}}'
+  text: 'n.newRevisionHeader()'
+  replacement: '&model.LogHeader{Revision: &model.Revision{}}'
   package: node
   test: TestNewestRevisionOutlastsReclamation

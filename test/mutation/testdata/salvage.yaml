@@ -1,222 +1,246 @@
-- name: salvage_before_switch
-  file: replica/salvage.go
-  text: 'case !r.needsSalvage(target):'
-  replacement: 'case true:'
-  package: incident
+- name: primary_salvages
+  file: node/replica/replica.go
+  text: 'r.tickSalvage(now)'
+  replacement: ''
+  package: testing/incident
   test: TestFormerCopySalvagesALostBlock
 - name: salvage_quarantines_the_rest
-  file: replica/salvage.go
-  text: 'if r.needsSalvage(manifest) {'
-  replacement: 'if false {'
-  package: incident
+  file: node/replica/adoption.go
+  text: 'r.maybeQuarantineReplacedData(&r.log, target, target.Position.Decree)'
+  replacement: ''
+  package: testing/incident
   test: TestUnprovenCopyOfALostBlockIsQuarantined
+- name: quarantine_stays_while_a_block_is_lost
+  file: node/replica/adoption.go
+  text: ' && !r.hasLostBlocks()'
+  replacement: ''
+  package: testing/incident
+  test: TestUnprovenCopyOfALostBlockIsQuarantined
+- name: quarantine_stays_after_an_approval
+  file: node/replica/adoption.go
+  text: 'ListMissedApprovals(r.log.manifest)) == 0'
+  replacement: 'ListMissedApprovals(r.log.manifest)) >= 0'
+  package: testing/incident
+  test: TestCopyOfAnApprovedBlockIsQuarantined
 - name: salvage_requires_position
-  file: transfer/salvage.go
+  file: storage/engine/salvage.go
   text: 'return r.Entries[:index+1], index >= 0'
   replacement: 'return r.Entries, index >= -1'
-  package: incident
-  test: TestUnprovenCopyOfALostBlockIsQuarantined
+  package: storage/engine
+  test: TestSalvageRefusesAnUnprovenCopy
 - name: salvage_requires_known_position
-  file: transfer/salvage.go
+  file: storage/engine/salvage.go
   text: 'through.Decree == 0 ||'
   replacement: ''
-  package: transfer
+  package: storage/engine
   test: TestSalvageRefusesAnUnprovenCopy
 - name: salvage_requires_digest
-  file: transfer/salvage.go
+  file: storage/engine/salvage.go
   text: 'entry.Position() == through'
   replacement: 'entry.Decree == through.Decree'
-  package: transfer
+  package: storage/engine
   test: TestSalvageRefusesAnUnprovenCopy
 - name: salvage_after_approval
-  file: transfer/salvage.go
+  file: storage/engine/salvage.go
   text: 'len(r.Base.ListMissedApprovals(r.Target)) > 0'
   replacement: 'false'
-  package: transfer
+  package: storage/engine
   test: TestSalvageDoesNotRestoreApprovedKeys
 - name: salvage_fails_at_own_gap
-  file: table/merge.go
+  file: storage/table/merge.go
   text: 'failsAtGaps: true'
   replacement: 'failsAtGaps: false'
-  package: transfer
+  package: storage/engine
   test: TestSalvageKeepsAGapThatTheOlderCopyHasToo
 - name: salvage_after_dropped_tombstone
-  file: table/merge.go
+  file: storage/table/merge.go
   text: 'm.keys.lower <= string(lost.Keys.Start)'
   replacement: 'true'
-  package: table
+  package: storage/table
   test: TestGapBehindAMergeTakesItsPosition
-- name: hold_back_after_approval
-  file: replica/salvage.go
-  text: '!r.addsLostBlocks(manifest) || r.hasInapplicableDeletion()'
-  replacement: '!r.addsLostBlocks(manifest)'
-  package: incident
-  test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables
+- name: salvage_excludes_deleted_ranges
+  file: node/replica/deletion.go
+  text: 'table.LoseRanges(result, stored.Blocks, model.FileID{})'
+  replacement: 'table.AcceptGaps(result, stored.Blocks)'
+  package: testing/incident
+  test: TestSalvageFromEntriesDoesNotUndoAnApproval
 - name: surplus_copy_follows_while_blocks_are_lost
-  file: meta/plan_open.go
-  text: 'memberCount >= proto.ReplicaCount && !hasLostBlocks'
-  replacement: 'memberCount >= proto.ReplicaCount'
-  package: incident
+  file: meta/plan_learners.go
+  text: 'memberCount >= model.ReplicaCount && !hasLostBlocks'
+  replacement: 'memberCount >= model.ReplicaCount && (hasLostBlocks || true)'
+  package: testing/incident
   test: TestReplacedCopySalvagesALostBlock
 - name: scrub_covers_offers
-  file: replica/tables.go
+  file: node/replica/tables.go
   text: 'for _, pending := range r.listPendingManifests() {'
   replacement: 'for _, pending := range r.listPendingManifests()[:len(r.tables.installs)] {'
-  package: incident
+  package: testing/incident
   test: TestScrubFindsDamageInAnOfferedTable
 - name: export_skips_lost_blocks
-  file: node/quarantine.go
+  file: node/quarantine_export.go
   text: 'table.HideLostBlocks(truncation.Manifest, lost)'
   replacement: 'truncation.Manifest'
-  package: incident
+  package: testing/incident
   test: TestQuarantineExportOmitsLostBlocks
 - name: quarantine_after_approval
-  file: replica/salvage.go
-  text: '(r.addsLostBlocks(manifest) || r.hasMissedApproval(manifest))'
-  replacement: 'r.addsLostBlocks(manifest)'
-  package: incident
+  file: node/replica/adoption.go
+  text: 'source.manifest.ListMissedApprovals(manifest)...'
+  replacement: 'source.manifest.ListMissedApprovals(manifest)[:0]...'
+  package: testing/incident
   test: TestCopyOfAnApprovedBlockIsQuarantined
 - name: store_damaged_files
-  file: replica/storage.go
+  file: node/replica/storage.go
   text: 'DamagedFiles: r.tables.damage.files,'
   replacement: ''
-  package: incident
+  package: testing/incident
   test: TestRestartAroundAnApprovalQuarantinesNothing
-- name: hold_back_only_without_further_damage
-  file: replica/salvage.go
-  text: 'return !hasFurtherBlocks('
-  replacement: 'return true || !hasFurtherBlocks('
-  package: incident
-  test: TestHoldingBackWithAnUndetectedBadBlock
+- name: lone_reader_keeps_its_entries
+  file: node/replica/adoption.go
+  text: ' || r.assembly != nil && fetch == r.tables.installing'
+  replacement: ''
+  package: testing/incident
+  test: TestLoneReaderWithADamagedPendingInstall
+- name: donation_includes_clipped_entries
+  file: node/replica/donation.go
+  text: 'range slices.Backward(items)'
+  replacement: 'range slices.Backward([]*model.Quarantined{base})'
+  package: testing/incident
+  test: TestCopyBehindAPrunedSealSalvagesALostBlock
 - name: export_marks_damaged_entries
-  file: replica/replica.go
+  file: node/replica/replica.go
   text: ', Damaged: slices.Clone(r.log.damaged)'
   replacement: ''
-  package: incident
+  package: testing/incident
   test: TestQuarantineExportMarksDamagedEntries
 - name: salvage_waits_for_own_damage
-  file: replica/salvage.go
-  text: 'case r.tables.damage.isStale:'
-  replacement: 'case false:'
-  package: incident
+  file: node/replica/adoption.go
+  text: 'r.tables.damage.isStale || '
+  replacement: ''
+  package: testing/incident
   test: TestRestartAroundAnApprovalQuarantinesNothing
 - name: retirement_awaits_every_member
   file: meta/plan_retirement.go
-  text: 'case !slices.ContainsFunc(next.Copies, isUnverified):'
-  replacement: 'case isUnverified(proto.Copy{}) || len(state.verifiedBy) > 0:'
-  package: incident
+  text: 'isRunning && slices.ContainsFunc(next.Copies, isUnverified)'
+  replacement: 'isRunning && !isUnverified(model.Copy{}) && len(state.verifiedBy) == 0'
+  package: testing/incident
   test: TestIncident53EarlierVerificationDoesNotCount
 - name: retirement_awaits_a_verification
   file: meta/plan_retirement.go
   text: 'holder.Role.IsMember() && !slices.Contains(state.verifiedBy, holder.Run)'
   replacement: 'false'
-  package: incident
+  package: testing/incident
   test: TestIncident53FormerCopyStaysUntilTheMembersHaveVerified
 - name: outdated_retirement_is_revoked
   file: meta/plan_retirement.go
-  text: 'case !isSurplus || !l.holdsRole(&holder):'
+  text: 'case !isSurplus && !l.isAbandoned(next.Partition, holder.Node) || !l.holdsRole(&holder):'
   replacement: 'case false:'
-  package: incident
+  package: testing/incident
   test: TestIncident53OutdatedRetirementIsRevoked
 - name: deletion_of_a_copy_needs_a_lease
-  file: replica/verification.go
+  file: node/replica/verification.go
   text: ' && r.env.HasLease()'
   replacement: ''
-  package: incident
+  package: testing/incident
   test: TestIncident53OutdatedRetirementIsRevoked
 - name: verification_reads_the_log
-  file: replica/verification.go
+  file: node/replica/verification.go
   text: 'r.verification.IsLogVerified && '
   replacement: ''
-  package: incident
+  package: testing/incident
   test: TestIncident53VerificationCoversTheLog
 - name: verification_reads_the_tables
-  file: replica/verification.go
-  text: 'if !r.verification.Files[file.ID] {'
-  replacement: 'if file.Size < 0 {'
-  package: incident
+  file: node/replica/verification.go
+  text: 'if !r.verification.Files[file.ID] &&'
+  replacement: 'if file.Size < 0 &&'
+  package: testing/incident
   test: TestIncident53VerificationReadsTheDevice
 - name: decommissioned_copy_salvages
   file: meta/plan.go
-  text: 'l.isAvailable(node) || l.hasLostBlocks(partition) &&'
-  replacement: 'l.isAvailable(node) &&'
-  package: incident
-  test: TestIncident53DecommissionedCopyStaysUntilTheMembersHaveVerified
+  text: 'l.mayBeBackup(node) || l.hasLostBlocks(partition) &&'
+  replacement: 'l.mayBeBackup(node) &&'
+  package: testing/incident
+  test: TestDecommissionedCopyOfALostBlockIsQuarantined
 - name: fetched_tables_are_read_back
-  file: replica/salvage.go
-  text: 'case !fetch.isVerified && r.replacesData(target.Position.Decree):'
+  file: node/replica/adoption.go
+  text: 'case !fetch.isVerified && r.log.hasDataThrough(target.Position.Decree):'
   replacement: 'case false:'
-  package: incident
+  package: testing/incident
   test: TestIncident53ReturningCopyVerifiesWhatReplacesItsData
 - name: tables_of_earlier_role_are_read
-  file: replica/replica.go
+  file: node/replica/replica.go
   text: 'r.env.Tables.MarkUnverified(r.partition, r.log.manifest)'
   replacement: '_ = r'
-  package: incident
+  package: testing/incident
   test: TestIncident53RejoiningCopyVerifiesAnOfferedTable
 - name: reads_apply_deletions
-  file: replica/deletion.go
+  file: node/replica/deletion.go
   text: 'manifest = table.HideLostBlocks('
   replacement: '_ = table.HideLostBlocks('
-  package: incident
+  package: testing/incident
   test: TestPendingInstallDoesNotUndoAnApproval
 - name: no_read_of_an_inapplicable_deletion
-  file: replica/deletion.go
-  text: 'if request.Operation == proto.OperationSet {'
+  file: node/replica/deletion.go
+  text: 'if request.Operation == wire.OperationSet && !request.Options.ReadsKey() {'
   replacement: 'if true {'
-  package: incident
+  package: testing/incident
   test: TestPendingInstallDoesNotUndoAnApproval
 - name: flush_awaits_the_deletions_tables
-  file: replica/approval.go
+  file: node/replica/approval.go
   text: 'if len(r.tables.installs) == 0 || state.suppliedAt != 0 &&'
   replacement: 'if true || state.suppliedAt != 0 &&'
-  package: incident
+  package: testing/incident
   test: TestPendingInstallDoesNotUndoAnApproval
 - name: flush_deletes_readable_blocks
-  file: transfer/build.go
+  file: storage/engine/build.go
   text: 'job.merge.AddGap(block, true)'
   replacement: '_ = block'
-  package: incident
+  package: testing/incident
   test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables
 - name: flush_hides_an_inapplicable_deletion
-  file: replica/deletion.go
+  file: node/replica/deletion.go
   text: 'return entry.Decree <= pending.through &&'
   replacement: 'return false &&'
-  package: incident
+  package: testing/incident
   test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables
 - name: last_repair_before_a_deletion
-  file: replica/approval.go
+  file: node/replica/approval.go
   text: 'r.env.Tables.RetryLostBlocks(r.partition, r.log.manifest,'
-  replacement: 'r.env.Tables.RetryLostBlocks(r.partition, &proto.Manifest{},'
-  package: incident
+  replacement: 'r.env.Tables.RetryLostBlocks(r.partition, &model.Manifest{},'
+  package: testing/incident
   test: TestApprovedBlockIsRepairedBeforeItsDeletion
 - name: deletion_needs_located_keys
-  file: replica/approval.go
+  file: node/replica/approval.go
   text: 'r.env.Tables.GetLocatedBlocks('
   replacement: 'r.env.Tables.GetLostBlocks('
-  package: incident
+  package: testing/incident
   test: TestApprovalDeletesOnlyTheReportedKeys
 - name: deletion_binds_a_stale_copy
-  file: replica/deletion.go
+  file: node/replica/deletion.go
   text: 'stored.Sequence > own.DeletionSequence'
   replacement: 'stored.Sequence > own.DeletionSequence && r.record.LostThrough == 0'
-  package: incident
+  package: testing/incident
   test: TestApprovedKeyStaysAbsentAfterALossOfDecrees
 - name: deleted_block_is_no_further_loss
-  file: replica/salvage.go
-  text: 'return isDeleted(r.listDeletions(), block)'
-  replacement: 'return false'
-  package: incident
-  test: TestDeletedBlockDoesNotPreventHoldingBack
+  file: node/replica/deletion.go
+  text: 'stored.Checkpoint == older.GetDigest()'
+  replacement: 'false'
+  package: testing/incident
+  test: TestDeletedBlockDoesNotPreventASalvage
 - name: inherited_table_does_not_damage_an_offer
-  file: replica/follower.go
+  file: node/replica/follower.go
   text: 'r.addsLostBlocks(r.getJobOutput(offer))'
-  replacement: 'r.addsLostBlocks(&proto.Manifest{Files: offer.manifest.Files})'
-  package: incident
+  replacement: 'r.addsLostBlocks(&model.Manifest{Files: offer.manifest.Files})'
+  package: testing/incident
   test: TestLostBlockOfAnInheritedTableDoesNotBlockFlushes
 - name: fetch_ends_with_its_lost_blocks_recorded
-  file: transfer/unverified.go
+  file: storage/transfer/unverified.go
   text: 'm.fileFetches[key] != nil || '
   replacement: ''
-  package: transfer
+  package: storage/transfer
   test: TestFileIsNotFetchedBeforeItsLostBlocksAreKnown
+- name: bad_cached_page_is_read_from_the_device
+  file: storage/table/verifier.go
+  text: ' && v.lastError == nil && !v.readsDevice {'
+  replacement: ' && false {'
+  package: storage/table
+  test: TestBadCachedPageDoesNotHideAnIntactBlock

@@ -1,154 +1,154 @@
 - name: write_deadline
-  file: replica/writes.go
+  file: node/replica/writes.go
   text: 'case write.hasExpired(r.env.Now()):'
   replacement: 'case false:'
-  package: incident
+  package: testing/incident
   test: TestIncident56UnknownWriteNeverOverwritesALaterOne
   simulation: caught
 - name: write_deadline_behind_decree_limit
-  file: replica/writes.go
+  file: node/replica/writes.go
   text: 'r.advanceWrite(&blocked[0])'
   replacement: 'r.assignDecree(blocked[0].entry)'
-  package: replica
+  package: node/replica
   test: TestIncident56NoDecreeAfterTheDeadline
 - name: write_ballot
-  file: replica/writes.go
+  file: node/replica/writes.go
   text: 'case !r.isServing():'
   replacement: 'case func() bool { request.Deadline.Ballot = r.grantBallot; return !r.isServing() }():'
-  package: incident
+  package: testing/incident
   test: TestIncident56AttemptIsVoidUnderALaterBallot
   simulation: caught
 - name: write_superseded_attempt
-  file: replica/retries.go
+  file: node/replica/retries.go
   text: '!r.env.retries.addAttempt(retryKey{r.partition, request.Write}, request.ID)'
   replacement: 'false'
-  package: incident
+  package: testing/incident
   test: TestIncident56FirstAttemptAfterItsRetryHasNoEffect
   simulation: caught
 - name: write_retry_needs_proof_of_absence
-  file: replica/writes.go
-  text: 'if request.Retry != nil && finding != proto.FindingAbsent {'
+  file: node/replica/writes.go
+  text: 'if request.Retry != nil && finding != model.FindingAbsent {'
   replacement: 'if false {'
-  package: incident
+  package: testing/incident
   test: TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown
   simulation: caught
 - name: write_retry_of_later_ballot
-  file: replica/retries.go
+  file: node/replica/retries.go
   text: ' || retry.LastBallot > r.grantBallot'
   replacement: ''
-  package: replica
+  package: node/replica
   test: TestServerSaysNothingAboutALaterBallot
 - name: write_receipt_awaits_commit
-  file: replica/writes.go
+  file: node/replica/writes.go
   text: 'if write.decree <= r.committed {'
   replacement: 'if true {'
-  package: incident
+  package: testing/incident
   test: TestIncident56RetryOfAnUncommittedWriteAwaitsItsCommit
   simulation: caught
 - name: write_receipts_in_checkpoint
-  file: replica/receipts.go
+  file: node/replica/receipts.go
   text: 'if id.Writer != 0 && id.Sequence >= oldest {'
   replacement: 'if false {'
-  package: incident
+  package: testing/incident
   test: TestIncident56RetryReturnsTheOriginalReceipt
   simulation: caught
 - name: write_receipts_carried_forward
-  file: replica/receipts.go
+  file: node/replica/receipts.go
   text: 'if receipt.ID.Sequence >= oldestPending[receipt.ID.Writer] {'
   replacement: 'if false {'
-  package: incident
+  package: testing/incident
   test: TestIncident56RetryReturnsTheOriginalReceipt
   simulation: caught
 - name: write_horizon
-  file: replica/receipts.go
+  file: node/replica/receipts.go
   text: 'index.horizon = stored.Horizon'
   replacement: ''
-  package: replica
-  test: TestForgottenWriteIsNeverAbsent
+  package: node/replica
+  test: TestWriteWithARemovedReceiptIsNeverAbsent
 - name: write_omitted_receipts
-  file: replica/retries.go
+  file: node/replica/retries.go
   text: ' || request.Write.Sequence <= index.omittedThrough[request.Write.Writer]'
   replacement: ''
-  package: replica
-  test: TestForgottenWriteIsNeverAbsent
+  package: node/replica
+  test: TestWriteWithARemovedReceiptIsNeverAbsent
 - name: write_approval_before_next_entry
-  file: replica/retries.go
+  file: node/replica/retries.go
   text: 'if r.record.LostThrough > r.log.getLast().Decree {'
   replacement: 'if false {'
-  package: incident
+  package: testing/incident
   test: TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown
   simulation: caught
 - name: write_approval_in_log
-  file: replica/receipts.go
+  file: node/replica/receipts.go
   text: 'index.horizon = coverApprovedLoss(index.horizon, entry)'
   replacement: ''
-  package: incident
+  package: testing/incident
   test: TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown
 - name: write_approval_in_checkpoint
-  file: replica/receipts.go
+  file: node/replica/receipts.go
   text: 'builder.Horizon = coverApprovedLoss(builder.Horizon, entry)'
   replacement: ''
-  package: incident
+  package: testing/incident
   test: TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown
 - name: write_delete_sees_uncommitted
-  file: replica/writes.go
+  file: node/replica/conditions.go
   text: 'r.findNewestEntry(write.entry.Key)'
   replacement: 'r.findCommittedEntry(write.entry.Key)'
-  package: replica
+  package: node/replica
   test: TestDeleteSeesTheUncommittedWritesBeforeIt
   simulation: caught
 - name: write_clock_drift
-  file: router/attempts.go
-  text: ' - max(elapsed, -elapsed)*proto.MaxClockDriftPercent/100'
+  file: network/router/attempts.go
+  text: ' - max(elapsed, -elapsed)*model.MaxClockDriftPercent/100'
   replacement: ''
-  package: router
+  package: network/router
   test: TestDeadlineHasPassedOnTheSlowestNodeClockAtExpiry
 - name: write_unknown_awaits_expiry
-  file: router/router.go
+  file: network/router/router.go
   text: 'call.deadline = min(call.deadline, call.attempts.GetExpiry())'
   replacement: 'call.deadline = now'
-  package: router
+  package: network/router
   test: TestIncident56UnknownFollowsTheDeadlineOnEveryPath
 - name: write_refused_retry_proves_nothing
-  file: router/attempts.go
-  text: 'if response.Finding == proto.FindingAbsent {'
+  file: network/router/attempts.go
+  text: 'if response.Finding == model.FindingAbsent {'
   replacement: 'if true {'
-  package: router
+  package: network/router
   test: TestRefusalOfRetryEndsTheWriteOnlyWithProofOfAbsence
   simulation: caught
 - name: write_route_proves_nothing
-  file: router/routes.go
+  file: network/router/routes.go
   text: 'case call.attempts.MayHaveEffect():'
   replacement: ''
-  package: router
+  package: network/router
   test: TestRefusalOfRetryEndsTheWriteOnlyWithProofOfAbsence
 - name: write_stopped_call_only_asks
-  file: router/node_link.go
+  file: network/router/node_link.go
   text: 'if call.stopCause != nil || route.state'
   replacement: 'if route.state'
-  package: router
+  package: network/router
   test: TestStoppedWriteIsNotAttemptedAgain
 - name: write_checker_late_write
-  file: history/check_key.go
+  file: testing/history/check_key.go
   text: 'findLateWrite(operations); conflict != nil'
   replacement: 'findLateWrite(operations); false'
-  package: history
+  package: testing/history
   test: TestIncident56CheckerFindsLateWritesAsASearchDoes
 - name: write_unknown_entry_kind
-  file: replica/storage.go
+  file: node/replica/storage.go
   text: 'if err := entry.Validate(); err != nil {'
   replacement: 'if err := entry.Validate(); false {'
-  package: replica
+  package: node/replica
   test: TestIncident57UnknownEntryIsRefused
-- name: write_check_after_silence
-  file: replica/primary.go
-  text: 'primary.reads.check++'
+- name: write_idle_node_probes_its_peers
+  file: node/peer_probes.go
+  text: 'n.sendProbe(probes.turn, now, n.isImpaired())'
   replacement: ''
-  package: incident
+  package: testing/incident
   test: TestPrimaryThatOnlyTheMetadataServiceReachesIsReplacedWithinTwoLeases
 - name: write_not_sent_to_silent_node
-  file: router/node_link.go
+  file: network/router/node_link.go
   text: ' && (c.responseDue == 0 || now < c.responseDue)'
   replacement: ''
-  package: router
+  package: network/router
   test: TestWriteToSilentNodeIsNotSent

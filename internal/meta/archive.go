@@ -1,0 +1,71 @@
+package meta
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+var errNoArchive = errors.New("the cluster has no archive; give it one with `salvor settings set archive=URL`")
+
+// GetArchive returns the archive's settings, and what the live nodes last reported.
+func (l *Leader) GetArchive() (admin.Archive, error) {
+	settings := &l.cluster.Settings
+	if settings.Archive == "" {
+		return admin.Archive{}, errNoArchive
+	}
+	result := admin.Archive{
+		URL: settings.Archive, Cluster: archive.FormatClusterName(l.file.ID, l.cluster.Origin), Retention: settings.ArchiveRetention,
+		Nodes: []admin.NodeArchive{},
+	}
+	for _, session := range l.sessions {
+		if stats := session.stats.Archive; stats != nil && session.isLive() {
+			figures := admin.ArchiveFigures{
+				LagSeconds: time.Duration(stats.Lag).Seconds(), Requests: stats.RequestCount, UploadedBytes: stats.UploadedBytes, WrittenBytes: stats.WrittenBytes,
+			}
+			result.Nodes = append(result.Nodes, admin.NodeArchive{Name: l.GetNodeName(session.node), ArchiveFigures: figures, Error: stats.Error})
+			result.LagSeconds, result.Requests = max(result.LagSeconds, figures.LagSeconds), result.Requests+figures.Requests
+			result.UploadedBytes, result.WrittenBytes = result.UploadedBytes+figures.UploadedBytes, result.WrittenBytes+figures.WrittenBytes
+		}
+	}
+	return result, nil
+}
+
+// PollArchiveSync starts the sync id on every live node that does not know it, and returns its state. A partition counts only
+// on the word of its recorded server. Errors of a state that is not done may yet end.
+func (l *Leader) PollArchiveSync(id uint64, done func(admin.TaskState, error)) {
+	if l.cluster.Settings.Archive == "" {
+		done(admin.TaskState{}, errNoArchive)
+		return
+	}
+	archivedBy := map[wire.Progress]string{}
+	l.askLiveNodes(&wire.Task{ID: id, Kind: wire.TaskSyncArchive}, func(name string, reply *wire.TaskReply) {
+		for _, archived := range reply.Archived {
+			archivedBy[wire.Progress{Partition: archived.Partition, Ballot: archived.Ballot}] = name
+		}
+	}, func(down, silent []string, err error) {
+		state, deadCount := admin.TaskState{Done: true, Errors: []string{}, Unreachable: append(down, silent...)}, 0
+		for partition := range model.PartitionID(len(l.partitions)) {
+			switch server := l.getActiveServer(partition); {
+			case server == nil && !l.isAdvancing(partition):
+				deadCount++
+			case server == nil || archivedBy[wire.Progress{Partition: partition, Ballot: l.getRecord(partition).Ballot}] != l.GetNodeName(server.Node):
+				state.Done = false
+			}
+		}
+		if deadCount > 0 {
+			state.Errors = append(state.Errors, fmt.Sprintf("%d of %d partitions are dead, so the archive may lack their last writes", deadCount, len(l.partitions)))
+		}
+		for _, session := range l.sessions {
+			if stats := session.stats.Archive; !state.Done && session.isLive() && stats != nil && stats.Error != "" {
+				state.Errors = append(state.Errors, l.GetNodeName(session.node)+": "+stats.Error)
+			}
+		}
+		done(state, err)
+	})
+}

@@ -1,0 +1,168 @@
+package meta
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// The leader has no access to the object store. Live nodes read the archive's evidence for it.
+
+const (
+	// archiveReadsPerNode and maxArchiveReadCount bound the reads that run at once.
+	archiveReadsPerNode, maxArchiveReadCount = 8, 1024
+	// An unanswered request is repeated after archiveRetryInterval, until archiveReadTimeout.
+	archiveRetryInterval, archiveReadTimeout = time.Second, 5 * time.Minute
+	// maxArchiveFailureCount nodes must fail before the store counts as unreadable.
+	maxArchiveFailureCount = 3
+	// archiveSurveyTimeout is how long a diagnosis waits for the archive.
+	archiveSurveyTimeout = 3 * time.Second
+)
+
+// archiveReadState schedules the reads.
+type archiveReadState struct {
+	// isPending has the partitions whose read is queued or running.
+	isPending map[model.PartitionID]bool
+	queue     []model.PartitionID
+	// nextReader rotates through the sessions.
+	nextReader int
+}
+
+// archiveRead is one running read.
+type archiveRead struct {
+	task         *wire.Task
+	reader       model.NodeID
+	deadline     time.Duration
+	failureCount int
+}
+
+// requestArchiveEvidence has partition planned again with a new answer.
+func (l *Leader) requestArchiveEvidence(partition model.PartitionID) {
+	state := &l.archiveReads
+	if state.isPending == nil {
+		state.isPending = map[model.PartitionID]bool{}
+	}
+	if !state.isPending[partition] {
+		state.isPending[partition], state.queue = true, append(state.queue, partition)
+		l.startArchiveReads()
+	}
+}
+
+func (l *Leader) startArchiveReads() {
+	state, limit := &l.archiveReads, min(archiveReadsPerNode*len(l.sessions), maxArchiveReadCount)
+	for len(state.queue) > 0 && len(state.isPending)-len(state.queue) < limit {
+		record := l.getRecord(state.queue[0])
+		state.queue = state.queue[1:]
+		read := &archiveRead{
+			task: &wire.Task{ID: l.newReplyID(), Kind: wire.TaskReadArchive, Record: record}, reader: l.takeNextReader(), deadline: l.now + archiveReadTimeout,
+		}
+		// An assembler knows whether the archive has failed to supply what it lists.
+		if index := slices.IndexFunc(record.Copies, func(holder model.Copy) bool {
+			return holder.Role == model.RoleAssembler && l.holdsRole(&holder) && l.canStoreEntries(holder.Node)
+		}); index >= 0 {
+			read.reader = record.Copies[index].Node
+		}
+		l.sendArchiveRead(read)
+	}
+}
+
+// takeNextReader returns the next live node, or any node if none is live.
+func (l *Leader) takeNextReader() model.NodeID {
+	state := &l.archiveReads
+	for range l.sessions {
+		if state.nextReader = (state.nextReader + 1) % len(l.sessions); l.sessions[state.nextReader].isLive() {
+			break
+		}
+	}
+	return l.sessions[state.nextReader].node
+}
+
+func (l *Leader) sendArchiveRead(read *archiveRead) {
+	var reply *wire.TaskReply
+	collect := func(_ model.NodeID, message wire.Message) { reply, _ = message.(*wire.TaskReply) }
+	getTask := func(model.NodeID) wire.Message { return read.task }
+	l.askNodes(read.task.ID, []model.NodeID{read.reader}, getTask, archiveRetryInterval, collect, func(_ []model.NodeID, err error) {
+		if err == nil {
+			l.handleArchiveReply(read, reply)
+		}
+	})
+}
+
+// handleArchiveReply ends or repeats read. reply is nil after a timeout.
+func (l *Leader) handleArchiveReply(read *archiveRead, reply *wire.TaskReply) {
+	if reply == nil && l.now >= read.deadline {
+		reply = &wire.TaskReply{Error: "no answer within " + archiveReadTimeout.String()}
+	}
+	switch {
+	case reply == nil && l.getSession(read.reader).isLive():
+		l.sendArchiveRead(read)
+	case reply == nil:
+		read.reader = l.takeNextReader()
+		l.sendArchiveRead(read)
+	case reply.Error != "" && read.failureCount+1 < maxArchiveFailureCount:
+		read.reader, read.failureCount = l.takeNextReader(), read.failureCount+1
+		l.sendArchiveRead(read)
+	default:
+		record := read.task.Record
+		state := &l.partitions[record.Partition]
+		state.SetArchiveAnswer(record, reply, l.now)
+		state.rebuild.size = max(state.rebuild.size, reply.CheckpointSize)
+		delete(l.archiveReads.isPending, record.Partition)
+		l.markDirty(record.Partition)
+		l.startArchiveReads()
+	}
+}
+
+// needsArchive reports whether the archive may reduce the loss of found.
+func (l *Leader) needsArchive(found *finding) bool {
+	return found.decision.Problem != recovery.ProblemNone && l.cluster.HasArchive(found.record) && l.getActiveServer(found.record.Partition) == nil
+}
+
+// addArchiveToSurvey decides again those of findings that the archive may improve, and then calls done. evidence has
+// the answers of each finding's nodes. A survey of one partition, as before an approval, takes no earlier answer on trust.
+func (l *Leader) addArchiveToSurvey(findings []finding, evidence [][]model.Evidence, done func(error)) {
+	var awaited []model.PartitionID
+	for index := range findings {
+		record := findings[index].record
+		if l.needsArchive(&findings[index]) && (len(findings) == 1 || !l.partitions[record.Partition].GetArchiveAnswer(record).IsCurrent(l.now)) {
+			awaited = append(awaited, record.Partition)
+			l.requestArchiveEvidence(record.Partition)
+		}
+	}
+	finish := func(err error) {
+		for index := range findings {
+			found := &findings[index]
+			if answer := l.partitions[found.record.Partition].GetArchiveAnswer(found.record); answer != nil && l.needsArchive(found) {
+				found.decision = l.evaluateEvidence(answer.CompleteRecord(found.record), found.decision.Floor, answer.AppendEvidence(evidence[index], found.record.Epoch))
+			}
+		}
+		done(err)
+	}
+	if len(awaited) == 0 {
+		finish(nil)
+		return
+	}
+	l.startOperation(archiveSurveyTimeout, &operation{finish: finish, isComplete: func() bool {
+		for len(awaited) > 0 && !l.archiveReads.isPending[awaited[0]] {
+			awaited = awaited[1:]
+		}
+		return len(awaited) == 0
+	}})
+}
+
+// explainArchive continues the reason of a diagnosis that lacks the archive among its survivors.
+func (l *Leader) explainArchive(found *finding) string {
+	switch answer := l.partitions[found.record.Partition].GetArchiveAnswer(found.record); {
+	case !l.needsArchive(found) || found.decision.UsesArchive():
+		return ""
+	case answer == nil:
+		return "; the archive has NOT been read yet, and may hold more: diagnose again before an approval"
+	case answer.Error != "":
+		return "; the archive could NOT be read, and may hold more: repair the access to it before an approval (" + answer.Error + ")"
+	default:
+		return "; the archive holds no restorable position"
+	}
+}

@@ -1,0 +1,149 @@
+package meta
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+var errReconfiguring = fmt.Errorf("partitions are being reconfigured: %w", ErrNotLeader)
+
+// RestoreArchive is `salvor restore`. It seals each partition of an empty cluster at a position of another cluster's archive,
+// from which the partition is then assembled like any other. Repeating a request changes nothing.
+func (l *Leader) RestoreArchive(request *admin.RestoreRequest, done func(error)) {
+	if stored := l.state.Definition.RestoreSource; stored != nil {
+		if stored.URL != request.Source.URL || stored.Cluster != request.Source.Cluster || stored.Time != request.Source.Time {
+			done(fmt.Errorf("the cluster was already restored from %s with other options; a restore needs a new cluster", stored.URL))
+		} else {
+			done(nil)
+		}
+		return
+	}
+	archived, err := l.decodeRestoredRecords(request)
+	if err = cmp.Or(err, l.checkRecordsEmpty()); err != nil {
+		done(err)
+		return
+	}
+	// The first round spares a cluster that holds data the fence. The second excludes a write between the answer and the seal.
+	l.checkCopiesEmpty(0, func(err error) {
+		if err == nil && (l.definition.newest != l.state.Definition || slices.ContainsFunc(l.partitions, func(p partitionState) bool { return p.proposed })) {
+			err = errReconfiguring
+		}
+		if err != nil {
+			done(err)
+			return
+		}
+		l.setAllProposed(true)
+		l.checkCopiesEmpty(1, func(err error) {
+			if err != nil {
+				l.setAllProposed(false)
+				done(err)
+			} else {
+				l.waitUntilStored(l.proposeRestore(request, archived), done)
+			}
+		})
+	})
+}
+
+func (l *Leader) decodeRestoredRecords(request *admin.RestoreRequest) ([]model.Record, error) {
+	if _, err := request.Source.URL.Parse(); err != nil {
+		return nil, err
+	} else if !l.cluster.HasVersion(model.ArchiveVersion) {
+		return nil, fmt.Errorf("a restore needs cluster version %d; run `salvor upgrade finalize` first", model.ArchiveVersion)
+	} else if len(request.Partitions) != len(l.partitions) {
+		return nil, fmt.Errorf("the archive has %d partitions, and the cluster has %d", len(request.Partitions), len(l.partitions))
+	}
+	records := make([]model.Record, len(request.Partitions))
+	for index, restored := range request.Partitions {
+		if len(restored.Record) == 0 {
+			continue
+		}
+		if err := model.Decode(restored.Record, &records[index]); err != nil {
+			return nil, fmt.Errorf("partition %d: %w", index, err)
+		}
+	}
+	return records, nil
+}
+
+// checkRecordsEmpty refuses a partition whose empty copies do not prove that it has had no write.
+func (l *Leader) checkRecordsEmpty() error {
+	for _, partition := range l.state.Partitions {
+		record := partition.Record
+		if max(partition.Committed, record.LastSeal().Position.Decree) > 0 || !record.Sealed && !slices.ContainsFunc(record.WriteSet, l.state.HasGeneration) {
+			return fmt.Errorf("partition %d has had writes or has lost its copies, so nothing was changed; a restore needs a new cluster", record.Partition)
+		}
+	}
+	return nil
+}
+
+// setAllProposed suspends or resumes the planning of every partition.
+func (l *Leader) setAllProposed(isProposed bool) {
+	for index := range l.partitions {
+		l.partitions[index].proposed = isProposed
+		l.markDirty(model.PartitionID(index))
+	}
+}
+
+// checkCopiesEmpty calls done with nil if every copy answers, and has no entry. A ballotLead above 0 fences the copies.
+func (l *Leader) checkCopiesEmpty(ballotLead model.Ballot, done func(error)) {
+	items := make([][]wire.FenceItem, len(l.sessions))
+	var nodes []model.NodeID
+	for _, partition := range l.state.Partitions {
+		record := partition.Record
+		item := wire.FenceItem{Partition: record.Partition, Epoch: record.Epoch}
+		if ballotLead > 0 {
+			item.Ballot = record.Ballot + ballotLead
+		}
+		for _, holder := range record.Copies {
+			if items[holder.Node] = append(items[holder.Node], item); len(items[holder.Node]) == 1 {
+				nodes = append(nodes, holder.Node)
+			}
+		}
+	}
+	var refusal error
+	id := l.newReplyID()
+	l.askNodes(id, nodes, func(node model.NodeID) wire.Message {
+		return &wire.Fence{Run: l.getRun(node), Survey: id, Items: items[node]}
+	}, taskTimeout, func(_ model.NodeID, message wire.Message) {
+		if reply, isEvidence := message.(*wire.FenceReply); isEvidence {
+			for _, evidence := range reply.Evidence {
+				if evidence.Checkpoint.Decree > 0 || len(evidence.Spans) > 0 {
+					refusal = fmt.Errorf("partition %d has had writes, so nothing was changed; a restore needs a new cluster", evidence.Partition)
+				}
+			}
+		}
+	}, func(silent []model.NodeID, err error) {
+		if refusal == nil && len(silent) > 0 {
+			refusal = fmt.Errorf("a restore needs every node that has a copy, and %v did not answer", l.GetNodeNames(silent))
+		}
+		done(errors.Join(err, refusal))
+	})
+}
+
+// proposeRestore raises the terms above every archived ballot, and seals the partitions.
+func (l *Leader) proposeRestore(request *admin.RestoreRequest, archived []model.Record) (isStored func() bool) {
+	offset := l.term + l.state.TermOffset
+	for index := range archived {
+		offset = max(offset, uint64(max(archived[index].Ballot, request.Partitions[index].Position.Ballot)/model.BallotsPerTerm))
+	}
+	definition, source := *l.definition.newest, request.Source
+	source.Fence, definition.RestoreSource = model.Ballot((l.term+offset)*model.BallotsPerTerm), &source
+	l.command.TermOffset, l.command.Time = offset, max(l.command.Time, request.ClusterTime)
+	for index, restored := range request.Partitions {
+		record := l.getRecord(model.PartitionID(index))
+		seal := model.Seal{Position: restored.Position, Fence: source.Fence, Time: l.driver.GetWallTime(), Approved: true}
+		next := metastate.NewRestoredRecord(record, &archived[index], seal)
+		event := &metastate.Event{
+			Kind: metastate.EventSeal, Rule: "restore", Point: seal.Position, Reason: "an operator restored the archive of cluster " + source.Cluster,
+		}
+		event.Complete(record, next, seal.Time)
+		l.command.Changes = append(l.command.Changes, metastate.Change{Record: next, Event: event})
+	}
+	return l.proposeDefinition(&definition)
+}

@@ -1,0 +1,156 @@
+package meta
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/meta/clustertime"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+const (
+	clockUpdateInterval = 100 * time.Millisecond
+	// timeCommitInterval is the least time between two commits of the cluster time.
+	timeCommitInterval = 20 * time.Millisecond
+	// maxClockError is the error of a wall clock that raises an alarm. No delay of a heartbeat explains it.
+	maxClockError = time.Minute
+)
+
+// timeState commits the cluster time when a node needs a later one, so a cluster without a due expiry stores nothing.
+type timeState struct {
+	clock clustertime.Clock
+	// offsets holds the wall clock of each node that has reported one.
+	offsets map[model.NodeID]clustertime.Offset
+	// awaited is the lowest expiry that one of waiting needs the committed time to pass, or 0.
+	awaited                    model.ClusterTime
+	waiting                    []*session
+	nextUpdateAt, nextCommitAt time.Duration
+}
+
+func (l *Leader) startClusterTime() {
+	l.time.offsets = make(map[model.NodeID]clustertime.Offset)
+	l.handleTimeCommitted()
+}
+
+func (l *Leader) handleTimeReport(session *session, report wire.TimeReport) {
+	state := &l.time
+	if report.WallTime != 0 {
+		state.offsets[session.node] = time.Duration(report.WallTime) - l.now
+	}
+	switch {
+	case report.Awaited == 0:
+	case l.state.Time.HasPassed(report.Awaited):
+		l.scheduleAssignment(session)
+	default:
+		if state.awaited == 0 || report.Awaited < state.awaited {
+			state.awaited = report.Awaited
+		}
+		if !slices.Contains(state.waiting, session) {
+			state.waiting = append(state.waiting, session)
+		}
+	}
+}
+
+// advanceClusterTime follows the wall clocks, and proposes the time once it has passed an awaited expiry.
+func (l *Leader) advanceClusterTime() {
+	state := &l.time
+	if len(state.offsets) > 0 && l.now >= state.nextUpdateAt {
+		own := time.Duration(l.driver.GetWallTime()) - l.driver.Now()
+		state.clock.Update(l.listClockVotes(own), own)
+		state.nextUpdateAt = l.now + clockUpdateInterval
+	}
+	if current := state.clock.GetTime(l.now); current.HasPassed(state.awaited) && l.now >= state.nextCommitAt && !l.halted {
+		l.command.Time, state.awaited, state.nextCommitAt = max(l.command.Time, current), 0, l.now+timeCommitInterval
+		state.clock.NoteCommitted(current, l.now)
+	}
+}
+
+// handleTimeCommitted sends the time to the nodes that have asked. One that needs a later time asks again.
+func (l *Leader) handleTimeCommitted() {
+	if l.state.Time > l.time.clock.GetTime(l.now) { // It is that of an earlier leader, or of a restored archive.
+		l.time.clock.NoteCommitted(l.state.Time, l.now)
+	}
+	for _, session := range l.time.waiting {
+		l.scheduleAssignment(session)
+	}
+	l.time.waiting = l.time.waiting[:0]
+}
+
+func (l *Leader) getTimeAssignment() wire.TimeAssignment {
+	assignment := wire.TimeAssignment{Committed: l.state.Time}
+	if l.time.clock.IsAgreed() {
+		assignment.Current, assignment.Lead = l.time.clock.GetTime(l.now), model.ClusterTime(l.time.clock.GetLead(l.now).Milliseconds())
+	}
+	return assignment
+}
+
+// listClockVotes returns the median wall clock of the live nodes of each rack, or of each machine in a cluster of one rack.
+// A single vote is joined by the leader's own clock, unless a metadata member shares a machine with its nodes.
+func (l *Leader) listClockVotes(own clustertime.Offset) (votes []clustertime.Offset) {
+	groups := make(map[string][]clustertime.Offset)
+	var addresses []string
+	for _, session := range l.sessions {
+		if offset, isKnown := l.time.offsets[session.node]; isKnown && session.isLive() {
+			address := &l.state.GetNode(session.node).Address
+			group := address.Rack
+			if !l.hasOtherRack(group) {
+				group = getMachine(address.Address)
+			}
+			groups[group], addresses = append(groups[group], offset), append(addresses, address.Address)
+		}
+	}
+	for _, offsets := range groups {
+		lower, _ := clustertime.GetMedians(offsets)
+		votes = append(votes, lower)
+	}
+	if len(votes) == 1 && !slices.ContainsFunc(addresses, l.isOnMemberMachine) {
+		votes = append(votes, own)
+	}
+	return votes
+}
+
+func (l *Leader) hasOtherRack(rack string) bool {
+	return slices.ContainsFunc(l.state.Nodes, func(node metastate.NodeRecord) bool {
+		return node.Address.Name != "" && !node.Decommissioned && node.Address.Rack != rack
+	})
+}
+
+func (l *Leader) isOnMemberMachine(address string) bool {
+	return slices.ContainsFunc(l.file.Metas, func(member config.Meta) bool { return getMachine(member.Address) == getMachine(address) })
+}
+
+// getMachine returns the host of address. Each process of a local cluster stands for a machine of its own.
+func getMachine(address string) string {
+	separator := strings.LastIndexByte(address, ':')
+	if parsed, _ := netip.ParseAddrPort(address); separator < 0 || parsed.Addr().IsLoopback() {
+		return address
+	}
+	return address[:separator]
+}
+
+func (l *Leader) listClockConditions() (conditions []admin.Condition) {
+	clock := &l.time.clock
+	addCondition := func(subject, format string, difference time.Duration) {
+		if difference.Abs() > maxClockError {
+			conditions = append(conditions, admin.NewCondition(admin.ConditionClockWrong, subject, fmt.Sprintf(format, difference.Round(time.Second))))
+		}
+	}
+	format := "the wall clock differs by %v from another, and no third one decides; until then, writes with a relative expiry are refused"
+	if clock.IsAgreed() {
+		format = "the wall clock differs by %v from the others, and is ignored; a second wrong one can make keys expire early"
+		addCondition(admin.SubjectCluster, "the cluster time is %v ahead of the wall clocks, so absolute expiries pass that much early", clock.GetLead(l.now))
+	}
+	for _, session := range l.sessions {
+		if offset, isKnown := l.time.offsets[session.node]; isKnown && session.isLive() {
+			addCondition(l.GetNodeName(session.node), format, clock.GetError(offset))
+		}
+	}
+	return conditions
+}

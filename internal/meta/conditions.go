@@ -1,0 +1,158 @@
+package meta
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/pinecrest-freight/salvor/internal/meta/rebuild"
+	"github.com/pinecrest-freight/salvor/internal/meta/report"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// A node's disk space is low below 1/lowSpaceDivisor of its tables, which merges may need, or below minSpareBytes.
+const (
+	lowSpaceDivisor = 4
+	minSpareBytes   = 32 << 20
+)
+
+// SetCertificateExpiry records when the certificate that the named process last presented expires.
+func (s *Service) SetCertificateExpiry(name string, expiry time.Time) {
+	s.certificateExpiries[name] = expiry
+}
+
+// SetClientExpiries records, by name, when the certificates of the connected Go clients expire.
+func (s *Service) SetClientExpiries(expiries map[string]time.Time) { s.clientExpiries = expiries }
+
+// listConditions returns everything that is wrong with the nodes and the partitions. status has its other fields.
+func (l *Leader) listConditions(status *admin.Status) (conditions []admin.Condition) {
+	addConditions := func(kind admin.ConditionKind, causes ...string) {
+		for _, cause := range causes {
+			conditions = append(conditions, admin.NewCondition(kind, admin.SubjectCluster, cause))
+		}
+	}
+	if l.state.Rollback != "" {
+		addConditions(admin.ConditionMetadataLost, l.CheckReady(nil).Error())
+	}
+	conditions = append(conditions, status.Partitions.ListConditions()...)
+	addConditions(admin.ConditionPartitionStopped, l.listStopAlarms()...)
+	for _, alarm := range l.listMarkAlarms() {
+		name, cause, _ := strings.Cut(alarm, ": ")
+		conditions = append(conditions, admin.NewCondition(admin.ConditionSyncedWritesLost, name, cause))
+	}
+	conditions = append(conditions, l.listClockConditions()...)
+	addConditions(admin.ConditionRelocationWaiting, l.listRelocationAlarms()...)
+	addConditions(admin.ConditionRebuildHindered, l.listRebuildAlarms()...)
+	rebuildStatus := &status.Rebuild
+	if nodes := rebuildStatus.ConflictNodes; len(nodes) > 0 {
+		addConditions(admin.ConditionRebuildHindered, fmt.Sprintf(
+			"the rebuild exceeds the latency budget on %d nodes, such as %s, to keep its deadline of %v",
+			len(nodes), nodes[0], l.getRebuildDeadline()))
+	}
+	if rebuildStatus.MissingBytes > rebuildStatus.SpareBytes {
+		addConditions(admin.ConditionRebuildLacksSpace, fmt.Sprintf("the missing copies have %s, and the live nodes can take %s",
+			formatBytes(rebuildStatus.MissingBytes), formatBytes(rebuildStatus.SpareBytes)))
+	}
+	if rebuildStatus.Paused {
+		addConditions(admin.ConditionRebuildPaused, "the rebuild is paused")
+	}
+	for _, session := range l.sessions {
+		if l.GetNodeName(session.node) != "" {
+			conditions = append(conditions, l.listNodeConditions(session)...)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(l.clientExpiries)) {
+		conditions = append(conditions, admin.ListCertificateConditions(name, l.clientExpiries[name], report.ToTime(l.driver.GetWallTime()))...)
+	}
+	return conditions
+}
+
+func (l *Leader) listNodeConditions(session *session) []admin.Condition {
+	name, isDecommissioned := l.GetNodeName(session.node), l.state.GetNode(session.node).Decommissioned
+	stats := session.stats
+	stats.DiskUnusable = stats.DiskUnusable && session.isLive()
+	if !session.isLive() {
+		stats.Archive = nil
+	}
+	conditions := admin.ListNodeConditions(name, &stats)
+	addCondition := func(kind admin.ConditionKind, cause string) {
+		conditions = append(conditions, admin.NewCondition(kind, name, cause))
+	}
+	if l.now < session.refusalAlarmUntil {
+		addCondition(admin.ConditionProcessRefused, session.refusalAlarm)
+	}
+	if l.isEvidenceOverdue(session) {
+		addCondition(admin.ConditionEvidenceOverdue,
+			"the node sends heartbeats but no evidence, and a recovery waits for it; check its disk, or stop it")
+	}
+	if l.isReportedImpaired(session) {
+		addCondition(admin.ConditionNodeImpaired, "the node is impaired: "+l.DescribeImpairment(l.detector.GetVerdict(session.node))+
+			"; until that ends, it holds only the roles that no other node can take")
+	}
+	switch {
+	case isDecommissioned:
+		return conditions
+	case !session.isLive():
+		addCondition(admin.ConditionNodeDown, "the node is down")
+	case l.isDraining(session.node):
+		addCondition(admin.ConditionNodeDraining, "the node takes no role until it restarts")
+	}
+	minFreeBytes := max(stats.TableBytes/lowSpaceDivisor, min(minSpareBytes, int64(l.cluster.Settings.LogSize)))
+	switch report := session.report; {
+	case !session.isLive() || stats.DiskUnusable || report == nil:
+	case slices.Contains(l.listFullNodes(), session.node):
+		addCondition(admin.ConditionDisksFull, fmt.Sprintf("the disk is full but for a reserve of %s, so its partitions refuse new values; "+
+			"delete keys, or add disk space or nodes", formatBytes(report.FreeBytes)))
+	case report.FreeBytes < minFreeBytes || stats.UsesReserve:
+		addCondition(admin.ConditionDiskSpaceLow, fmt.Sprintf("the disk has %s free beside %s of tables; add disk space or nodes",
+			formatBytes(report.FreeBytes), formatBytes(stats.TableBytes)))
+	}
+	return append(conditions, l.listCertificateConditions(name)...)
+}
+
+func (l *Leader) listCertificateConditions(name string) []admin.Condition {
+	return admin.ListCertificateConditions(name, l.certificateExpiries[name], report.ToTime(l.driver.GetWallTime()))
+}
+
+// describeSpace completes status with the bytes of the copies that are down, and with those that the live nodes can take.
+func (l *Leader) describeSpace(status *admin.RebuildStatus) {
+	for _, session := range l.sessions {
+		if l.mayBeTarget(session.node) && session.report != nil {
+			status.SpareBytes += rebuild.GetSpareBytes(session.report.FreeBytes, session.stats.TableBytes)
+		}
+	}
+	if l.stateCounts[wire.StateHealthy] == len(l.partitions) {
+		return
+	}
+	liveCounts := make([]uint8, len(l.partitions))
+	for _, session := range l.sessions {
+		if session.isLive() && !l.state.GetNode(session.node).Decommissioned {
+			for _, partition := range session.partitions {
+				liveCounts[partition]++
+			}
+		}
+	}
+	for partition, liveCount := range liveCounts {
+		if liveCount < model.ReplicaCount {
+			status.MissingBytes += int64(model.ReplicaCount-liveCount) * l.partitions[partition].rebuild.size
+		}
+	}
+}
+
+// listConditionsOf returns the conditions of the named processes.
+func (l *Leader) listConditionsOf(names []string) (conditions []admin.Condition) {
+	for _, condition := range l.GetStatus().Conditions {
+		if slices.Contains(names, condition.Subject) {
+			conditions = append(conditions, condition)
+		}
+	}
+	return conditions
+}
+
+func formatBytes(count int64) string { return humanize.Bytes(uint64(max(count, 0))) }

@@ -1,0 +1,75 @@
+package consensus
+
+import (
+	"encoding/gob"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// testMachine records its commands, and asserts the StateMachine contract.
+type testMachine struct {
+	group *testGroup
+	name  string
+
+	mutex      sync.Mutex
+	commands   []string
+	lastIndex  uint64
+	leaderTerm uint64
+}
+
+func (m *testMachine) Apply(revision model.Revision, command []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	assert.Greater(m.group.t, revision.Index, m.lastIndex)
+	if m.leaderTerm != 0 {
+		assert.Equal(m.group.t, m.leaderTerm, revision.Term)
+	}
+	m.lastIndex = revision.Index
+	m.commands = append(m.commands, string(command))
+	m.group.recordCommand(len(m.commands)-1, string(command))
+}
+
+func (m *testMachine) Snapshot() func(io.Writer) error {
+	commands := m.getCommands()
+	return func(writer io.Writer) error { return gob.NewEncoder(writer).Encode(commands) }
+}
+
+func (m *testMachine) Restore(reader io.Reader) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	assert.Zero(m.group.t, m.leaderTerm)
+	m.commands = nil
+	return gob.NewDecoder(reader).Decode(&m.commands)
+}
+
+func (m *testMachine) BecomeLeader(term uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	assert.Zero(m.group.t, m.leaderTerm)
+	m.leaderTerm = term
+	m.group.recordLeader(term, m.name)
+}
+
+func (m *testMachine) BecomeFollower() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	assert.NotZero(m.group.t, m.leaderTerm)
+	m.leaderTerm = 0
+}
+
+func (m *testMachine) getCommands() []string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Clone(m.commands)
+}
+
+func (m *testMachine) getLeaderTerm() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.leaderTerm
+}

@@ -1,0 +1,110 @@
+package consensus
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// Disk is what a member knows of its own data directory.
+type Disk string
+
+// Disk states.
+const (
+	// DiskLoading is a directory that the member is still reading.
+	DiskLoading Disk = "loading"
+	// DiskCurrent lets the member count toward a quorum.
+	DiskCurrent Disk = "current"
+	DiskEmpty   Disk = "empty"
+	// DiskRestored is an old image, declared or detected.
+	DiskRestored Disk = "restored"
+	// DiskIncomplete lacks entries that the member has acknowledged.
+	DiskIncomplete Disk = "incomplete"
+)
+
+// IsLoaded reports whether the member has read its data directory.
+func (m *Member) IsLoaded() bool { return m.isLoaded.Load() }
+
+// GetDisk returns the state of the member's data directory.
+func (m *Member) GetDisk() Disk {
+	switch disk := m.state.getSaved().Disk; {
+	case !m.isLoaded.Load():
+		return DiskLoading
+	case disk == diskEmpty || disk == diskStale && m.log.getLast() == initialPosition:
+		return DiskEmpty
+	case disk == diskStale:
+		return DiskRestored
+	case disk == diskIncomplete || m.isBelowFloor():
+		return DiskIncomplete
+	default:
+		return DiskCurrent
+	}
+}
+
+// ReplayLog calls apply for each command in the log after the entry at index, committed or not, until that fails.
+func (m *Member) ReplayLog(index uint64, apply func(model.Revision, []byte) error) error {
+	if !m.isLoaded.Load() || m.log.getFirst() != initialPosition && (index == 0 || m.machine.getApplied().Index < m.log.getFirst().Index) {
+		return fmt.Errorf("member %s has yet to read its snapshot", m.config.Name)
+	}
+	var entry raft.Log
+	// The entries between index and the first of the log hold no command, or the state machine would have applied them.
+	for index = max(index+1, m.log.getFirst().Index); m.log.GetLog(index, &entry) == nil; index++ {
+		if !isCommand(&entry) {
+			continue
+		}
+		if err := apply(model.Revision{Term: entry.Term, Index: entry.Index}, entry.Data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// PeerContact tells when a peer last answered this member.
+type PeerContact struct {
+	HeardAt time.Time
+	// CurrentAt is the send time of the last request whose answer showed the peer to hold every committed entry.
+	CurrentAt time.Time
+}
+
+// contactTable holds the PeerContact of each peer.
+type contactTable struct {
+	mutex    sync.Mutex
+	contacts map[string]PeerContact
+}
+
+// GetPeerContact returns the last contact with peer. Only a leader has regular ones.
+func (m *Member) GetPeerContact(peer string) PeerContact {
+	m.contacts.mutex.Lock()
+	defer m.contacts.mutex.Unlock()
+	return m.contacts.contacts[peer]
+}
+
+// sendEntries is one AppendEntries RPC, whose answer it records.
+func (t transport) sendEntries(
+	id raft.ServerID, peer raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
+) error {
+	sentAt := time.Now()
+	if err := t.Transport.AppendEntries(id, peer, request, response); err != nil {
+		return err
+	}
+	lastIndex := request.PrevLogEntry
+	if count := len(request.Entries); count > 0 {
+		lastIndex = request.Entries[count-1].Index
+	}
+	table := &t.instance.contacts
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	contact := table.contacts[string(peer)]
+	if contact.HeardAt = time.Now(); response.Success && lastIndex >= max(1, request.LeaderCommitIndex) {
+		contact.CurrentAt = sentAt
+	}
+	if table.contacts == nil {
+		table.contacts = make(map[string]PeerContact)
+	}
+	table.contacts[string(peer)] = contact
+	return nil
+}

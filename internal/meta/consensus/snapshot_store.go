@@ -1,0 +1,180 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+)
+
+const (
+	snapshotFileName  = "raft/snapshot"
+	snapshotFrameSize = 256<<10 - frameHeaderSize
+)
+
+var errSnapshotDamaged = errors.New("a frame of " + snapshotFileName + " has no valid copy")
+
+type snapshot struct {
+	position position
+	data     []byte
+}
+
+// snapshotStore implements raft.SnapshotStore. It holds only the newest snapshot.
+type snapshotStore struct {
+	fileSystem vfs.FS
+	state      *stateStore
+	log        *logStore
+	fail       func(error)
+
+	// position is nil if there is no snapshot.
+	position atomic.Pointer[position]
+	// size is the length of the snapshot's data.
+	size atomic.Int64
+	// needsReplacement requests a new snapshot of the state machine, because the file has a bad sector or an old format.
+	needsReplacement atomic.Bool
+}
+
+func (s *snapshotStore) read() (snapshot, error) {
+	scanner, err := openFrameFile(s.fileSystem, snapshotFileName, s.state.getSaved().DiskID, readCached)
+	if err != nil {
+		return snapshot{}, err
+	}
+	defer scanner.file.Close()
+	value := snapshot{position: scanner.header.Base, data: make([]byte, 0, scanner.fileSize/copyCount)}
+	err = scanner.scanFrames(func(payload []byte) error {
+		value.data = append(value.data, payload...)
+		return nil
+	})
+	switch {
+	case err != nil:
+		return snapshot{}, err
+	case scanner.isDamaged():
+		return snapshot{}, errSnapshotDamaged
+	case scanner.hasInvalidCopy || scanner.header.Version < formatVersion:
+		s.needsReplacement.Store(true)
+	}
+	return value, nil
+}
+
+// write replaces the snapshot.
+func (s *snapshotStore) write(value snapshot) error {
+	sink := &snapshotSink{store: s, position: value.position}
+	if _, err := sink.Write(value.data); err != nil {
+		return errors.Join(err, sink.Cancel())
+	}
+	return sink.Close()
+}
+
+// getPosition returns the position after which the state machine needs the log.
+func (s *snapshotStore) getPosition() position {
+	if stored := s.position.Load(); stored != nil {
+		return *stored
+	}
+	return initialPosition
+}
+
+func (s *snapshotStore) describeSnapshot(value snapshot) *raft.SnapshotMeta {
+	return &raft.SnapshotMeta{
+		Version: raft.SnapshotVersionMax, ID: snapshotFileName, Size: int64(len(value.data)),
+		Term: value.position.Term, Index: value.position.Index,
+		Configuration: s.state.configuration, ConfigurationIndex: initialPosition.Index,
+	}
+}
+
+func (s *snapshotStore) List() ([]*raft.SnapshotMeta, error) {
+	if s.position.Load() == nil {
+		return nil, nil
+	}
+	return []*raft.SnapshotMeta{s.describeSnapshot(snapshot{position: s.getPosition()})}, nil
+}
+
+func (s *snapshotStore) Open(string) (*raft.SnapshotMeta, io.ReadCloser, error) {
+	value, err := s.read()
+	if err != nil {
+		if !isResourceShortage(err) {
+			s.needsReplacement.Store(true)
+		}
+		return nil, nil, err
+	}
+	return s.describeSnapshot(value), io.NopCloser(bytes.NewReader(value.data)), nil
+}
+
+func (s *snapshotStore) Create(
+	_ raft.SnapshotVersion, index, term uint64, _ raft.Configuration, _ uint64, _ raft.Transport,
+) (raft.SnapshotSink, error) {
+	sink := &snapshotSink{store: s, position: position{Term: term, Index: index}}
+	if err := s.log.raiseOlderEnd(sink.position); err != nil {
+		return nil, err
+	}
+	return sink, nil
+}
+
+// snapshotSink writes a snapshot frame by frame.
+type snapshotSink struct {
+	store    *snapshotStore
+	position position
+	// writer is nil until the first frame is written.
+	writer *frameWriter
+	// pending is the incomplete last frame.
+	pending []byte
+	size    int64
+}
+
+func (s *snapshotSink) ID() string { return snapshotFileName }
+
+func (s *snapshotSink) Write(data []byte) (count int, err error) {
+	for count < len(data) && err == nil {
+		length := min(len(data)-count, snapshotFrameSize-len(s.pending))
+		s.pending, count = append(s.pending, data[count:count+length]...), count+length
+		if len(s.pending) == snapshotFrameSize {
+			err = s.flush()
+		}
+	}
+	return count, s.reportError(err)
+}
+
+func (s *snapshotSink) flush() error {
+	if s.writer == nil {
+		writer, err := createFrameFile(s.store.fileSystem, snapshotFileName, s.store.state.getSaved().DiskID, s.position, s.position)
+		if err != nil {
+			return err
+		}
+		s.writer = writer
+	}
+	payload := s.pending
+	s.pending, s.size = s.pending[:0], s.size+int64(len(payload))
+	return s.writer.writeFrame(payload)
+}
+
+func (s *snapshotSink) Cancel() error {
+	if s.writer != nil {
+		s.writer.abort()
+	}
+	return nil
+}
+
+func (s *snapshotSink) Close() error {
+	if err := s.flush(); err != nil {
+		return errors.Join(s.reportError(err), s.Cancel())
+	}
+	if err := s.writer.commit(); err != nil {
+		return s.reportError(err)
+	}
+	s.store.position.Store(new(s.position))
+	s.store.size.Store(s.size)
+	s.store.needsReplacement.Store(false)
+	return nil
+}
+
+func (s *snapshotSink) reportError(err error) error {
+	if err != nil {
+		err = fmt.Errorf("write %s: %w", snapshotFileName, err)
+		s.store.fail(err)
+	}
+	return err
+}

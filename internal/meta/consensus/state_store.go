@@ -1,0 +1,242 @@
+package consensus
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+)
+
+const (
+	stateFileName  = "raft/state"
+	maxRunCount    = 64
+	currentTermKey = "CurrentTerm" // the library's only other integer key is the term of its vote
+	// versionOneGroupID is the GroupID of a group that was created with format version 1.
+	versionOneGroupID = 1
+)
+
+// diskStatus says whether a disk holds every vote and acknowledgement that its member ever gave.
+type diskStatus string
+
+const (
+	// diskEmpty is a disk that is either new or wiped.
+	diskEmpty diskStatus = "empty"
+	// diskStale is a disk that is known to have lost state.
+	diskStale diskStatus = "stale"
+	// diskIncomplete is a valid disk whose files were missing or inconsistent at this start. It has not voted or
+	// acknowledged since, so it is valid again once they are back.
+	diskIncomplete diskStatus = "incomplete"
+	// diskValid is a disk that has lost nothing, or whose Term and Floor bound what it has lost.
+	diskValid diskStatus = "valid"
+)
+
+// run identifies one start of a member. Sequence increases with each start.
+type run struct {
+	Sequence uint64
+	ID       uint64
+}
+
+// memberState is the content of the state file.
+type memberState struct {
+	Version   int
+	ClusterID string
+	Name      string
+	// Members is the group in which this disk last joined, or was created.
+	Members []string
+
+	Term     uint64
+	VoteTerm uint64
+	// Vote is the candidate of VoteTerm, or empty if no candidate may receive that term's vote.
+	Vote string
+
+	Disk diskStatus
+	// Runs holds this disk's latest runs in order. The last is the current one.
+	Runs []run
+	// PeerRuns holds the latest run of each peer. It is saved before any Raft RPC with that run.
+	PeerRuns map[string]run
+	// Floor bounds the entries that the member acknowledged and then lost. While its log ends below
+	// Floor, it does not campaign, and refuses its vote to a log that ends below Floor.
+	Floor position
+	// IsCatchingUp makes a member that was wiped or restored refuse every vote until it reaches Floor.
+	IsCatchingUp bool
+
+	// DiskID is random, and ties the log and the snapshot to this file.
+	DiskID uint64
+	// GroupID tells apart groups that were created with the same names. It is 0 until the disk belongs to one.
+	GroupID uint64
+	// LogEnd is a position that the log has durably reached. It exposes an older version of the log.
+	LogEnd position
+}
+
+func (s memberState) getRun() run { return s.Runs[len(s.Runs)-1] }
+
+// upgrade converts a state of format version 1.
+func (s *memberState) upgrade() {
+	s.Version = formatVersion
+	if s.Disk == diskEmpty {
+		clear(s.PeerRuns)
+	} else {
+		s.GroupID = versionOneGroupID
+	}
+}
+
+func newRun(previousSequence uint64) run {
+	return run{Sequence: previousSequence + 1, ID: rand.Uint64()}
+}
+
+// stateStore implements raft.StableStore, and holds the member's identity.
+type stateStore struct {
+	fileSystem    vfs.FS
+	configuration raft.Configuration
+	fail          func(error)
+
+	// term is the current term. A term matters after a restart only if the member voted or appended in
+	// it, so it is saved with the vote or before the append. That halves the syncs of an election.
+	term atomic.Uint64
+	// pendingVoteTerm is saved together with its candidate. Only the library's main goroutine uses it.
+	pendingVoteTerm uint64
+
+	writeMutex sync.Mutex
+	// saved is immutable, and durable after the first update.
+	saved atomic.Pointer[memberState]
+}
+
+// openStateStore reads the state file, and refuses that of another member. It writes nothing.
+func openStateStore(config Config, fail func(error)) (*stateStore, error) {
+	state := memberState{
+		Version: formatVersion, ClusterID: config.ClusterID, Name: config.Name, Members: slices.Clone(config.Members),
+		Term: initialPosition.Term, Disk: diskEmpty, PeerRuns: map[string]run{}, DiskID: rand.Uint64() | 1,
+	}
+	data, _, err := vfs.ReadMirrored(config.FS, stateFileName)
+	switch {
+	case errors.Is(err, vfs.ErrCorrupt):
+		config.Logger.Warn("Raft state file is damaged; recovering from the other members", "error", err)
+		state.Disk, err = diskStale, nil
+	case errors.Is(err, fs.ErrNotExist):
+		err = nil
+	case err == nil:
+		err = json.Unmarshal(data, &state)
+	}
+	if state.Version == 1 {
+		state.upgrade()
+	}
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("read %s: %w", stateFileName, err)
+	case state.Version != formatVersion:
+		return nil, fmt.Errorf("read %s: format version is %d, expected 1 to %d", stateFileName, state.Version, formatVersion)
+	case state.ClusterID != config.ClusterID || state.Name != config.Name:
+		return nil, fmt.Errorf("the data directory belongs to member %q of cluster %q, not to member %q of cluster %q",
+			state.Name, state.ClusterID, config.Name, config.ClusterID)
+	case state.GroupID != 0 && !canAdoptMembers(state.Members, config.Members):
+		return nil, fmt.Errorf("the data directory belongs to members %q, not %q; the only permitted change adds two members to three",
+			state.Members, config.Members)
+	}
+	store := &stateStore{fileSystem: config.FS, fail: fail}
+	for _, name := range config.Members {
+		store.configuration.Servers = append(store.configuration.Servers, raft.Server{
+			ID: raft.ServerID(name), Address: raft.ServerAddress(name),
+		})
+	}
+	store.term.Store(state.Term)
+	store.saved.Store(&state)
+	return store, nil
+}
+
+// canAdoptMembers reports whether a disk of the group stored may serve the group configured. That holds if the
+// stored members are all kept, and form a quorum: the added ones then join as members that lost their disks.
+func canAdoptMembers(stored, configured []string) bool {
+	isRemoved := func(name string) bool { return !slices.Contains(configured, name) }
+	return !slices.ContainsFunc(stored, isRemoved) && len(stored) > len(configured)/2
+}
+
+func (s *stateStore) getSaved() memberState { return *s.saved.Load() }
+
+// update durably applies change. It writes nothing if change has no effect.
+func (s *stateStore) update(change func(*memberState)) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	state := s.getSaved()
+	state.Runs, state.PeerRuns = slices.Clone(state.Runs), maps.Clone(state.PeerRuns)
+	change(&state)
+	if reflect.DeepEqual(state, s.getSaved()) {
+		return nil
+	}
+	return s.writeState(state)
+}
+
+// rewriteFile writes both copies of the state again.
+func (s *stateStore) rewriteFile() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.writeState(s.getSaved())
+}
+
+func (s *stateStore) writeState(state memberState) error {
+	data, err := json.Marshal(state)
+	if err == nil {
+		err = vfs.WriteMirrored(s.fileSystem, stateFileName, data)
+	}
+	if err != nil {
+		err = fmt.Errorf("write %s: %w", stateFileName, err)
+		s.fail(err)
+		return err
+	}
+	s.saved.Store(&state)
+	return nil
+}
+
+// prepareLogEnd saves what must be durable before the log changes to end at last: the term, and a LogEnd that is
+// not above last.
+func (s *stateStore) prepareLogEnd(last position) error {
+	if saved := s.saved.Load(); saved.Term == s.term.Load() && comparePositions(saved.LogEnd, last) <= 0 {
+		return nil
+	}
+	return s.update(func(state *memberState) {
+		state.Term = s.term.Load()
+		if comparePositions(state.LogEnd, last) > 0 {
+			state.LogEnd = last
+		}
+	})
+}
+
+// raiseLogEnd records that the log holds reached, which is committed or which no concurrent append can replace.
+func (s *stateStore) raiseLogEnd(reached position) error {
+	return s.update(func(state *memberState) { state.LogEnd = getLaterPosition(state.LogEnd, reached) })
+}
+
+func (s *stateStore) GetUint64(key []byte) (uint64, error) {
+	if string(key) == currentTermKey {
+		return s.term.Load(), nil
+	}
+	return s.getSaved().VoteTerm, nil
+}
+
+func (s *stateStore) SetUint64(key []byte, term uint64) error {
+	if string(key) == currentTermKey {
+		s.term.Store(term)
+	} else {
+		s.pendingVoteTerm = term
+	}
+	return nil
+}
+
+// Get returns the candidate that received the last vote. The library reads nil as no vote.
+func (s *stateStore) Get([]byte) ([]byte, error) { return []byte(s.getSaved().Vote), nil }
+
+// Set saves a vote.
+func (s *stateStore) Set(_, candidate []byte) error {
+	return s.update(func(state *memberState) {
+		state.Term, state.VoteTerm, state.Vote = s.term.Load(), s.pendingVoteTerm, string(candidate)
+	})
+}

@@ -1,0 +1,148 @@
+package meta
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// markQuery is the leader's request for the mark of one grant of an ended run.
+type markQuery struct {
+	owner      model.NodeID
+	run        *model.MarkedRun
+	holder     model.Member
+	isAnswered bool
+}
+
+// markEvidence holds what the mark holders have told this leader.
+type markEvidence struct {
+	queries  map[model.GrantID]*markQuery
+	verdicts recovery.MarkVerdicts
+}
+
+// queryMarks asks the live holders of the ended runs of owner's node for the marks that they have not supplied.
+func (l *Leader) queryMarks(owner *session) {
+	// Once most queries concern runs that the state no longer has, the leader starts over.
+	if l.marks.queries == nil || len(l.marks.queries) > 4*metastate.MaxMarkedRunCount*model.MaxHolderCount*len(l.sessions) {
+		l.marks.queries, l.marks.verdicts = make(map[model.GrantID]*markQuery), make(recovery.MarkVerdicts)
+	}
+	runs := l.state.GetNode(owner.node).MarkedRuns
+	for index := range runs {
+		if runs[index].End == 0 {
+			continue
+		}
+		for _, holder := range l.listUnheardHolders(&runs[index]) {
+			if session := l.getSession(holder.Member.Node); session.isLive() {
+				l.marks.queries[holder.Grant] = &markQuery{owner: owner.node, run: &runs[index], holder: holder.Member}
+				session.markQueries = append(session.markQueries, holder.Grant)
+				l.scheduleAssignment(session)
+			}
+		}
+	}
+}
+
+// listUnheardHolders returns the holders of run that have not answered, and whose disks were not replaced.
+func (l *Leader) listUnheardHolders(run *model.MarkedRun) (holders []model.MarkHolder) {
+	for _, holder := range run.Holders {
+		if query := l.marks.queries[holder.Grant]; (query == nil || !query.isAnswered) && l.state.HasGeneration(holder.Member) {
+			holders = append(holders, holder)
+		}
+	}
+	return holders
+}
+
+// takeMarkAssignment returns the marks' part of the next assignment of session's run.
+func (l *Leader) takeMarkAssignment(session *session) (assignment wire.MarkAssignment) {
+	assignment.Holders = l.state.GetNode(session.node).GetMarkHolders()
+	assignment.Queries, session.markQueries = session.markQueries, nil
+	return assignment
+}
+
+func (l *Leader) handleMarkAnswers(session *session, answers []model.RemoteMark) {
+	for _, mark := range answers {
+		query := l.marks.queries[mark.Grant]
+		if query == nil || query.holder.Node != session.node || !l.state.HasGeneration(query.holder) {
+			continue
+		}
+		query.isAnswered = true
+		verdict := recovery.JudgeMark(query.run, mark)
+		if verdict <= l.marks.verdicts[query.run.Run] {
+			continue
+		}
+		l.marks.verdicts[query.run.Run] = verdict
+		if verdict == recovery.MarkMissed {
+			l.logger.Error("alarm", "text", l.DescribeMissedMark(query.owner), "log_end", query.run.End, "mark", mark.LSN)
+		}
+		for _, partition := range l.getSession(query.owner).partitions {
+			if l.partitions[partition].Round != nil && !l.isAdvancing(partition) {
+				l.markDirty(partition)
+			}
+		}
+	}
+}
+
+// presumeMarkVerdicts gives the leader of a Provisional the verdicts that the registrations and answers of the nodes would.
+func (l *Leader) presumeMarkVerdicts(views map[model.NodeID]*wire.NodeView) {
+	for node, view := range views {
+		l.state.GetNode(node).RecordRunEnd(&wire.Register{LastRun: view.LastRun, LastRunEnd: view.LastRunEnd})
+		l.queryMarks(l.getSession(node))
+	}
+	for node, view := range views {
+		l.handleMarkAnswers(l.getSession(node), view.Marks)
+	}
+}
+
+// describeMarkProofs adds to diagnosis the nodes whose return would permit a proof by remote mark.
+func (l *Leader) describeMarkProofs(record *model.Record, decision *recovery.Decision, diagnosis *admin.PartitionDiagnosis) {
+	if decision.Problem != recovery.ProblemNoWitness && decision.Problem != recovery.ProblemLoneWitness {
+		return
+	}
+	for _, member := range record.WriteSet {
+		name, stored := l.GetNodeName(member.Node), l.state.GetNode(member.Node)
+		run := stored.FindMarkedRun(record.FindCopy(member.Node).Run)
+		isWitness := slices.ContainsFunc(decision.Survivors, func(s recovery.Survivor) bool { return s.Witness && s.Member == member })
+		mayBecomeWitness := decision.Problem == recovery.ProblemNoWitness && slices.Contains(diagnosis.WaitingFor, name)
+		if run == nil || l.marks.verdicts[run.Run] == recovery.MarkMissed || !isWitness && !mayBecomeWitness {
+			continue
+		}
+		var holders []string
+		hasLiveHolder := l.marks.verdicts[run.Run] == recovery.MarkReached
+		for _, holder := range l.listUnheardHolders(run) {
+			if node := holder.Member.Node; !l.state.GetNode(node).Decommissioned && !slices.Contains(record.WriteSet, holder.Member) {
+				holders, hasLiveHolder = append(holders, l.GetNodeName(node)), hasLiveHolder || l.getSession(node).isLive()
+			}
+		}
+		switch {
+		case isWitness && len(holders) > 0:
+			diagnosis.Reason += "; the remote mark on one of " + strings.Join(holders, ", ") + " would do too"
+			diagnosis.WaitingFor, diagnosis.MarkProofs = append(diagnosis.WaitingFor, holders...), slices.Collect(slices.Chunk(holders, 1))
+		case hasLiveHolder:
+			diagnosis.MarkProofs = append(diagnosis.MarkProofs, []string{name})
+		default:
+			for _, holder := range holders {
+				diagnosis.MarkProofs = append(diagnosis.MarkProofs, []string{name, holder})
+			}
+		}
+	}
+}
+
+// listMarkAlarms returns an alarm for each node whose newest ended run with holders has missed a mark.
+func (l *Leader) listMarkAlarms() (alarms []string) {
+	for node := range l.state.Nodes {
+		for _, run := range slices.Backward(l.state.Nodes[node].MarkedRuns) {
+			if l.marks.verdicts[run.Run] == recovery.MarkMissed && run.Generation == l.state.Nodes[node].Generation &&
+				!l.state.Nodes[node].Decommissioned {
+				alarms = append(alarms, l.DescribeMissedMark(model.NodeID(node)))
+			}
+			if run.End != 0 {
+				break
+			}
+		}
+	}
+	return alarms
+}

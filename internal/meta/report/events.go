@@ -1,0 +1,53 @@
+package report
+
+import (
+	"time"
+
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+)
+
+// eventsPerPage is the number of events after which a page ends. It bounds one request's time on the event loop.
+const eventsPerPage = 50_000
+
+// ListEvents condenses the histories from query.FirstPartition on into one group for each second, kind and rule.
+func (r Reporter) ListEvents(query admin.EventQuery) admin.EventPage {
+	type groupKey struct {
+		second int64
+		kind   metastate.EventKind
+		rule   string
+	}
+	page := admin.EventPage{Groups: []admin.EventGroup{}, Approvals: []admin.Approval{}}
+	groupIndexes, eventCount := map[groupKey]int{}, 0
+	for partition := query.FirstPartition; partition < model.PartitionID(len(r.source.GetState().Partitions)); partition++ {
+		if eventCount >= eventsPerPage {
+			page.NextPartition = &partition
+			break
+		}
+		history := r.source.GetState().Partitions[partition].GetEvents()
+		eventCount += len(history)
+		missing := findMissingReports(r.source.GetState(), partition, history)
+		if missing != nil && (missing.Before.IsZero() || missing.Before.After(query.Since)) {
+			page.MissingReports = append(page.MissingReports, *missing)
+		}
+		for index := range history {
+			event, eventTime := &history[index], ToTime(history[index].Time)
+			if eventTime.Before(query.Since) {
+				continue
+			}
+			if event.Kind == metastate.EventApproval {
+				page.Approvals = append(page.Approvals, admin.Approval{Partition: partition, Event: r.describeEvent(event)})
+			}
+			key := groupKey{event.Time / int64(time.Second), event.Kind, event.Rule}
+			if _, exists := groupIndexes[key]; !exists {
+				groupIndexes[key], page.Groups = len(page.Groups), append(page.Groups, admin.EventGroup{})
+			}
+			page.Groups[groupIndexes[key]].Add(admin.EventGroup{
+				Kind: event.Kind.String(), Rule: event.Rule, Count: 1, First: eventTime, Last: eventTime,
+				Dropped: r.GetNodeNames(event.Dropped), Partition: partition, Reason: event.Reason,
+			})
+		}
+	}
+	return page
+}

@@ -1,0 +1,70 @@
+package report
+
+import (
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+)
+
+// GetHistory returns a partition's stored events.
+func (r Reporter) GetHistory(partition model.PartitionID) admin.History {
+	history := admin.History{
+		Partition: partition, Events: []admin.Event{}, Seals: []admin.Event{},
+		Approvals: []admin.Event{}, DropHistory: r.GetDropHistory(partition, 0), Donations: []admin.Donation{},
+	}
+	events := r.source.GetState().Partitions[partition].GetEvents()
+	history.MissingReports = findMissingReports(r.source.GetState(), partition, events)
+	for _, stored := range events {
+		event := r.describeEvent(&stored)
+		history.Events = append(history.Events, event)
+		if event.RecoveryPoint != nil {
+			history.Seals = append(history.Seals, event)
+		}
+		if stored.Kind == metastate.EventApproval {
+			history.Approvals = append(history.Approvals, event)
+		}
+	}
+	for _, stored := range r.source.GetState().Partitions[partition].Donations {
+		history.Donations = append(history.Donations, admin.Donation{
+			Time: ToTime(stored.Time), Data: stored.DescribeData(),
+			Donor: r.source.GetNodeName(stored.Donor), Receiver: r.source.GetNodeName(stored.Receiver),
+		})
+	}
+	return history
+}
+
+// GetDropHistory returns the changes of a partition's write set: the newest limit, or all if that is 0.
+func (r Reporter) GetDropHistory(partition model.PartitionID, limit int) []admin.Event {
+	var changes []*metastate.Event
+	history := r.source.GetState().Partitions[partition].GetEvents()
+	for index := range history {
+		if kind := history[index].Kind; kind == metastate.EventOpen || kind == metastate.EventDrop || kind == metastate.EventAdd {
+			changes = append(changes, &history[index])
+		}
+	}
+	if limit > 0 {
+		changes = changes[max(0, len(changes)-limit):]
+	}
+	events := make([]admin.Event, len(changes))
+	for index, change := range changes {
+		events[index] = r.describeEvent(change)
+	}
+	return events
+}
+
+func (r Reporter) describeEvent(stored *metastate.Event) admin.Event {
+	event := admin.Event{
+		Epoch: stored.Epoch, Ballot: stored.Ballot, Time: ToTime(stored.Time), Kind: stored.Kind.String(), Reason: stored.Reason,
+		Dropped: r.GetNodeNames(stored.Dropped), WriteSet: r.GetNodeNames(stored.WriteSet), Operator: stored.Operator,
+	}
+	if stored.Kind != metastate.EventSeal && stored.Kind != metastate.EventApproval {
+		event.Primary = r.source.GetNodeName(stored.Server)
+		return event
+	}
+	event.Rule, event.Evidence = stored.Rule, describeSurvivors(stored.Evidence, r.source.GetNodeName)
+	event.Loss = DescribeLoss(stored.Loss, stored.Point)
+	if stored.Loss == nil || stored.Loss.First != 0 && stored.Loss.LastBallot == 0 {
+		event.RecoveryPoint = new(ToPoint(stored.Point))
+	}
+	return event
+}

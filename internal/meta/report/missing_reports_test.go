@@ -1,0 +1,44 @@
+package report
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+)
+
+func TestRecordBoundsTheApprovalsThatItsHistoryLacks(t *testing.T) {
+	newSeal := func(decree model.Decree) model.Seal {
+		return model.Seal{Position: model.Position{Decree: decree}, Fence: model.Ballot(decree), Approved: true}
+	}
+	first, second := metastate.StoredLoss{First: 11, Last: 100}, metastate.StoredLoss{First: 201, Last: 300}
+	twoLosses := model.Record{Seals: []model.Seal{newSeal(5), newSeal(10), newSeal(200)}, LostThrough: 300}
+	oneBlock := model.Record{AcceptedBlocks: make([]model.LostBlock, 1)}
+	contradicted := model.Record{Contradictions: []model.Contradiction{{Last: model.Position{Decree: 7}, Approved: true}}}
+	for name, test := range map[string]struct {
+		record   model.Record
+		losses   []metastate.StoredLoss
+		expected *admin.MissingReports
+	}{
+		"whole history after a restore": {twoLosses, []metastate.StoredLoss{first, second}, nil},
+		"no history":                    {twoLosses, nil, &admin.MissingReports{LastDecree: 300}},
+		"only the later approval":       {twoLosses, []metastate.StoredLoss{second}, &admin.MissingReports{LastDecree: 200, Before: ToTime(9)}},
+		"stored block":                  {oneBlock, []metastate.StoredLoss{{Blocks: oneBlock.AcceptedBlocks}}, nil},
+		"missing block":                 {oneBlock, nil, &admin.MissingReports{HasBlocks: true}},
+		"stored contradiction":          {contradicted, []metastate.StoredLoss{{First: 5, Last: 7, LastBallot: 1}}, nil},
+		"missing contradiction":         {contradicted, nil, &admin.MissingReports{LastDecree: 7}},
+	} {
+		state := &metastate.State{
+			Definition: &model.Definition{RestoreSource: &model.RestoreSource{Fence: 5}},
+			Partitions: []metastate.Partition{{Record: &test.record}},
+		}
+		var events []metastate.Event
+		for _, loss := range test.losses {
+			events = append(events, metastate.Event{Kind: metastate.EventApproval, Time: 9, Loss: &loss, Point: model.Position{Decree: loss.First - 1}})
+		}
+		require.Equal(t, test.expected, findMissingReports(state, 0, events), name)
+	}
+}

@@ -1,0 +1,40 @@
+// Package report turns stored events, recovery decisions and the detector's verdicts into the text and the JSON
+// structures that operators read. It changes no state.
+package report
+
+import (
+	"time"
+
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+)
+
+// Source supplies the replicated state, and the name that owns each node ID.
+type Source interface {
+	GetState() *metastate.State
+	GetNodeName(node model.NodeID) string
+}
+
+// Reporter writes the reports that need a Source.
+type Reporter struct{ source Source }
+
+// NewReporter returns a Reporter that reads source at each call.
+func NewReporter(source Source) Reporter { return Reporter{source} }
+
+// GetNodeNames returns the name of each of nodes, and never nil.
+func (r Reporter) GetNodeNames(nodes []model.NodeID) []string {
+	names := make([]string, len(nodes))
+	for index, node := range nodes {
+		names[index] = r.source.GetNodeName(node)
+	}
+	return names
+}
+
+// ToTime converts a stored time to UTC.
+func ToTime(unixNanoseconds int64) time.Time { return time.Unix(0, unixNanoseconds).UTC() }
+
+// ToPoint converts position to its JSON structure.
+func ToPoint(position model.Position) admin.Point {
+	return admin.Point{Ballot: position.Ballot, Decree: position.Decree}
+}

@@ -1,0 +1,271 @@
+package meta
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+const (
+	// unknownTermLead and unknownGenerationLead raise terms and generations beyond any that an unheard disk could hold.
+	unknownTermLead       = 100_000
+	unknownGenerationLead = 1000
+)
+
+// RestoreMetadata is `salvor meta rebuild`. It replaces a rolled-back state with the newest records that the nodes hold.
+// It needs every node that a cluster file or a disk names, except those in request.Gone, which are decommissioned.
+func (l *Leader) RestoreMetadata(request admin.MetaRebuildRequest, done func(admin.MetaRebuild, error)) {
+	if l.state.Rollback == "" {
+		done(admin.MetaRebuild{}, errors.New("no node contradicts the metadata service, so there is nothing to rebuild"))
+		return
+	} else if l.dumps != nil {
+		done(admin.MetaRebuild{}, fmt.Errorf("another rebuild is running: %w", ErrNotLeader))
+		return
+	}
+	dumps := make(map[string]*wire.RecordDump)
+	l.dumps = dumps
+	connected := slices.Sorted(maps.Keys(l.connections))
+	for _, name := range connected {
+		l.driver.SendNode(l.connections[name], &wire.Task{Kind: wire.TaskDumpRecords})
+	}
+	otherNames := slices.Concat(request.Listed, connected)
+	isSilent := func(name string) bool {
+		return name != "" && dumps[name] == nil && !slices.Contains(request.Gone, name)
+	}
+	isComplete := func() bool {
+		return !slices.ContainsFunc(otherNames, isSilent) && !slices.ContainsFunc(l.mergeDefinitions(dumps, otherNames).NodeNames, isSilent)
+	}
+	l.startOperation(taskTimeout, &operation{isComplete: isComplete, finish: func(err error) {
+		l.dumps = nil
+		maps.DeleteFunc(dumps, func(name string, _ *wire.RecordDump) bool { return slices.Contains(request.Gone, name) })
+		definition := l.mergeDefinitions(dumps, otherNames)
+		indexed := make([]*wire.RecordDump, len(definition.NodeNames))
+		for node, name := range definition.NodeNames {
+			indexed[node] = dumps[name]
+		}
+		err = cmp.Or(err, checkNodeNames(definition, request.Gone, isSilent))
+		if err := cmp.Or(err, checkDumps(definition, indexed)); err != nil {
+			done(admin.MetaRebuild{}, err)
+			return
+		}
+		state, result := l.mergeDumps(definition, indexed)
+		if request.DryRun {
+			done(result, nil)
+			return
+		}
+		l.command.Rebuild = state
+		// Applying the rebuild replaces this Leader, which ends the operation.
+		l.waitUntilStored(func() bool { return l.state.Rollback == "" }, func(err error) { done(result, err) })
+	}})
+}
+
+// checkNodeNames refuses an unknown name in gone, and a node of definition that is silent.
+func checkNodeNames(definition *model.Definition, gone []string, isSilent func(name string) bool) error {
+	for _, name := range gone {
+		if _, found := definition.FindNode(name); !found {
+			return fmt.Errorf("the cluster has no node %q; if it had, add the node to the cluster file", name)
+		}
+	}
+	silent := slices.DeleteFunc(slices.Clone(definition.NodeNames), func(name string) bool { return !isSilent(name) })
+	if len(silent) > 0 {
+		return fmt.Errorf("a rebuild needs the records of every node, and %s did not answer; "+
+			"start them, or pass --gone for those that are lost for good", strings.Join(silent, ", "))
+	}
+	return nil
+}
+
+// findNewestDefinition returns the newest definition in the dumps that isEligible accepts, or nil.
+func findNewestDefinition(dumps map[string]*wire.RecordDump, isEligible func(*wire.RecordDump) bool) (newest *model.Definition) {
+	for _, dump := range dumps {
+		if held := dump.Definition; held != nil && isEligible(dump) && (newest == nil || held.Revision.IsAfter(newest.Revision)) {
+			newest = held
+		}
+	}
+	return newest
+}
+
+// mergeDefinitions returns the newest definition of the bootstrap that has records, with the longest periods on any node,
+// and with the nodes of otherNames, of the rolled-back state and of the member's file. Disks of format version 1 have none.
+func (l *Leader) mergeDefinitions(dumps map[string]*wire.RecordDump, otherNames []string) *model.Definition {
+	origin := findNewestDefinition(dumps, func(dump *wire.RecordDump) bool { return len(dump.Records) > 0 }).GetOrigin()
+	newest := findNewestDefinition(dumps, func(dump *wire.RecordDump) bool { return origin == 0 || dump.Definition.Origin == origin })
+	if newest = cmp.Or(newest, l.state.Definition); newest == nil {
+		newest = newDefinition(l.file, l.state, model.MinClusterVersion)
+	}
+	merged := *newest
+	for _, dump := range dumps {
+		if held := dump.Definition; held != nil {
+			merged.FormerLease = max(merged.FormerLease, held.Settings.Lease, held.FormerLease)
+			merged.FormerIsolationTimeout = max(merged.FormerIsolationTimeout, held.Settings.IsolationTimeout, held.FormerIsolationTimeout)
+		}
+	}
+	names := slices.Clone(l.cluster.NodeNames)
+	for _, node := range l.file.Nodes {
+		names = append(names, node.Name)
+	}
+	for _, name := range append(names, otherNames...) {
+		if _, found := merged.FindNode(name); !found && name != "" {
+			merged.NodeNames = append(slices.Clip(merged.NodeNames), name)
+		}
+	}
+	return &merged
+}
+
+// checkDumps refuses the disks whose use in a rebuild could not be undone. dumps is indexed as in mergeDumps.
+func checkDumps(definition *model.Definition, dumps []*wire.RecordDump) error {
+	hasCopy, nodeOfRun := make(map[model.NodeID]bool), make(map[model.RunID]model.NodeID)
+	for _, dump := range dumps {
+		if dump == nil {
+			continue
+		}
+		for _, record := range dump.Records {
+			for _, holder := range record.Copies {
+				hasCopy[holder.Node], nodeOfRun[holder.Run] = true, holder.Node
+			}
+		}
+	}
+	var empty []string
+	namesByOrigin := make(map[uint64][]string)
+	for index, dump := range dumps {
+		node, name := model.NodeID(index), definition.NodeNames[index]
+		switch {
+		case dump == nil:
+		case len(dump.Records) > 0:
+			origin := cmp.Or(dump.Definition.GetOrigin(), unrecordedOrigin) // Only a disk of format version 1 has none.
+			namesByOrigin[origin] = append(namesByOrigin[origin], name)
+			if recorded, isKnown := nodeOfRun[dump.Address.Run]; isKnown && dump.Address.Run != 0 && recorded != node {
+				return fmt.Errorf("the records name %s as node %d, and the cluster file as node %d; "+
+					"restart the members with the nodes in their original order", name, recorded, node)
+			}
+		case hasCopy[node] && dump.Definition.GetOrigin() != definition.Origin:
+			empty = append(empty, name)
+		}
+	}
+	if len(namesByOrigin) > 1 {
+		return fmt.Errorf("the nodes belong to different bootstraps of this cluster ID, in the groups %v; check their mounts",
+			slices.SortedFunc(maps.Values(namesByOrigin), slices.Compare))
+	} else if len(empty) > 0 {
+		return fmt.Errorf("the data directories of %s are empty; check their mounts, or pass --gone if their data is lost for good",
+			strings.Join(empty, ", "))
+	}
+	return nil
+}
+
+// listValidRecords returns the records of dump that belong to a cluster of partitionCount partitions.
+func listValidRecords(dump *wire.RecordDump, partitionCount int) []*model.Record {
+	return slices.DeleteFunc(slices.Clone(dump.Records), func(record *model.Record) bool {
+		return record == nil || int(record.Partition) >= partitionCount || len(record.Seals) == 0
+	})
+}
+
+// isWholeDisk reports whether dump comes from a disk that has belonged to the cluster, and that is not known to have lost data.
+func isWholeDisk(dump *wire.RecordDump, definition *model.Definition) bool {
+	return dump != nil && dump.Address.Run != 0 && (len(dump.Records) > 0 || dump.Definition.GetOrigin() == definition.Origin)
+}
+
+// mergeDumps builds a state from the dumps, which are indexed by node and nil for a node that is gone.
+func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDump) (*metastate.State, admin.MetaRebuild) {
+	state := &metastate.State{
+		Definition: definition, Partitions: make([]metastate.Partition, definition.Partitions), TermOffset: l.state.TermOffset + l.term,
+		Time: l.state.Time,
+	}
+	holders := make([][]model.NodeID, definition.Partitions)
+	for _, address := range listFileAddresses(l.file, definition) {
+		state.GetOrCreateNode(address.Node).Address = address
+	}
+	for node, dump := range dumps {
+		stored := state.GetOrCreateNode(model.NodeID(node))
+		if dump == nil {
+			stored.Decommissioned = true
+			continue
+		}
+		dump.Address.Node = model.NodeID(node)
+		stored.Address, stored.Generation, stored.Software = dump.Address, dump.Generation, dump.Software
+		state.TermOffset = max(state.TermOffset, dump.HighestTerm)
+		state.Time = max(state.Time, dump.ClusterTime)
+		for _, record := range listValidRecords(dump, definition.Partitions) {
+			holders[record.Partition] = append(holders[record.Partition], model.NodeID(node))
+			partition := &state.Partitions[record.Partition]
+			if partition.Record == nil || record.Revision.IsAfter(partition.Record.Revision) {
+				partition.Record = record
+			}
+			for _, member := range record.WriteSet {
+				named := state.GetOrCreateNode(member.Node)
+				named.HighestGeneration = max(named.HighestGeneration, member.Generation)
+			}
+		}
+	}
+	expelReplacedServers(state, dumps)
+	unheard := metastate.UnheardDisks{Quorum: definition.GetRelocationQuorum(), DefinitionRevision: definition.Revision}
+	var result admin.MetaRebuild
+	for index := range state.Nodes {
+		stored, isNamed := &state.Nodes[index], index < len(dumps) && definition.NodeNames[index] != ""
+		if isNamed && isWholeDisk(dumps[index], definition) && stored.Generation >= stored.HighestGeneration {
+			continue
+		}
+		// A node that is wiped, gone or on an earlier disk is of no generation that a write set names.
+		stored.Generation = max(stored.Generation, stored.HighestGeneration) + unknownGenerationLead
+		if isNamed {
+			unheard.Nodes, result.Unheard = append(unheard.Nodes, model.NodeID(index)), append(result.Unheard, definition.NodeNames[index])
+		}
+	}
+	if len(unheard.Nodes) > 0 {
+		state.TermOffset += unknownTermLead
+		result.MaxUnheardCount = unheard.Quorum - 1
+		if definition.HasVersion(3) {
+			state.Unheard = unheard
+		}
+	}
+	result.Unproven = restorePartitions(state, holders, &unheard)
+	result.Complete, result.Incomplete = definition.Partitions-len(result.Unproven), len(result.Unproven)
+	return state, result
+}
+
+// expelReplacedServers ends each run that may still serve a partition whose newest record has no copy on its node.
+func expelReplacedServers(state *metastate.State, dumps []*wire.RecordDump) {
+	for node, dump := range dumps {
+		if dump != nil && slices.ContainsFunc(listValidRecords(dump, len(state.Partitions)), func(record *model.Record) bool {
+			server := record.FindServer()
+			return server != nil && server.Run == dump.Address.Run && state.Partitions[record.Partition].Record.FindCopy(server.Node) == nil
+		}) {
+			state.Nodes[node].ExpelledRun = dump.Address.Run
+		}
+	}
+}
+
+// restorePartitions replaces each partition's newest known record in state with its successor, and returns the partitions
+// that need an approval. holders lists the nodes that have any record of each partition.
+func restorePartitions(state *metastate.State, holders [][]model.NodeID, unheard *metastate.UnheardDisks) (unproven []model.PartitionID) {
+	placements := placePartitions(state)
+	for index := range state.Partitions {
+		record := state.Partitions[index].Record
+		if record == nil {
+			record = &model.Record{Partition: model.PartitionID(index), Seals: []model.Seal{{}}}
+			for _, node := range placements[index] {
+				record.Copies = append(record.Copies, model.Copy{Node: node})
+			}
+		}
+		lacksRecord := func(holder model.Copy) bool {
+			return !slices.Contains(holders[index], holder.Node) && !slices.Contains(unheard.Nodes, holder.Node)
+		}
+		switch {
+		case len(holders[index]) == 0 || metastate.IsSuspended(record) || slices.ContainsFunc(record.Copies, lacksRecord):
+			record = metastate.ClearWitnesses(metastate.SuspendRecord(record, unheard))
+		case unheard.MayHoldLaterHistory(record, state.Definition):
+			record = metastate.SuspendRecord(record, unheard)
+		default:
+			state.Partitions[index].Record = metastate.RestoreRecord(record)
+			continue
+		}
+		state.Partitions[index].Record, unproven = record, append(unproven, record.Partition)
+	}
+	return unproven
+}

@@ -1,0 +1,42 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+const (
+	// compressedFormatVersion is the first byte of a command whose other bytes are the result of EncodeVersioned as one
+	// S2 block. It needs cluster version 3.
+	compressedFormatVersion = 3
+	// A command of less than minCompressedSize bytes takes one sector of the Raft log either way.
+	minCompressedSize = 4000
+	maxCompressedSize = 64 << 20
+)
+
+// Encode returns the Raft entry of the command, in a format that definition permits.
+func (c *Command) Encode(definition *model.Definition) []byte {
+	data := EncodeVersioned(c)
+	if len(data) < minCompressedSize || len(data) > maxCompressedSize || !definition.HasVersion(3) {
+		return data
+	}
+	return append([]byte{compressedFormatVersion}, s2.Encode(nil, data)...)
+}
+
+// Decode decodes a result of Encode.
+func (c *Command) Decode(data []byte) error {
+	if len(data) == 0 || data[0] != compressedFormatVersion {
+		return DecodeVersioned(data, c)
+	}
+	if size, _ := s2.DecodedLen(data[1:]); size > maxCompressedSize { // s2.Decode repeats the error.
+		return fmt.Errorf("compressed command has %d bytes, limit is %d", size, maxCompressedSize)
+	}
+	data, err := s2.Decode(nil, data[1:])
+	if err != nil {
+		return fmt.Errorf("decompress a command: %w", err)
+	}
+	return DecodeVersioned(data, c)
+}

@@ -1,0 +1,43 @@
+package state
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+func newLargeCommand() *Command {
+	command := &Command{Stamp: 1}
+	for partition := range model.PartitionID(2000) {
+		command.Limits = append(command.Limits, LimitChange{Partition: partition, Epoch: 1 << 40, Limit: 1 << 40})
+	}
+	return command
+}
+
+func TestLargeCommandIsCompressedOnlyFromClusterVersion3(t *testing.T) {
+	command := newLargeCommand()
+	plain := command.Encode(&model.Definition{Version: 2})
+	require.Equal(t, EncodeVersioned(command), plain)
+	compressed := command.Encode(&model.Definition{Version: 3})
+	require.Less(t, len(compressed), len(plain)/2)
+	for _, data := range [][]byte{plain, compressed} {
+		decoded := &Command{}
+		require.NoError(t, decoded.Decode(data))
+		require.Equal(t, command.Limits, decoded.Limits)
+	}
+	require.Error(t, new(Command).Decode(compressed[:len(compressed)-1]))
+}
+
+func TestCompressedCommandHasASizeLimit(t *testing.T) {
+	data := binary.AppendUvarint([]byte{compressedFormatVersion}, maxCompressedSize+1)
+	require.ErrorContains(t, new(Command).Decode(data), "limit")
+}
+
+func FuzzDecodeCommand(f *testing.F) {
+	f.Add(newLargeCommand().Encode(&model.Definition{Version: 3}))
+	f.Add([]byte{compressedFormatVersion})
+	f.Fuzz(func(_ *testing.T, data []byte) { _ = new(Command).Decode(data) })
+}

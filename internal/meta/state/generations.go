@@ -1,0 +1,51 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// maxFormerDiskCount bounds NodeRecord.FormerDisks, beyond those that a write set names.
+const maxFormerDiskCount = 8
+
+// GetGeneration is the compare-and-swap of I5. It returns the generation of request's disk, and whether request
+// replaces the registered run. A disk whose last run ended a generation continues that generation.
+func (n *NodeRecord) GetGeneration(request *wire.Register) (generation model.Generation, takesEffect bool) {
+	switch {
+	case n.Address.Run == request.Address.Run:
+		return n.Generation, false
+	case n.Address.Run != 0 && n.Address.Run == request.LastRun:
+		return n.Generation, true
+	}
+	for _, former := range n.FormerDisks {
+		if former.LastRun == request.LastRun {
+			return former.Generation, true
+		}
+	}
+	return max(n.Generation, n.HighestGeneration) + 1, !request.Stored && request.Replaces == n.Address.Run
+}
+
+func (s *State) applyRegistration(request *wire.Register) {
+	node := s.GetOrCreateNode(request.Address.Node)
+	generation, takesEffect := node.GetGeneration(request)
+	if !takesEffect {
+		return
+	}
+	if generation != node.Generation && node.Address.Run != 0 {
+		disks := append(slices.Clone(node.FormerDisks), FormerDisk{node.Generation, node.Address.Run})
+		newest := slices.Clone(disks[max(0, len(disks)-maxFormerDiskCount):])
+		node.FormerDisks = slices.DeleteFunc(disks, func(disk FormerDisk) bool {
+			member := model.Member{Node: request.Address.Node, Generation: disk.Generation}
+			return disk.Generation == generation || !slices.Contains(newest, disk) && !s.isInAnyWriteSet(member)
+		})
+	}
+	node.HighestGeneration = max(node.HighestGeneration, node.Generation, generation)
+	node.Address, node.Generation, node.Software, node.Index = request.Address, generation, request.Software, s.Applied.Index
+	node.RecordRunEnd(request)
+}
+
+func (s *State) isInAnyWriteSet(member model.Member) bool {
+	return slices.ContainsFunc(s.Partitions, func(partition Partition) bool { return slices.Contains(partition.Record.WriteSet, member) })
+}

@@ -1,0 +1,61 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// A record keeps its newest seals, and of the older ones those of the newest approvals. journal/bounded-state.md
+// shows why that is safe.
+const (
+	maxRecentSealCount   = 3
+	maxApprovedSealCount = 8
+)
+
+// AppendSeal returns the seals of the record that follows record and ends with seal.
+func AppendSeal(record *model.Record, seal model.Seal) []model.Seal {
+	return pruneSeals(AppendSealWithoutPruning(record, seal))
+}
+
+// AppendSealWithoutPruning is AppendSeal for a record whose seals the state prunes when it opens. It needs cluster version 3.
+func AppendSealWithoutPruning(record *model.Record, seal model.Seal) []model.Seal {
+	// The new seal clips everything that a seal at or beyond its position did.
+	seals := slices.DeleteFunc(slices.Clone(record.Seals), func(earlier model.Seal) bool {
+		subsumed := earlier.Position.Decree >= seal.Position.Decree
+		if subsumed {
+			seal.Approved, seal.Pruned = seal.Approved || earlier.Approved, max(seal.Pruned, earlier.Pruned)
+		}
+		return subsumed
+	})
+	return append(seals, seal)
+}
+
+// pruneSeals returns the seals that a record keeps, each marked with what was removed before it. It does not modify seals.
+func pruneSeals(seals []model.Seal) []model.Seal {
+	firstRecent := len(seals) - maxRecentSealCount
+	if firstRecent <= 0 {
+		return seals
+	}
+	approvedCount := 0
+	for _, seal := range seals[:firstRecent] {
+		if seal.Approved {
+			approvedCount++
+		}
+	}
+	kept := make([]model.Seal, 0, maxRecentSealCount+min(approvedCount, maxApprovedSealCount))
+	pruned := model.PrunedNone
+	for index, seal := range seals {
+		pruned = max(pruned, seal.Pruned)
+		switch {
+		case index >= firstRecent || seal.Approved && approvedCount <= maxApprovedSealCount:
+			seal.Pruned, pruned = pruned, model.PrunedNone
+			kept = append(kept, seal)
+		case seal.Approved:
+			pruned, approvedCount = model.PrunedApproved, approvedCount-1
+		default:
+			pruned = max(pruned, model.PrunedProven)
+		}
+	}
+	return kept
+}

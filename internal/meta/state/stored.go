@@ -1,0 +1,164 @@
+package state
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+//go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false
+
+//msgp:vartuple UnheardDisks ReturnedDisk
+//msgp:vartuple FormerDisk NodeRecord State Change LimitChange HolderChange Command RebuildPolicy NodeZone
+//msgp:replace model.NodeID with:uint32
+//msgp:replace model.PartitionID with:uint32
+//msgp:replace model.Generation with:uint32
+//msgp:replace model.RunID with:uint64
+//msgp:replace model.Epoch with:uint64
+//msgp:replace model.Ballot with:uint64
+//msgp:replace model.Decree with:uint64
+//msgp:replace model.ClusterTime with:int64
+
+// FormatVersion is the first byte of every Raft command and snapshot. The types in this file are encoded as
+// arrays in field order: append new fields, and never reorder or remove one. Version 1 lacks the newest fields.
+const FormatVersion = 2
+
+// NodeRecord is a node's registration. Address.Run is 0 until the node has registered.
+type NodeRecord struct {
+	Address wire.NodeAddress
+	// ExpelledRun is a run that lost a copy without being told, so it must never get a lease again.
+	ExpelledRun    model.RunID
+	Generation     model.Generation
+	Decommissioned bool
+	// Index is the Raft entry that last changed Address.
+	Index uint64
+	// DrainingRun is the run that is being prepared for a restart.
+	DrainingRun model.RunID
+	// HighestGeneration exceeds Generation after a former disk has returned.
+	HighestGeneration model.Generation
+	// FormerDisks lists the earlier generations, oldest first.
+	FormerDisks []FormerDisk
+	// Software is the program of Address.Run.
+	Software model.Software
+	// Zone is the node's power domain, or empty. It needs cluster version 3. Address lacks it, because clients decode that.
+	Zone string
+	// MarkedRuns lists the newest runs that have mark holders, oldest first.
+	MarkedRuns []model.MarkedRun
+	// Silences lists the newest runs that get no renewal, oldest first.
+	Silences []model.Silence
+}
+
+// NodeZone sets NodeRecord.Zone.
+type NodeZone struct {
+	Node model.NodeID
+	Zone string
+}
+
+// FormerDisk is a generation that another disk ended.
+type FormerDisk struct {
+	Generation model.Generation
+	LastRun    model.RunID
+}
+
+// UnheardDisks is what the last metadata rebuild lacks.
+type UnheardDisks struct {
+	// Nodes lists the nodes that were gone, empty or known to have lost data, and whose disks have not returned.
+	Nodes []model.NodeID
+	// Quorum is the relocation quorum of the disks that were heard.
+	Quorum int
+	// DefinitionRevision is the revision that the rebuild's definition had on its node.
+	DefinitionRevision model.Revision
+}
+
+// ReturnedDisk is the disk of an element of UnheardDisks.Nodes. Quorum replaces UnheardDisks.Quorum.
+type ReturnedDisk struct {
+	Node   model.NodeID
+	Disk   FormerDisk
+	Quorum int
+}
+
+// RebuildPolicy is the operator's settings for the rebuild. A zero field has its default.
+type RebuildPolicy struct {
+	Paused        bool
+	Deadline      time.Duration
+	LatencyFactor float64
+	// FixedRate, if positive, is each node's bytes per second, in place of the controller.
+	FixedRate int64
+	// RestartedAt is when the deadline of running copies last started over, in Unix nanoseconds.
+	RestartedAt int64
+}
+
+// State is the replicated state of the metadata service.
+type State struct {
+	Applied model.Revision
+	// Leaderships holds the first revision of each leadership, in order.
+	Leaderships []model.Revision
+	// Rollback, when not empty, is the evidence that the log has lost entries. The service then decides nothing.
+	Rollback   string
+	Nodes      []NodeRecord
+	Partitions []Partition
+	// TermOffset is added to each Raft term. A rebuild raises it above every term of the cluster's past.
+	TermOffset uint64
+	Policy     RebuildPolicy
+	// Definition is nil before the bootstrap, and in format version 1.
+	Definition *model.Definition
+	// Unheard is zero before cluster version 3.
+	Unheard UnheardDisks
+	// Time is the committed cluster time. It is 0 before model.OptionsVersion.
+	Time model.ClusterTime
+}
+
+// Change replaces the record whose epoch precedes Record's.
+type Change struct {
+	Record *model.Record
+	Event  *Event
+	// Seal precedes Event if Record both seals and opens. It needs cluster version 3.
+	Seal *Event
+}
+
+// LimitChange changes a decree limit within one epoch.
+type LimitChange struct {
+	Partition model.PartitionID
+	Epoch     model.Epoch
+	Limit     model.Decree
+	// Revision, if it is the record's revision index, permits a lower Limit. It needs cluster version 3.
+	Revision uint64
+}
+
+// HolderChange replaces the mark holders of Run, unless another run of Node has registered since.
+type HolderChange struct {
+	Node    model.NodeID
+	Run     model.RunID
+	Holders []model.MarkHolder
+}
+
+// Command is one Raft entry.
+type Command struct {
+	Stamp         uint64
+	Rollback      string
+	Registrations []wire.Register
+	Decommissions []model.NodeID
+	// Changes of epoch 1 create the partitions, in order.
+	Changes  []Change
+	Limits   []LimitChange
+	Progress []wire.Progress
+	// Rebuild replaces a state that was rolled back.
+	Rebuild    *State
+	Drains     []wire.NodeAddress
+	Policy     *RebuildPolicy
+	Definition *model.Definition
+	// Addresses locates nodes that have never registered.
+	Addresses     []wire.NodeAddress
+	Recommissions []model.NodeID
+	Zones         []NodeZone
+	ReturnedDisk  *ReturnedDisk
+	Holders       []HolderChange
+	// Donations and Silences need cluster version 3.
+	Donations []model.Donation
+	Silences  []model.Silence
+	// Time raises State.Time.
+	Time model.ClusterTime
+	// TermOffset raises State.TermOffset. It needs model.ArchiveVersion.
+	TermOffset uint64
+}

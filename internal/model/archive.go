@@ -1,0 +1,155 @@
+package model
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"time"
+)
+
+//msgp:vartuple RestoreSource
+//msgp:ignore ArchiveLocation
+
+// ArchiveVersion is the cluster version that permits an archive.
+const ArchiveVersion ClusterVersion = 3
+
+const (
+	noArchive        = "none"
+	defaultRetention = 24 * time.Hour
+	minRetention     = time.Second
+)
+
+// ArchiveURL names an object store, or is empty. It never holds a credential, so it can be logged.
+type ArchiveURL string
+
+// ArchiveLocation is the parts of an ArchiveURL.
+type ArchiveLocation struct {
+	// Bucket is empty for a directory.
+	Bucket string
+	// Path is the directory, or the prefix within the bucket.
+	Path string
+	// Endpoint and Region are empty unless the URL has them.
+	Endpoint, Region string
+}
+
+// Parse validates the URL. Its errors quote no part of it, because that may be a credential.
+func (u ArchiveURL) Parse() (ArchiveLocation, error) {
+	parsed, err := url.Parse(string(u))
+	switch {
+	case strings.Contains(string(u), "@") && !strings.HasPrefix(string(u), "file:///"):
+		return ArchiveLocation{}, errors.New("an archive URL must not hold credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	case err == nil && parsed.Scheme == "file" && parsed.Host+parsed.RawQuery+parsed.Fragment == "" && path.IsAbs(parsed.Path):
+		return ArchiveLocation{Path: path.Clean(parsed.Path)}, nil
+	case err != nil || parsed.Scheme != "s3" || parsed.Host == "" || parsed.Port()+parsed.Fragment != "":
+		return ArchiveLocation{}, errors.New("expected file:///DIRECTORY, or s3://BUCKET/PREFIX with the optional parameters endpoint and region")
+	}
+	parameters, err := url.ParseQuery(parsed.RawQuery)
+	location := ArchiveLocation{parsed.Host, strings.Trim(path.Clean("/"+parsed.Path), "/"), parameters.Get("endpoint"), parameters.Get("region")}
+	parameters.Del("endpoint")
+	if parameters.Del("region"); err != nil || len(parameters) > 0 {
+		return ArchiveLocation{}, errors.New("an s3 URL takes only the parameters endpoint and region; credentials come from the environment")
+	}
+	if location.Endpoint != "" {
+		_, err = ParseEndpoint(location.Endpoint)
+	}
+	return location, err
+}
+
+// ParseEndpoint validates the address of an S3 server.
+func ParseEndpoint(text string) (*url.URL, error) {
+	endpoint, err := url.Parse(strings.TrimSuffix(text, "/"))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || endpoint.User != nil ||
+		endpoint.Path+endpoint.RawQuery+endpoint.Fragment != "" {
+		return nil, errors.New("expected an S3 endpoint of the form https://HOST[:PORT] or http://HOST[:PORT]")
+	}
+	return endpoint, nil
+}
+
+// String returns the URL, or "none".
+func (u ArchiveURL) String() string { return cmp.Or(string(u), noArchive) }
+
+// UnmarshalText is the inverse of String.
+func (u *ArchiveURL) UnmarshalText(text []byte) error {
+	if len(text) == 0 || string(text) == noArchive {
+		*u = ""
+		return nil
+	}
+	_, err := ArchiveURL(text).Parse()
+	if err == nil {
+		*u = ArchiveURL(text)
+	}
+	return err
+}
+
+// Retention is the setting archive_retention, in nanoseconds. 0 selects the default.
+type Retention int64
+
+// GetDuration returns the period that applies.
+func (r Retention) GetDuration() time.Duration { return cmp.Or(time.Duration(r), defaultRetention) }
+
+// String formats GetDuration.
+func (r Retention) String() string { return r.GetDuration().String() }
+
+// MarshalText returns the form of String.
+func (r Retention) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (r *Retention) UnmarshalText(text []byte) error {
+	duration, err := time.ParseDuration(string(text))
+	if err != nil || duration < minRetention {
+		return fmt.Errorf("expected a duration of at least %v, such as 30m or 168h, found %q", minRetention, text)
+	}
+	if *r = Retention(duration); duration == defaultRetention {
+		*r = 0
+	}
+	return nil
+}
+
+// RestoreSource is the archive of another cluster, from which this one was filled.
+type RestoreSource struct {
+	URL     ArchiveURL
+	Cluster string
+	// Fence is above the ballot of every restored entry, and at or below that of every later one.
+	Fence Ballot
+	// Time is the requested restore point, in Unix nanoseconds.
+	Time int64
+}
+
+// HoldsHistory reports whether record is sealed at a restored position. The receiver and record may be nil.
+func (s *RestoreSource) HoldsHistory(record *Record) bool {
+	return s != nil && record != nil && record.Sealed && record.LastSeal().Position.Ballot < s.Fence
+}
+
+// GetSourceRecord returns the record that clips the source's objects to the restored part of record's history, or nil if there
+// is none. The source may still run, and use the ballots of this cluster, so its fence is the highest ballot. The receiver and
+// record may be nil.
+func (s *RestoreSource) GetSourceRecord(record *Record) *Record {
+	if s == nil || record == nil {
+		return nil
+	}
+	restored := *record
+	restored.Seals = slices.DeleteFunc(slices.Clone(record.Seals), func(seal Seal) bool { return seal.Position.Ballot >= s.Fence })
+	if len(restored.Seals) == 0 || restored.LastSeal().Position.Decree == 0 {
+		return nil
+	}
+	restored.Sealed, restored.Ballot = true, ^Ballot(0)
+	restored.Seals[len(restored.Seals)-1].Fence = restored.Ballot
+	return &restored
+}
+
+// GetRestoreSource returns RestoreSource, or nil if the receiver is nil.
+func (d *Definition) GetRestoreSource() *RestoreSource {
+	if d == nil {
+		return nil
+	}
+	return d.RestoreSource
+}
+
+// HasArchive reports whether an archive may hold the history of record.
+func (d *Definition) HasArchive(record *Record) bool {
+	return d.Settings.Archive != "" || d.RestoreSource.HoldsHistory(record)
+}

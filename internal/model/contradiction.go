@@ -1,0 +1,62 @@
+package model
+
+import "slices"
+
+//msgp:vartuple Contradiction Notice
+
+// Contradiction describes entries that one copy holds and that its partition's history lacks, although they were
+// committed. Only a fault outside the fault model causes one.
+type Contradiction struct {
+	Partition PartitionID
+	// Node keeps the entries in its quarantine.
+	Node NodeID
+	// The entries are those from the decree First to Last. The copy knows those through Committed to be committed, and any
+	// later one may be. The history may have used the same decrees again, under other ballots.
+	First, Committed Decree
+	Last             Position
+	// FromTime is at or before the Time of the first entry, or 0. ToTime is the Time of the last.
+	FromTime, ToTime int64
+	// Keys lists a bounded number of the entries' keys.
+	Keys [][]byte
+	// Approved is set once an operator has accepted the loss. Keys is then empty.
+	Approved bool
+}
+
+// Notice is a node's durable finding about data that it has moved to quarantine. It has an Alarm or a Contradiction.
+type Notice struct {
+	Partition     PartitionID
+	Alarm         string
+	Contradiction *Contradiction
+}
+
+// IsStopped reports whether the partition refuses clients, because a contradiction awaits its approval.
+func (r *Record) IsStopped() bool {
+	for index := range r.Contradictions {
+		if !r.Contradictions[index].Approved {
+			return true
+		}
+	}
+	return false
+}
+
+// HasContradiction reports whether found would add nothing to the record's loss report, and has no committed entry
+// outside an approved one.
+func (r *Record) HasContradiction(found *Contradiction) bool {
+	return slices.ContainsFunc(r.Contradictions, func(known Contradiction) bool {
+		return known.Last.Ballot == found.Last.Ballot && known.First <= found.First &&
+			(found.Last.Decree <= known.Last.Decree || known.Approved && found.Committed <= known.Last.Decree)
+	})
+}
+
+// MayBeApprovedLoss reports whether an approved seal, retained or pruned, may have given up the entry at position.
+func (r *Record) MayBeApprovedLoss(position Position) bool {
+	_, seal := r.GetDecreeBound(position.Ballot)
+	return position.Decree <= r.LostThrough && seal != nil && (seal.Approved || seal.Pruned == PrunedApproved)
+}
+
+// ConflictsWithSeal reports whether position, which no seal voids, cannot be in the history of the seal that follows
+// its ballot.
+func (r *Record) ConflictsWithSeal(position Position) bool {
+	bound, seal := r.GetDecreeBound(position.Ballot)
+	return seal != nil && (position.Ballot > seal.Position.Ballot || position.Decree == bound && position != seal.Position)
+}

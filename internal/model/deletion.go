@@ -1,0 +1,36 @@
+package model
+
+import "slices"
+
+//msgp:vartuple Deletion
+
+// Deletion makes the keys of approved lost blocks absent. It is part of the record, so it binds every copy, however
+// stale, until the copy's checkpoint includes it.
+type Deletion struct {
+	// Sequence numbers a partition's deletions from 1. A checkpoint that includes one includes all earlier ones.
+	Sequence uint64
+	Blocks   []LostBlock
+	// Checkpoint is the digest of the manifest from which the blocks are deleted. It is zero for a summary of several
+	// deletions, which has one block with a range that covers them all.
+	Checkpoint Digest
+	// Through is the decree of that manifest. Later writes are not deleted.
+	Through Decree
+}
+
+// GetNextDeletionSequence returns the Sequence that the record's next deletion must have.
+func (r *Record) GetNextDeletionSequence() uint64 {
+	if len(r.Deletions) == 0 {
+		return 1
+	}
+	return r.Deletions[len(r.Deletions)-1].Sequence + 1
+}
+
+// HasApprovalWithoutDeletion reports whether Deletions lacks an approved block, as it does those of cluster version 1.
+func (r *Record) HasApprovalWithoutDeletion() bool {
+	var deleted []LostBlock
+	for _, deletion := range r.Deletions {
+		deleted = append(deleted, deletion.Blocks...)
+	}
+	slices.SortFunc(deleted, LostBlock.Compare)
+	return slices.ContainsFunc(r.AcceptedBlocks, func(block LostBlock) bool { return !block.IsIn(deleted) })
+}

@@ -1,0 +1,71 @@
+package model
+
+//msgp:vartuple Span KnownKey Evidence
+
+// Tail tells whether the end of a replica's log is known to be its true end.
+type Tail uint8
+
+// Tail states.
+const (
+	// TailUnverified is a log that a lying disk may have shortened.
+	TailUnverified Tail = iota
+	// TailVerified is a log whose end something other than the log confirms.
+	TailVerified
+	// TailUnbounded is a log that is known to have lost records that it cannot identify. Its replica
+	// donates data and is never a witness.
+	TailUnbounded
+)
+
+// Span is a maximal run of consecutive log entries with one ballot and one damage state.
+type Span struct {
+	First Decree
+	Last  Position
+	// Time is the Time of the entry at Last.
+	Time int64
+	// Damaged is set when the entries' identifiers are readable and their values are not.
+	Damaged bool
+}
+
+// KnownKey is the key of one log entry.
+type KnownKey struct {
+	Ballot Ballot
+	Decree Decree
+	Key    []byte
+}
+
+// Evidence is what one survivor holds of one partition. It is valid for one epoch only.
+type Evidence struct {
+	Partition PartitionID
+	Epoch     Epoch
+	Member    Member
+	// Promised is the highest ballot that the replica has accepted, fences included.
+	Promised Ballot
+	// Checkpoint is the position of the replica's manifest, and CheckpointTime is its Time.
+	Checkpoint     Position
+	CheckpointTime int64
+	// Spans describes the log after Checkpoint, in order.
+	Spans     []Span
+	Committed Position
+	Tail      Tail
+	// PrimaryBallot is the last ballot under which the current run was the primary, or 0.
+	PrimaryBallot Ballot
+	// Keys lists a bounded number of the damaged entries' keys and, without CanSkipDamage, of the later ones.
+	Keys       []KnownKey
+	LostBlocks []LostBlock
+	// Run is the run that answered, or 0 for a disk that was read offline.
+	Run RunID
+	// AcceptedBlockCount is the length of the checkpoint's AcceptedBlocks.
+	AcceptedBlockCount int
+	// CanSkipDamage is set from cluster version 3 on, if an entry is damaged: an approval can replace it with an EntryLost.
+	CanSkipDamage bool
+	// IsUnprepared is set from cluster version 3 on, if a fetched checkpoint or a repaired entry awaits a full or stalled disk.
+	IsUnprepared bool
+}
+
+// GetPrepared returns the position of the last entry, damaged or not.
+func (e *Evidence) GetPrepared() Position {
+	if len(e.Spans) == 0 {
+		return e.Checkpoint
+	}
+	return e.Spans[len(e.Spans)-1].Last
+}

@@ -1,0 +1,53 @@
+package model
+
+//msgp:vartuple Identity
+
+// Identity binds a data directory to a node and to its registration (I5).
+type Identity struct {
+	Version   int
+	ClusterID string
+	Name      string
+	// LastRun and Run are the stored registration.
+	LastRun RunID
+	Run     RunID
+	// Registered is set once the metadata service is known to have stored Run.
+	Registered bool
+	// Generation is the node's generation as of the last registration that it knows to be stored.
+	Generation Generation
+	// TrustFsync is the node's setting in Run.
+	TrustFsync bool
+	// TailEpoch counts the starts at which the end of the log could not be verified, from 1.
+	TailEpoch uint64
+	// UnboundedEpoch is the TailEpoch of the last start that found the log to have lost unknown records.
+	UnboundedEpoch uint64
+	// Stopped is set by a clean shutdown, which acted on no log record after LastLSN.
+	Stopped bool
+	// LastLSN is a log record that was durable when the identity was stored.
+	LastLSN uint64
+	// Definition is nil in format version 1, and before the first registration.
+	Definition *Definition
+	// RunCount counts the runs on this disk, Run included.
+	RunCount uint64
+	// LoggedRun is the newest run whose LogHeader.Run record is durable, or 0.
+	LoggedRun RunID
+	// ShortRun is the last run whose log a start found to end before ShortLSN, its known end, or 0. It identifies
+	// that log if an operator puts it back.
+	ShortRun RunID
+	ShortLSN uint64
+	// LogID is the wal.Replay.ID of the log, or 0 in format version 1.
+	LogID uint64
+	// LastRunEnd is the LSN at which the start of Run found the records of LastRun to end. It is 0 before MarkVersion.
+	LastRunEnd uint64
+}
+
+// GetTail returns the tail state of a replica whose ReplicaState has tailEpoch.
+func (i *Identity) GetTail(tailEpoch uint64) Tail {
+	switch {
+	case tailEpoch == i.TailEpoch:
+		return TailVerified
+	case tailEpoch < i.UnboundedEpoch:
+		return TailUnbounded
+	default:
+		return TailUnverified
+	}
+}

@@ -1,0 +1,84 @@
+package model
+
+import (
+	"encoding/hex"
+	"hash/crc32"
+)
+
+//msgp:vartuple Position Revision Member
+
+// Limits on client data.
+const (
+	MaxKeySize   = 4 << 10
+	MaxValueSize = 1 << 20
+)
+
+// ReplicaCount is the number of copies of a healthy partition.
+const ReplicaCount = 3
+
+// MinDecreeLead is the least by which a new decree limit leads the last assigned decree (I4).
+const MinDecreeLead = 64
+
+// BallotsPerTerm is the number of ballots that one metadata leader can issue for one partition.
+const BallotsPerTerm = 1_000_000
+
+type (
+	// PartitionID is a partition's index.
+	PartitionID uint32
+	// NodeID is a storage node's index in Definition.NodeNames.
+	NodeID uint32
+	// Ballot orders a partition's primaries and fences: Raft term * BallotsPerTerm + a counter.
+	Ballot uint64
+	// Decree numbers the entries of one partition, from 1.
+	Decree uint64
+	// Epoch counts the changes to a partition's record, except those of its decree limit.
+	Epoch uint64
+	// Generation counts the losses of continuity of a node's disk (I5).
+	Generation uint32
+	// RunID is a random, nonzero identifier of one execution of a node's process.
+	RunID uint64
+	// Digest is a 128-bit XXH3 hash.
+	Digest [16]byte
+)
+
+// ArchiveNode identifies the archive as a donor and in evidence. It is in no record.
+const ArchiveNode = ^NodeID(0)
+
+// ArchiveName is the name of ArchiveNode in reports.
+const ArchiveName = "archive"
+
+// String returns the digest in hexadecimal.
+func (d Digest) String() string { return hex.EncodeToString(d[:]) }
+
+// Position identifies a history by its last entry. The zero Position is the empty history.
+type Position struct {
+	Ballot Ballot
+	Decree Decree
+	// Digest chains over every entry up to Decree, so equal positions mean equal histories.
+	Digest Digest
+}
+
+// Revision identifies an entry of the metadata service's Raft log.
+type Revision struct {
+	// Term is the Raft term plus the cluster generation's offset, so it also rises across a rebuild.
+	Term  uint64
+	Index uint64
+	// Stamp is random for each leadership, so a log that was rolled back cannot repeat a Revision.
+	Stamp uint64
+}
+
+// IsAfter reports whether r is newer than other.
+func (r Revision) IsAfter(other Revision) bool {
+	return r.Term > other.Term || r.Term == other.Term && r.Index > other.Index
+}
+
+// Member names one continuous disk of one node.
+type Member struct {
+	Node       NodeID
+	Generation Generation
+}
+
+// PartitionForKey returns the partition that holds key.
+func PartitionForKey(key []byte, partitionCount int) PartitionID {
+	return PartitionID(crc32.ChecksumIEEE(key) % uint32(partitionCount))
+}

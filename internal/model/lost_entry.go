@@ -1,0 +1,42 @@
+package model
+
+import (
+	"crypto/subtle"
+	"slices"
+)
+
+//msgp:vartuple DecreeRange
+
+// DecreeRange is the decrees from First to Last, both included.
+type DecreeRange struct {
+	First Decree `json:"first"`
+	Last  Decree `json:"last"`
+}
+
+// ContainsDecree reports whether one of ranges has decree.
+func ContainsDecree(ranges []DecreeRange, decree Decree) bool {
+	return slices.ContainsFunc(ranges, func(r DecreeRange) bool { return r.First <= decree && decree <= r.Last })
+}
+
+// IsWrite reports whether the entry is a client's write of Key.
+func (e *Entry) IsWrite() bool { return e.Kind == EntrySet || e.Kind == EntryDelete }
+
+// ToLost returns the EntryLost that replaces e, which follows the digest previous. It needs no Value.
+func (e *Entry) ToLost(partition PartitionID, previous Digest) Entry {
+	lost := *e
+	lost.Kind, lost.Value = EntryLost, nil
+	correction := lost.hashFields(partition, previous, nil)
+	subtle.XORBytes(correction[:], correction[:], e.Digest[:])
+	lost.Key = correction[:]
+	return lost
+}
+
+// ComputeDigest returns the digest that e must have in partition when it follows the digest previous.
+func (e *Entry) ComputeDigest(partition PartitionID, previous Digest) Digest {
+	if e.Kind != EntryLost {
+		return e.hashFields(partition, previous, e.Key)
+	}
+	digest := e.hashFields(partition, previous, nil)
+	subtle.XORBytes(digest[:], digest[:], e.Key)
+	return digest
+}

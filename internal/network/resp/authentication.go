@@ -1,0 +1,42 @@
+package resp
+
+import (
+	"errors"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+)
+
+// maxUnauthenticatedCommands bounds the commands that a connection may send before a successful AUTH.
+const maxUnauthenticatedCommands = 32
+
+var errNoAuth = errors.New("NOAUTH authentication is required: send AUTH, or HELLO with AUTH")
+
+// handleAuth knows only the user "default". Without credentials it answers as Redis does without a password.
+func handleAuth(c *connection, arguments [][]byte) ([]byte, error) {
+	credential := c.server.endpoint.Credential
+	switch {
+	case len(arguments) == 2 && string(arguments[0]) != "default":
+		return nil, errors.New("WRONGPASS this server has no user other than 'default'")
+	case credential == nil && len(arguments) == 1:
+		return nil, errors.New("ERR AUTH was called with a password, but this server has none configured")
+	case credential != nil && !credential.AcceptsPassword(arguments[len(arguments)-1]):
+		return nil, errors.New("WRONGPASS invalid password")
+	}
+	c.authenticated, c.passwordDigest, c.passwordPolicy = true, credentials.HashPassword(arguments[len(arguments)-1]), nil
+	return redcon.AppendOK(nil), nil
+}
+
+// recheckPassword ends the connection's authentication, and the connection, once the node no longer accepts its password.
+func (c *connection) recheckPassword() error {
+	credential := c.server.endpoint.Credential
+	if credential == nil || !c.authenticated || credential.GetPolicy() == c.passwordPolicy {
+		return nil
+	}
+	if c.passwordPolicy = credential.GetPolicy(); c.passwordPolicy.AcceptsDigest(c.passwordDigest) {
+		return nil
+	}
+	c.authenticated, c.quitting = false, true
+	return errors.New("NOAUTH the password of this connection has been revoked")
+}

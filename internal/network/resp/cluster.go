@@ -1,0 +1,149 @@
+package resp
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/network/router"
+)
+
+// routesTimeout bounds the wait for a node's first routes. ioredis waits 1 s for CLUSTER SLOTS.
+const routesTimeout = 750 * time.Millisecond
+
+// ownedSlotsLifetime spreads the cost of assigning the slots over many connections.
+const ownedSlotsLifetime = 100 * time.Millisecond
+
+// shard is a node that is advertised to cluster clients.
+type shard struct {
+	// id has the 40 hexadecimal digits of a Redis node ID.
+	id, host string
+	port     int
+	isSelf   bool
+	ranges   []slotRange
+}
+
+var clusterSubcommands = []subcommand{
+	{"SLOTS", 0, 0, describeSlots},
+	{"SHARDS", 0, 0, describeShards},
+	{"NODES", 0, 0, describeNodes},
+	{"INFO", 0, 0, describeCluster},
+	{"KEYSLOT", 1, 1, func(_ *connection, arguments [][]byte) (any, error) { return computeSlot(arguments[0]), nil }},
+	{"MYID", 0, 0, func(c *connection, _ [][]byte) (any, error) { return c.server.computeNodeID(c.server.nodeName), nil }},
+}
+
+func (s *Server) computeNodeID(name string) string {
+	return fmt.Sprintf("%.20x", sha256.Sum256([]byte(s.cluster.ID+"/"+name)))
+}
+
+// listShards is listKnownShards after a wait for the first routes.
+func (s *Server) listShards() []shard {
+	ctx, cancel := context.WithTimeout(s.readCtx, routesTimeout)
+	defer cancel()
+	_ = s.router.WaitForRoutes(ctx) // Without routes, no node serves.
+	return s.listKnownShards()
+}
+
+func (s *Server) getClientAddress() string {
+	id, _ := s.cluster.FindNode(s.nodeName)
+	return s.cluster.Nodes[id].ClientAddress
+}
+
+// ownedSlots is a result of listOwnedSlots.
+type ownedSlots struct {
+	ranges    []slotRange
+	expiresAt time.Duration
+}
+
+// listOwnedSlots returns this node's slots, as of at most ownedSlotsLifetime before now.
+func (s *Server) listOwnedSlots(now time.Duration) []slotRange {
+	owned := s.ownedSlots.Load()
+	if owned == nil || now >= owned.expiresAt {
+		owned = &ownedSlots{expiresAt: now + ownedSlotsLifetime}
+		for _, shard := range s.listKnownShards() {
+			if shard.isSelf {
+				owned.ranges = shard.ranges
+			}
+		}
+		s.ownedSlots.Store(owned)
+	}
+	return owned.ranges
+}
+
+// listKnownShards returns the nodes that serve a partition, or else this node. It omits one that this node has just lost,
+// because redis-py uses up its retries long before the routes change.
+func (s *Server) listKnownShards() []shard {
+	nodes := s.router.ListNodes()
+	isLive := make([]bool, len(nodes))
+	for index, node := range nodes {
+		isLive[index] = node.IsServing && !node.IsUnreachable
+	}
+	if !slices.Contains(isLive, true) {
+		nodes, isLive = []router.NodeState{{Name: s.nodeName, ClientAddress: s.getClientAddress()}}, []bool{true}
+	}
+	shards := make([]shard, len(nodes))
+	for index, node := range nodes {
+		host, portText, _ := net.SplitHostPort(node.ClientAddress) // A valid cluster file supplied the address.
+		port, _ := strconv.Atoi(portText)
+		shards[index] = shard{id: s.computeNodeID(node.Name), host: host, port: port, isSelf: node.Name == s.nodeName}
+	}
+	for _, slots := range assignSlots(isLive).listRanges(func(int) bool { return true }) {
+		shards[slots.owner].ranges = append(shards[slots.owner].ranges, slots)
+	}
+	return slices.DeleteFunc(shards, func(shard shard) bool { return len(shard.ranges) == 0 })
+}
+
+func describeSlots(c *connection, _ [][]byte) (any, error) {
+	var reply [][]any
+	for _, shard := range c.server.listShards() {
+		for _, slots := range shard.ranges {
+			reply = append(reply, []any{slots.first, slots.last, []any{shard.host, shard.port, shard.id}})
+		}
+	}
+	slices.SortFunc(reply, func(a, b []any) int { return a[0].(int) - b[0].(int) })
+	return reply, nil
+}
+
+func describeShards(c *connection, _ [][]byte) (any, error) {
+	var reply []any
+	for _, shard := range c.server.listShards() {
+		var bounds []any
+		for _, slots := range shard.ranges {
+			bounds = append(bounds, slots.first, slots.last)
+		}
+		node := mapReply{"id", shard.id, "port", shard.port}
+		if c.server.endpoint.Credential != nil {
+			node = append(node, "tls-port", shard.port)
+		}
+		node = append(node, "ip", shard.host, "endpoint", shard.host, "role", "master", "replication-offset", 0, "health", "online")
+		reply = append(reply, mapReply{"slots", bounds, "nodes", []any{node}})
+	}
+	return reply, nil
+}
+
+func describeNodes(c *connection, _ [][]byte) (any, error) {
+	var text []byte
+	for _, shard := range c.server.listShards() {
+		flags := "master"
+		if shard.isSelf {
+			flags = "myself,master"
+		}
+		text = fmt.Appendf(text, "%s %s:%d@0 %s - 0 0 0 connected", shard.id, shard.host, shard.port, flags)
+		for _, slots := range shard.ranges {
+			text = fmt.Appendf(text, " %d-%d", slots.first, slots.last)
+		}
+		text = append(text, '\n')
+	}
+	return string(text), nil
+}
+
+// describeCluster always reports the state ok. With any other, ioredis would stop using the partitions that serve.
+func describeCluster(c *connection, _ [][]byte) (any, error) {
+	return fmt.Sprintf("cluster_state:ok\r\ncluster_slots_assigned:%[1]d\r\ncluster_slots_ok:%[1]d\r\ncluster_slots_pfail:0\r\n"+
+		"cluster_slots_fail:0\r\ncluster_known_nodes:%[2]d\r\ncluster_size:%[2]d\r\ncluster_current_epoch:0\r\ncluster_my_epoch:0\r\n",
+		slotCount, len(c.server.listShards())), nil
+}

@@ -1,0 +1,239 @@
+package resp
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/router"
+)
+
+const (
+	// maxArgumentCount and maxCommandBytes bound one command.
+	maxArgumentCount = 1 << 16
+	maxCommandBytes  = 16 << 20
+	// argumentOverhead is the memory counted for each argument, beyond its bytes.
+	argumentOverhead = 128
+	// unrefusedBytes is the start of a command, which is read even without memory, so that MULTI is always recognized.
+	unrefusedBytes = 512
+	// lingerTimeout is how long a closing connection discards input.
+	lingerTimeout = 200 * time.Millisecond
+)
+
+var (
+	errPaused    = errors.New("the node was paused after the command arrived")
+	errAbandoned = errors.New("the client closed the connection while the command waited")
+)
+
+func newRefusal(cause error) error { return fmt.Errorf("TRYAGAIN command not applied: %w", cause) }
+
+// connection reads the commands of one client. Only its own goroutine uses it.
+type connection struct {
+	session
+	server *Server
+	// socket is client, or TLS above it.
+	socket   net.Conn
+	client   *clientSocket
+	id       int64
+	parser   *parser
+	pipeline *pipeline
+	// readDeadline is zero between commands, and is set by the first read inside one.
+	readDeadline time.Time
+	isInCommand  bool
+	// lastArrivalTime is that of the previous command, or zero.
+	lastArrivalTime time.Duration
+	// refusedBytes is the size of the current command, if an overload has refused it.
+	refusedBytes int
+	// quitting ends the connection after the current command.
+	quitting bool
+}
+
+func newConnection(server *Server, socket net.Conn, client *clientSocket, id int64) *connection {
+	c := &connection{
+		session: newSession(server), server: server, socket: socket, client: client, id: id, pipeline: newPipeline(server, socket, client),
+	}
+	c.parser = newParser(c)
+	return c
+}
+
+// Read is the parser's source. It applies readDeadline only when the read buffer is empty.
+func (c *connection) Read(buffer []byte) (int, error) {
+	c.pipeline.setCorked(false)
+	if !c.authenticated {
+		c.readDeadline = c.authenticationDeadline
+	} else if c.isInCommand && c.readDeadline.IsZero() {
+		c.readDeadline = time.Now().Add(c.server.limits.clientTimeout)
+	}
+	_ = c.socket.SetReadDeadline(c.readDeadline)
+	// This check follows the call above, which may have replaced the deadline that Server.Close or a pause set.
+	if err := cmp.Or(c.server.readCtx.Err(), c.client.period.Err()); err != nil {
+		return 0, err
+	}
+	return c.socket.Read(buffer)
+}
+
+func (c *connection) serveCommands() {
+	defer context.AfterFunc(c.client.period, func() { c.pipeline.stopWrites(errPaused) })()
+	var err error
+	for err == nil && !c.quitting && c.pipeline.waitForCapacity() {
+		err = c.serveCommand()
+		c.paceRefusals()
+		if !c.authenticated {
+			c.unauthenticatedCount++
+			c.quitting = c.quitting || c.unauthenticatedCount >= maxUnauthenticatedCommands
+		}
+	}
+	c.server.slotNotifier.removeSubscriber(c.pipeline)
+	if errors.Is(err, errProtocol) || errors.Is(err, errAbandoned) {
+		c.pipeline.addReply(&command{}, redcon.AppendError(nil, err.Error()))
+	}
+	// The delay lets a client that has only shut down its sending side receive its replies.
+	defer time.AfterFunc(c.lastArrivalTime+c.server.limits.getLateAge()-c.server.readClock(), func() {
+		if c.client.isAbandoned(0) {
+			c.pipeline.stopWrites(errAbandoned)
+		}
+	}).Stop()
+	c.pipeline.waitUntilDrained()
+	closeGracefully(c.socket)
+}
+
+// serveCommand reads and starts one command. An error ends the connection.
+func (c *connection) serveCommand() error {
+	if c.lastArrivalTime != 0 && c.server.readClock()-c.lastArrivalTime >= c.server.limits.getLateAge() {
+		c.client.waitForReset() // The pipeline was full for long enough that the client may have timed out.
+	}
+	c.readDeadline, c.isInCommand = time.Time{}, false
+	isBuffered := c.parser.reader.Buffered() > 0
+	if err := c.parser.waitForInput(); err != nil {
+		return err
+	}
+	command := &command{protocol: c.protocol, arrivedWithPrevious: isBuffered}
+	c.isInCommand = true
+	argumentCount, err := c.parser.startCommand()
+	if err != nil || argumentCount == 0 {
+		return err
+	}
+	refusal, err := c.readArguments(command, argumentCount)
+	if err == nil {
+		err = c.noteArrival(command)
+	}
+	if err != nil {
+		c.pipeline.memory.addBytes(-command.heldBytes)
+		return err
+	}
+	if refusal == nil {
+		refusal = c.checkSlot(command)
+	}
+	if refusal == nil && command.spec.handle == nil {
+		if size := command.heldBytes; errors.Is(c.pipeline.addKeyCommand(command), router.ErrOverloaded) {
+			c.refusedBytes += size
+		}
+		return nil
+	}
+	var reply []byte
+	if refusal == nil {
+		reply, refusal = command.spec.handle(c, command.arguments)
+	}
+	if refusal != nil {
+		reply = redcon.AppendError(nil, refusal.Error())
+		if command.spec != nil && command.spec.noteRefusal != nil {
+			command.spec.noteRefusal(c, command.arguments)
+		}
+	}
+	c.pipeline.addReply(command, reply)
+	return c.parser.discardCommand()
+}
+
+// noteArrival returns an error if the command may have waited in the socket until its client gave up. It can have
+// waited for long only if the previous command was read long ago.
+func (c *connection) noteArrival(command *command) error {
+	command.arrivalTime = c.server.readClock()
+	lateAge, sinceLast := c.server.limits.getLateAge(), command.arrivalTime-c.lastArrivalTime
+	c.lastArrivalTime = command.arrivalTime
+	switch {
+	case c.server.pauses.getPeriodAt(command.arrivalTime) != c.client.period:
+		return errPaused
+	case sinceLast >= lateAge && c.client.isAbandoned(lateAge):
+		return newRefusal(errAbandoned)
+	}
+	return nil
+}
+
+// readArguments fills command. It stops with a refusal as soon as a name, count or length is not acceptable.
+func (c *connection) readArguments(command *command, argumentCount int) (refusal, err error) {
+	name, refusal, err := c.readArgument(command, "command name", model.MaxKeySize)
+	if refusal != nil || err != nil {
+		return refusal, err
+	}
+	if isHTTP(name, c.parser.inline) {
+		return nil, fmt.Errorf("%w: this port does not serve HTTP", errProtocol)
+	}
+	if command.spec, refusal = findCommand(name, argumentCount-1); refusal != nil {
+		return refusal, nil
+	}
+	scopeRefusal := cmp.Or(c.recheckPassword(), c.checkScope(command.spec.scope))
+	if scopeRefusal != nil && command.spec.noteRefusal == nil {
+		return scopeRefusal, nil
+	}
+	command.arguments = slices.Grow(command.firstArguments[:0], min(argumentCount-1, 16))
+	for position := 1; position < argumentCount; position++ {
+		description, limit := command.spec.getArgumentLimit(position)
+		argument, refusal, err := c.readArgument(command, description, limit)
+		if refusal != nil || err != nil {
+			return refusal, err
+		}
+		command.arguments = append(command.arguments, argument)
+	}
+	if scopeRefusal == nil && command.spec.parse != nil {
+		return command.spec.parse(command), nil
+	}
+	return scopeRefusal, nil
+}
+
+func (c *connection) readArgument(command *command, description string, limit int) (argument []byte, refusal, err error) {
+	length, err := c.parser.readLength()
+	size := length + argumentOverhead
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case length > limit:
+		return nil, fmt.Errorf("ERR %s has %d bytes, limit is %d", description, length, limit), nil
+	case command.heldBytes+size > maxCommandBytes:
+		return nil, fmt.Errorf("ERR command is larger than the limit of %d bytes", maxCommandBytes), nil
+	case command.heldBytes+size <= unrefusedBytes:
+		c.pipeline.memory.addBytes(size)
+	case !c.pipeline.memory.reserveBytes(size):
+		c.refusedBytes += size
+		return nil, errNoMemory, nil
+	}
+	command.heldBytes += size
+	argument, err = c.parser.readArgument()
+	return argument, nil, err
+}
+
+// isHTTP detects an HTTP request, whose body would otherwise run as inline commands. The request line of the
+// method PUT is itself a valid command.
+func isHTTP(name []byte, inline [][]byte) bool {
+	return string(name) == "POST" || string(name) == "Host:" ||
+		string(name) == "PUT" && len(inline) == 2 && bytes.HasPrefix(inline[1], []byte("HTTP/1."))
+}
+
+// closeGracefully discards input before it closes socket: a close with unread input resets the connection,
+// and the client would lose the last replies.
+func closeGracefully(socket net.Conn) {
+	if halfCloser, canHalfClose := socket.(interface{ CloseWrite() error }); canHalfClose {
+		_ = halfCloser.CloseWrite()
+	}
+	_ = socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+	_, _ = io.Copy(io.Discard, socket)
+	_ = socket.Close()
+}

@@ -1,0 +1,63 @@
+package router
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/platform/clock"
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+const (
+	// leaderlessTimeout is how long the members may show no sign of a leader before a Router stops expecting new routes.
+	// It exceeds an election and the interval of a leader's replies.
+	leaderlessTimeout = 1500 * time.Millisecond
+	// unreachableTimeout is the silence after which a node then counts as down.
+	unreachableTimeout = 500 * time.Millisecond
+)
+
+var errLeaderless = errors.New("no server takes the request, and the metadata service has no leader to appoint one")
+
+// watchLeader ends, for as long as the metadata service has no leader, the calls that only a new route could complete.
+func (s *subscription) watchLeader() {
+	for delay := leaderlessTimeout; sleep.ForDuration(s.router.ctx, delay) == nil; {
+		s.router.mutex.Lock()
+		if delay = leaderlessTimeout - time.Since(s.leaderSeenAt); delay <= 0 {
+			s.router.failUndeliverableCalls(clock.Now())
+		}
+		s.router.unlockAndNotify()
+		delay = max(delay, probeInterval)
+	}
+}
+
+// recordRedirect takes the last message of a stream, which may be nil.
+func (s *subscription) recordRedirect(redirect *wire.Redirect) {
+	s.router.mutex.Lock()
+	defer s.router.mutex.Unlock()
+	if redirect != nil && redirect.Leader != "" {
+		s.leaderSeenAt = time.Now()
+	}
+}
+
+func (r *Router) failUndeliverableCalls(now time.Duration) {
+	for _, element := range slices.Clone(r.timers) {
+		// A new call first gets the time for one dial and one attempt.
+		if call := element.call; now-call.attemptsStart >= probeInterval && !call.attempts.MayHaveEffect() && r.isUndeliverable(call, now) {
+			r.failCall(call, call.newError(ErrUnavailable, errLeaderless))
+		}
+	}
+}
+
+// isUndeliverable reports whether the partition of call has no server, or one that is unreachable or has refused call.
+func (r *Router) isUndeliverable(call *Call, now time.Duration) bool {
+	switch link := r.routes[call.request.Partition].link; {
+	case link == nil || call.isRefused:
+		return true
+	case link.connection == nil:
+		return link.dialErr != nil || link.dialStartedAt != 0 && now-link.dialStartedAt >= unreachableTimeout
+	default:
+		return link.connection.responseDue != 0 && now-link.connection.responseDue >= unreachableTimeout
+	}
+}

@@ -1,0 +1,47 @@
+package router
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+func TestUndeliverableRequestIsUnavailableWithoutALeader(t *testing.T) {
+	refuse := func(request *wire.Request) *wire.Response {
+		return &wire.Response{ID: request.ID, Status: wire.StatusWrongNode}
+	}
+	for name, loseServer := range map[string]func(*routertest.Cluster){
+		"no route":       func(cluster *routertest.Cluster) { cluster.SetRoute(0, wire.RouteReconfiguring, 0) },
+		"stopped node":   func(cluster *routertest.Cluster) { cluster.Nodes[0].Stop() },
+		"silent node":    func(cluster *routertest.Cluster) { cluster.Nodes[0].IgnoreRequests() },
+		"restarted node": func(cluster *routertest.Cluster) { cluster.Nodes[0].Intercept(refuse) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, router := startRouter(t)
+			loseServer(cluster)
+			cluster.SetRoute(5, wire.RouteUnavailable, 0)
+			waitForRoute(t, router, 5, wire.RouteUnavailable)
+			for _, member := range cluster.Members {
+				member.Freeze()
+			}
+			err := executeRequest(t, router, newGet(cluster.FindKey(0)))
+			require.ErrorIs(t, err, ErrUnavailable)
+			require.ErrorIs(t, err, errLeaderless)
+			require.NoError(t, executeRequest(t, router, newSet(cluster.FindKey(1))))
+		})
+	}
+}
+
+func TestSentWriteIsNeverUnavailableWithoutALeader(t *testing.T) {
+	cluster, router := startRouter(t)
+	cluster.Nodes[0].IgnoreRequests()
+	outcome := submitRequest(t, router, newSet(cluster.FindKey(0)))
+	cluster.Nodes[0].WaitForRequests(1)
+	cluster.SetLeader("")
+	require.ErrorIs(t, executeRequest(t, router, newGet(cluster.FindKey(0))), errLeaderless)
+	router.Close()
+	require.ErrorIs(t, routertest.Receive(t, outcome), ErrUnknown)
+}

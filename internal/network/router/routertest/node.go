@@ -1,0 +1,148 @@
+package routertest
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
+	"github.com/pinecrest-freight/salvor/internal/platform/clock"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// Ballot is the ballot of every receipt.
+const Ballot = 7
+
+// Interceptor replaces Cluster.ApplyRequest on one node. A nil result sends no response.
+type Interceptor func(request *wire.Request) *wire.Response
+
+// Node is a fake storage node.
+type Node struct {
+	*process
+	// RequestCount counts the requests received.
+	RequestCount atomic.Int64
+	// RefusalCount sums the reported refusals.
+	RefusalCount atomic.Int64
+	interceptor  atomic.Pointer[Interceptor]
+}
+
+func startNode(cluster *Cluster, name string) *Node {
+	node := &Node{}
+	node.Intercept(cluster.ApplyRequest)
+	node.process = startProcess(cluster, name, node.serveClient)
+	return node
+}
+
+// Intercept makes interceptor answer the node's requests.
+func (n *Node) Intercept(interceptor Interceptor) { n.interceptor.Store(&interceptor) }
+
+// IgnoreRequests makes the node receive requests and never answer them.
+func (n *Node) IgnoreRequests() { n.Intercept(func(*wire.Request) *wire.Response { return nil }) }
+
+// WaitForRequests waits until the node has received count requests in all.
+func (n *Node) WaitForRequests(count int64) {
+	WaitUntil(n.cluster.t, func() bool { return n.RequestCount.Load() >= count })
+}
+
+func (n *Node) serveClient(conn *transport.Conn) {
+	var batch wire.ResponseBatch
+	for {
+		message, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		requests := message.(*wire.RequestBatch).Requests
+		for _, refusals := range message.(*wire.RequestBatch).Refusals {
+			n.RefusalCount.Add(int64(refusals.Count))
+		}
+		interceptor := *n.interceptor.Load()
+		n.RequestCount.Add(int64(len(requests)))
+		batch.Responses = batch.Responses[:0]
+		// A node may apply a batch in any order, and the reverse order exposes a client that assumes otherwise.
+		for index := range slices.Backward(requests) {
+			if response := interceptor(&requests[index]); response != nil {
+				response.ID = requests[index].ID
+				batch.Responses = append(batch.Responses, *response)
+			}
+		}
+		if len(batch.Responses) > 0 || len(requests) == 0 {
+			batch.Time = int64(clock.Now())
+			conn.Send(&batch)
+		}
+	}
+}
+
+// ApplyRequest runs request on the shared store. It applies a write once, and only before its deadline.
+func (c *Cluster) ApplyRequest(request *wire.Request) *wire.Response {
+	if request.Operation != wire.OperationScan && request.Partition != model.PartitionForKey(request.Key, len(c.store)) {
+		return &wire.Response{Status: wire.StatusInvalid, Detail: "key is not in the partition"}
+	}
+	c.storeMutex.Lock()
+	defer c.storeMutex.Unlock()
+	if !request.Operation.IsWrite() {
+		return c.runRequest(request)
+	}
+	key := receiptKey{request.Partition, request.Write}
+	c.lastAttempts[key] = max(c.lastAttempts[key], request.ID)
+	response, isApplied := c.receipts[key]
+	switch {
+	case isApplied:
+	case request.Deadline.Time <= int64(clock.Now()) || request.ID < c.lastAttempts[key]:
+		return &wire.Response{Status: wire.StatusTryAgain, Finding: model.FindingAbsent}
+	default:
+		response = *c.runRequest(request)
+		c.receipts[key] = response
+		c.applyCounts[string(request.Key)]++
+	}
+	return &response
+}
+
+// GetApplyCount returns how many writes of key the store has applied.
+func (c *Cluster) GetApplyCount(key []byte) int {
+	c.storeMutex.Lock()
+	defer c.storeMutex.Unlock()
+	return c.applyCounts[string(key)]
+}
+
+type receiptKey struct {
+	partition model.PartitionID
+	write     model.WriteID
+}
+
+func (c *Cluster) runRequest(request *wire.Request) *wire.Response {
+	partition := c.store[request.Partition]
+	value, isFound := partition[string(request.Key)]
+	switch request.Operation {
+	case wire.OperationGet:
+		return &wire.Response{Found: isFound, Value: value}
+	case wire.OperationExists:
+		return &wire.Response{Found: isFound}
+	case wire.OperationScan:
+		return scanPartition(partition, request)
+	case wire.OperationSet:
+		partition[string(request.Key)], isFound = bytes.Clone(request.Value), false
+	case wire.OperationDelete:
+		delete(partition, string(request.Key))
+	}
+	c.lastDecree++
+	return &wire.Response{Found: isFound, Ballot: Ballot, Decree: c.lastDecree}
+}
+
+func scanPartition(partition map[string][]byte, request *wire.Request) *wire.Response {
+	if request.Limit < 1 || request.Limit > wire.MaxScanLimit {
+		return &wire.Response{Status: wire.StatusInvalid, Detail: "limit is out of range"}
+	}
+	response := &wire.Response{}
+	keys := slices.Sorted(maps.Keys(partition))
+	first, _ := slices.BinarySearch(keys, string(request.Key))
+	for _, key := range keys[first:] {
+		if len(response.Keys) == request.Limit {
+			response.Found, response.Value = true, []byte(key)
+			break
+		}
+		response.Keys = append(response.Keys, []byte(key))
+	}
+	return response
+}

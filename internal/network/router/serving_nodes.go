@@ -1,0 +1,77 @@
+package router
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/platform/clock"
+)
+
+// unreachablePeriod is how long a failed connection or dial counts against a node. The routes follow sooner.
+const unreachablePeriod = 2 * time.Second
+
+// NodeState is what a Router knows of one node.
+type NodeState struct {
+	Name, ClientAddress string
+	// IsServing means that a route names the node.
+	IsServing bool
+	// LastChange is the route that last changed IsServing. Routers that follow the same leader agree on it.
+	LastChange RouteID
+	// ChangeCount counts the changes of IsServing after the first routes.
+	ChangeCount int
+	// IsUnreachable means that the Router's own connection to the node has just failed.
+	IsUnreachable bool
+}
+
+// RouteID identifies one grant of a partition to a node.
+type RouteID struct {
+	Partition model.PartitionID
+	Ballot    model.Ballot
+}
+
+// servingState is the part of a nodeLink from which its NodeState derives.
+type servingState struct {
+	clientAddress string
+	routeCount    int
+	lastChange    RouteID
+	changeCount   int
+	// unreachableUntil is unreachablePeriod after the last failed connection or dial.
+	unreachableUntil time.Duration
+}
+
+func (s *servingState) noteFailure() { s.unreachableUntil = clock.Now() + unreachablePeriod }
+
+// countRoute adds change, which is 1 or -1, to the route count of the node of counted, if it has one.
+func (r *Router) countRoute(partition model.PartitionID, counted *route, change int) {
+	if counted.link == nil {
+		return
+	}
+	serving := &counted.link.serving
+	if serving.routeCount += change; serving.routeCount == max(change, 0) && r.hasRoutes() {
+		serving.changeCount++
+		serving.lastChange = RouteID{partition, counted.ballot}
+		select {
+		case r.servingChanges <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// GetServingChanges returns a channel, for one receiver, that is ready after a change of any NodeState.IsServing.
+func (r *Router) GetServingChanges() <-chan struct{} { return r.servingChanges }
+
+// ListNodes returns the nodes, indexed by model.NodeID. An unused ID has the zero NodeState.
+func (r *Router) ListNodes() (nodes []NodeState) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := clock.Now()
+	for id, link := range r.links {
+		nodes = append(nodes, make([]NodeState, max(0, int(id)+1-len(nodes)))...)
+		nodes[id] = NodeState{
+			Name: link.name, ClientAddress: link.serving.clientAddress, IsServing: link.serving.routeCount > 0,
+			LastChange: link.serving.lastChange, ChangeCount: link.serving.changeCount,
+			IsUnreachable: link.connection == nil && now < link.serving.unreachableUntil,
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,88 @@
+package router
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+func waitForSubscribers(t *testing.T, cluster *routertest.Cluster, expected [3]int) {
+	routertest.WaitUntil(t, func() bool {
+		var actual [3]int
+		for index, member := range cluster.Members {
+			actual[index], _ = member.GetCounts()
+		}
+		return actual == expected
+	})
+}
+
+func TestSubscriptionFollowsLeader(t *testing.T) {
+	cluster, router := startRouter(t)
+	waitForSubscribers(t, cluster, [3]int{1, 0, 0})
+	cluster.SetLeader("m2")
+	waitForSubscribers(t, cluster, [3]int{0, 0, 1})
+	cluster.SetRoute(0, wire.RouteUnavailable, 0)
+	waitForRoute(t, router, 0, wire.RouteUnavailable)
+}
+
+func TestSubscriptionLeavesSilentLeader(t *testing.T) {
+	cluster, router := startRouter(t)
+	cluster.Members[0].Freeze()
+	cluster.SetLeader("m1")
+	cluster.SetRoute(0, wire.RouteUnavailable, 0)
+	waitForRoute(t, router, 0, wire.RouteUnavailable)
+}
+
+func TestFirstRoutesComeFromFollowerWithoutLeader(t *testing.T) {
+	cluster := routertest.Start(t, 6)
+	cluster.SetLeader("")
+	cluster.Members[1].Stop()
+	cluster.Members[2].Stop()
+	router := newRouter(t, cluster, testConfig)
+	require.NoError(t, executeRequest(t, router, newSet(cluster.FindKey(0))))
+
+	cluster.SetLeader("m1")
+	cluster.Members[1].Start()
+	waitForSubscribers(t, cluster, [3]int{0, 1, 0})
+}
+
+func TestFollowerSuppliesRoutesOfUnreachableLeader(t *testing.T) {
+	cluster, router := startRouter(t)
+	cluster.Members[0].Stop()
+	waitForSubscribers(t, cluster, [3]int{})
+	cluster.SetRoute(0, wire.RouteUnavailable, 0)
+	waitForRoute(t, router, 0, wire.RouteUnavailable)
+}
+
+func TestCachedRoutesOutliveLeaderlessService(t *testing.T) {
+	cluster, router := startRouter(t)
+	for _, member := range cluster.Members {
+		member.Stop()
+	}
+	cluster.SetLeader("")
+	waitForSubscribers(t, cluster, [3]int{})
+	require.NoError(t, executeRequest(t, router, newSet(cluster.FindKey(0))))
+
+	// A member that restarts alone has the routes of an old snapshot.
+	cluster.SetRoute(0, wire.RouteUnavailable, 0)
+	cluster.Members[1].Start()
+	routertest.WaitUntil(t, func() bool {
+		_, redirectCount := cluster.Members[1].GetCounts()
+		return redirectCount > 3*int(followerDelay/probeInterval)
+	})
+	require.NoError(t, executeRequest(t, router, newSet(cluster.FindKey(0))))
+
+	cluster.SetLeader("m1")
+	waitForRoute(t, router, 0, wire.RouteUnavailable)
+}
+
+func TestInvalidRoutingReplyIsRefused(t *testing.T) {
+	_, router := startRouter(t)
+	require.NoError(t, router.checkReply(&wire.RoutingReply{}))
+	require.ErrorContains(t, router.checkReply(&wire.RoutingReply{PartitionCount: 7}), "cluster file has 6")
+	require.Error(t, router.checkReply(&wire.RoutingReply{Routes: []wire.Route{{Partition: 6}}}))
+	require.Error(t, router.checkReply(&wire.RoutingReply{Routes: []wire.Route{{State: 9}}}))
+}

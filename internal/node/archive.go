@@ -1,0 +1,95 @@
+package node
+
+import (
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/archiver"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// ArchiveAccess is a node's way to object stores.
+type ArchiveAccess struct {
+	// OpenStore performs no I/O. Without it the node uses no archive.
+	OpenStore func(model.ArchiveURL) archive.Store
+	archiver.Options
+}
+
+// archiveState follows the definition.
+type archiveState struct {
+	url model.ArchiveURL
+	// archiver is nil if url is empty.
+	archiver *archiver.Archiver
+	// source is the archive of restoreSource, or nil.
+	restoreSource model.RestoreSource
+	source        *archive.Archive
+	// isFailing is set from the log line of a failure to that of its end.
+	isFailing bool
+}
+
+// getSourceArchive returns the archive from which the cluster was restored, or nil.
+func (n *Node) getSourceArchive() *archive.Archive {
+	state, access, source := &n.archive, &n.options.Archive, n.identity.current.Definition.GetRestoreSource()
+	if source != nil && access.OpenStore != nil && state.restoreSource != *source {
+		state.restoreSource, state.source = *source, archive.New(access.OpenStore(source.URL), source.Cluster, access.Concurrency)
+	}
+	return state.source
+}
+
+// getOwnArchive returns the archive that receives the node's uploads, or nil.
+func (n *Node) getOwnArchive() *archive.Archive {
+	if n.updateArchiver(); n.archive.archiver == nil {
+		return nil
+	}
+	return n.archive.archiver.GetArchive()
+}
+
+// updateArchiver applies the setting archive.
+func (n *Node) updateArchiver() {
+	state, access, definition := &n.archive, &n.options.Archive, n.identity.current.Definition
+	if definition == nil || access.OpenStore == nil || definition.Settings.Archive == state.url {
+		return
+	}
+	if state.archiver != nil {
+		state.archiver.Close()
+	}
+	if state.url, state.archiver, n.env.OnRelease = definition.Settings.Archive, nil, nil; state.url != "" {
+		cluster := archive.FormatClusterName(n.options.ClusterID, definition.Origin)
+		state.archiver = archiver.New(&n.env, access.OpenStore(state.url), cluster, access.Options)
+		n.env.OnRelease = state.archiver.KeepEntries
+	}
+}
+
+func (n *Node) tickArchive() {
+	state := &n.archive
+	if n.updateArchiver(); state.archiver == nil {
+		return
+	}
+	state.archiver.Tick(n.replicas, n.env.CommittedTime)
+	switch cause := state.archiver.GetStats().Error; {
+	case cause != "" && !state.isFailing:
+		n.options.Logger.Warn("uploads to the archive fail", "archive", state.url, "error", cause)
+		state.isFailing = true
+	case cause == "" && state.isFailing:
+		n.options.Logger.Info("uploads to the archive have resumed", "archive", state.url)
+		state.isFailing = false
+	}
+}
+
+func (n *Node) getArchiveStats() *wire.ArchiveStats {
+	if n.archive.archiver == nil {
+		return nil
+	}
+	return n.archive.archiver.GetStats()
+}
+
+// startArchiveSync never finishes its task, because the node may yet become the server of another partition.
+func (n *Node) startArchiveSync(started *task) {
+	n.updateArchiver()
+	uploads := n.archive.archiver
+	if uploads == nil {
+		started.finish(errNoArchive)
+		return
+	}
+	uploads.StartSync()
+	started.poll = func() { started.reply.Archived, started.reply.Done = uploads.PollSync(), true }
+}

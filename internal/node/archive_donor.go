@@ -1,0 +1,72 @@
+package node
+
+import (
+	"errors"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+var errNoArchive = errors.New("the node has no archive")
+
+// findReplicaArchive returns the archive that may hold data of the node's copy of partition, or nil.
+func (n *Node) findReplicaArchive(partition model.PartitionID) *archive.Archive {
+	switch r := n.byPartition[partition]; {
+	case r == nil:
+		return nil
+	case r.FindSourceRecord() != nil:
+		return n.getSourceArchive()
+	default:
+		return n.getOwnArchive()
+	}
+}
+
+// archivedHistory is an archive, which may be nil, and the record that clips it.
+type archivedHistory struct {
+	archive *archive.Archive
+	record  *model.Record
+}
+
+func (h archivedHistory) readEvidence(mustVerify bool) (reply wire.TaskReply, err error) {
+	if h.archive == nil {
+		return reply, errNoArchive
+	}
+	index, err := h.archive.ReadIndex(h.record.Partition, h.record)
+	if err != nil {
+		return reply, err
+	}
+	if reply.Evidence, reply.CheckpointSize, err = index.ReadEvidence(mustVerify); index.GetRecord() != h.record {
+		reply.Record = index.GetRecord()
+	}
+	return reply, err
+}
+
+// readArchiveEvidence answers a wire.TaskReadArchive. A restored position may be in either of two archives: the source can be
+// deleted, and the cluster's own receives the tables only after the restore.
+func (n *Node) readArchiveEvidence(record *model.Record, done func(wire.TaskReply, error)) {
+	if record == nil || len(record.Seals) == 0 {
+		n.env.Tables.RunLater(func() { done(wire.TaskReply{}, errors.New("the task has no record")) })
+		return
+	}
+	source, mustVerify := n.identity.current.Definition.GetRestoreSource(), n.getOrEmptyReplica(record.Partition).HasArchiveFailed()
+	restored := source.GetSourceRecord(record)
+	preferred, other := archivedHistory{n.getOwnArchive(), record}, archivedHistory{n.getSourceArchive(), restored}
+	if restored != nil && source.HoldsHistory(record) {
+		preferred, other = other, preferred
+	}
+	lacksRestoredPosition := func(found *model.Evidence) bool {
+		return restored != nil && (found == nil || found.Committed.Decree < restored.LastSeal().Position.Decree)
+	}
+	var reply wire.TaskReply
+	var err error
+	n.driver.Go(func() {
+		// An error stands if the unread archive may hold later writes.
+		if reply, err = preferred.readEvidence(mustVerify); !lacksRestoredPosition(reply.Evidence) || err != nil && !source.HoldsHistory(record) {
+			return
+		}
+		if second, _ := other.readEvidence(mustVerify); !lacksRestoredPosition(second.Evidence) {
+			reply, err = second, nil
+		}
+	}, func() { done(reply, err) })
+}

@@ -1,0 +1,150 @@
+package archiver
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+)
+
+const (
+	// batchInterval is one second, less half a tick.
+	batchInterval = 950 * time.Millisecond
+	// idleBatchInterval spaces the empty batches, which find a failed store and carry the cluster time.
+	idleBatchInterval = 10 * time.Second
+	maxBatchSize      = 16 << 20
+	// entryOverhead approximates the encoded size of an entry without its key and values.
+	entryOverhead = 64
+	// A node may have one thread, which the encoding of a batch would otherwise take from the writes for 6 ms (journal/archive.md).
+	chunksPerPause, encodingPause = 2, 100 * time.Microsecond
+)
+
+// batchState runs one upload of a batch at a time.
+type batchState struct {
+	// sequence is that of the running batch, or else of the next one.
+	sequence  uint64
+	isRunning bool
+	startedAt time.Duration
+	failure   failure
+	// announcedNodeCount is that of the last descriptor.
+	announcedNodeCount             int
+	clusterTime, storedClusterTime model.ClusterTime
+	// storedGeneration is the newest sync that a stored batch has followed.
+	storedGeneration uint64
+	writtenBytes     int64
+}
+
+// batchPart is the entries of one chunk.
+type batchPart struct {
+	stream  *stream
+	after   model.Position
+	entries []model.Entry
+	// committed is the replica's committed decree when the batch started.
+	committed model.Decree
+}
+
+func (a *Archiver) maybeStartBatch() {
+	state, now := &a.batches, a.env.Now()
+	isRequested := state.storedGeneration != a.sync.generation || a.isSyncAwaitingBatch() || a.isBacklogLarge()
+	if state.isRunning || now < state.startedAt+batchInterval && (!isRequested || state.failure.err != nil) {
+		return
+	}
+	parts, isFull := a.collectParts()
+	hasNews := isRequested || state.announcedNodeCount == 0 || len(parts) > 0 || state.clusterTime > state.storedClusterTime || state.failure.err != nil
+	if hasNews || now >= state.startedAt+min(idleBatchInterval, a.getAuditInterval()) {
+		a.startBatch(parts, isFull)
+	}
+}
+
+// collectParts starts at another stream each time, so that a full batch starves none.
+func (a *Archiver) collectParts() (parts []batchPart, isFull bool) {
+	batchSize := 0
+	for index := range a.streams {
+		s := a.streams[(a.batches.sequence+uint64(index))%uint64(len(a.streams))]
+		committed := s.replica.GetCommitted().Decree
+		if !s.isCurrent() || s.cursor.Decree >= committed {
+			continue
+		}
+		if s.cursor.Decree < a.backlog.findStart(s.replica).Decree {
+			a.restartStream(s)
+		}
+		for after := s.cursor; batchSize < maxBatchSize; {
+			entries, size := limitEntries(a.backlog.listEntries(s.replica, after.Decree))
+			if len(entries) == 0 {
+				break
+			}
+			parts = append(parts, batchPart{s, after, entries, committed})
+			after, batchSize = entries[len(entries)-1].Position(), batchSize+size
+		}
+	}
+	return parts, batchSize >= maxBatchSize
+}
+
+// limitEntries returns the entries of one chunk.
+func limitEntries(entries []model.Entry) (first []model.Entry, size int) {
+	count := 0
+	for ; count < len(entries) && size < archive.MaxChunkSize; count++ {
+		size += entryOverhead + len(entries[count].Key) + len(entries[count].Value) + len(entries[count].Previous)
+	}
+	return entries[:count], size
+}
+
+func countWrittenBytes(entries []model.Entry) (size int64) {
+	for index := range entries {
+		if entry := &entries[index]; entry.IsWrite() {
+			size += int64(len(entry.Key) + len(entry.Value))
+		}
+	}
+	return size
+}
+
+func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
+	state, definition := &a.batches, a.env.Identity.Definition
+	if a.env.Now() < state.startedAt+batchInterval {
+		a.jobs.exemptRequest()
+	}
+	state.isRunning, state.startedAt = true, a.env.Now()
+	started, generation, node, run := *state, a.sync.generation, a.env.Node, a.env.Identity.Run
+	chunks := make([]archive.Chunk, len(parts))
+	var err error
+	a.env.Go(func() {
+		var encoder archive.ChunkEncoder
+		for index, part := range parts {
+			chunks[index] = encoder.EncodeChunk(part.stream.replica.GetPartition(), part.after, part.entries)
+			if index%chunksPerPause == chunksPerPause-1 {
+				a.options.Sleep(encodingPause)
+			}
+		}
+		if started.announcedNodeCount != len(definition.NodeNames) || generation != started.storedGeneration {
+			err = a.archive.PutDescriptor(definition.Partitions, len(definition.NodeNames))
+		}
+		if err == nil {
+			err = a.archive.PutBatch(node, run, started.sequence, started.clusterTime, chunks)
+		}
+	}, func() {
+		state.isRunning, state.sequence = false, state.sequence+1
+		if state.failure.setResult(err, a.env.Now()); err != nil {
+			return
+		}
+		state.announcedNodeCount, state.storedClusterTime = len(definition.NodeNames), started.clusterTime
+		state.storedGeneration = generation
+		for index, part := range parts {
+			a.acceptChunk(&part, chunks[index])
+		}
+		if isFull {
+			a.startBatch(a.collectParts())
+		}
+	})
+}
+
+// acceptChunk advances the stream of part, unless that has restarted meanwhile.
+func (a *Archiver) acceptChunk(part *batchPart, chunk archive.Chunk) {
+	s, writtenBytes := part.stream, countWrittenBytes(part.entries)
+	if s.cursor != chunk.After {
+		return
+	}
+	s.cursor, a.batches.writtenBytes = chunk.Last, a.batches.writtenBytes+writtenBytes
+	s.noteCursor(part.committed, a.batches.startedAt)
+	s.buffer.appendChunks(a.env.Now(), chunk)
+	s.checkpoints.addWrites(writtenBytes, chunk.Size)
+}

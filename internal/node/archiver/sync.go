@@ -1,0 +1,90 @@
+package archiver
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// syncTimeout is how long a sync continues after its last poll.
+const syncTimeout = 5 * time.Second
+
+// syncPhase is a stream's progress toward its syncTarget.
+type syncPhase uint8
+
+const (
+	syncIdle syncPhase = iota
+	// syncAuditing begins with a sync, and after each checkpoint. It waits for the batches, and then for an audit.
+	syncAuditing
+	// syncUploadingTables follows an audit that has found another checkpoint.
+	syncUploadingTables
+	syncDone
+)
+
+// syncState numbers the operators' requests. A later one includes the earlier ones.
+type syncState struct {
+	generation uint64
+	polledAt   time.Duration
+}
+
+// syncTarget is what a replica held when a sync reached it.
+type syncTarget struct {
+	generation uint64
+	phase      syncPhase
+	committed  model.Decree
+	manifest   *model.Manifest
+}
+
+// StartSync has every stream store its committed entries and its tables, and confirm that by a listing.
+func (a *Archiver) StartSync() { a.sync.generation++ }
+
+// PollSync continues the last sync, and returns the partitions that are done.
+func (a *Archiver) PollSync() (archived []wire.Progress) {
+	a.sync.polledAt = a.env.Now()
+	for _, s := range a.streams {
+		if !s.isCurrent() {
+			continue
+		}
+		if s.sync.generation != a.sync.generation {
+			s.sync = syncTarget{a.sync.generation, syncAuditing, s.replica.GetCommitted().Decree, s.replica.GetManifest()}
+		}
+		if s.sync.phase == syncDone && s.record != nil && a.batches.storedGeneration == a.sync.generation {
+			archived = append(archived, s.replica.GetProgress())
+		}
+	}
+	return archived
+}
+
+func (a *Archiver) getSyncPhase(s *stream) syncPhase {
+	if a.env.Now() > a.sync.polledAt+syncTimeout {
+		return syncIdle
+	}
+	return s.sync.phase
+}
+
+func (a *Archiver) isSyncAwaitingBatch() bool {
+	return slices.ContainsFunc(a.streams, func(s *stream) bool { return a.getSyncPhase(s) == syncAuditing && s.cursor.Decree < s.sync.committed })
+}
+
+func (a *Archiver) isSyncAwaitingAudit(s *stream) bool {
+	return a.getSyncPhase(s) == syncAuditing && s.cursor.Decree >= s.sync.committed
+}
+
+// acceptCheckpoint takes the newest checkpoint of an intact archive.
+func (t *syncTarget) acceptCheckpoint(archived *model.Manifest) {
+	if t.phase != syncAuditing {
+		return
+	}
+	if t.phase = syncUploadingTables; archived.Position.Decree > t.manifest.Position.Decree || archived.GetDigest() == t.manifest.GetDigest() {
+		t.phase = syncDone
+	}
+}
+
+// replaceCheckpoint takes a checkpoint that was uploaded after the sync began.
+func (t *syncTarget) replaceCheckpoint(uploaded *model.Manifest) {
+	if t.phase == syncAuditing || t.phase == syncUploadingTables {
+		t.phase, t.manifest = syncAuditing, uploaded
+	}
+}

@@ -1,0 +1,157 @@
+package node
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+const (
+	// timeWaitTimeout bounds a request's wait for a later committed time.
+	timeWaitTimeout = time.Second
+	// maxRenewalDelay bounds how far a slow renewal puts the estimate ahead.
+	maxRenewalDelay = time.Second
+	// maxEstimatePause is how long the estimate stands still instead of decreasing with a renewal.
+	maxEstimatePause = model.ClusterTime(time.Second / time.Millisecond)
+	// maxWallClockError is the distance from the median wall clock beyond which entries do not take the node's own.
+	maxWallClockError = 2*time.Second + maxRenewalDelay
+)
+
+// timeState is a node's view of the cluster time. Keys expire by replica.Environment.CommittedTime, which is the lower
+// of received and durable. The estimate only makes requests wait for that, and starts relative expiries.
+type timeState struct {
+	// received is the committed time of the newest Assignment whose records the run has applied.
+	received model.ClusterTime
+	// logged is the highest committed time in the log, and durable the highest that a rebuild of the metadata would find.
+	logged, durable model.ClusterTime
+	// The leader's time was at most renewal when the node's clock showed renewalSentAt. renewal is 0 until it is known.
+	renewal       model.ClusterTime
+	renewalSentAt time.Duration
+	// lead is how far renewal was ahead of the median wall clock.
+	lead        model.ClusterTime
+	minEstimate model.ClusterTime
+	waiters     []timeWaiter
+	// awaited is the lowest expiry of a waiter that received has not passed, or 0.
+	awaited model.ClusterTime
+}
+
+type timeWaiter struct {
+	expiresAt model.ClusterTime
+	deadline  time.Duration
+	done      func(isSettled bool)
+}
+
+// EstimateClusterTime implements replica.Host.
+func (n *Node) EstimateClusterTime() (estimate model.ClusterTime, isAgreed bool) {
+	state := &n.time
+	if state.renewal == 0 {
+		return max(state.received, model.ClusterTime(n.driver.GetWallTime()/int64(time.Millisecond))), false
+	}
+	elapsed := n.driver.Now() - state.renewalSentAt
+	elapsed += elapsed * model.MaxClockDriftPercent / 100
+	return max(state.received, state.minEstimate, state.renewal+model.ClusterTime(elapsed.Milliseconds())), true
+}
+
+// GetWallTime replaces a wrong wall clock by the median one. Restores and loss reports select entries by this time.
+func (h replicaHost) GetWallTime() int64 {
+	state, own := &h.time, time.Duration(h.driver.GetWallTime())
+	if state.renewal == 0 {
+		return int64(own)
+	}
+	elapsed := h.driver.Now() - state.renewalSentAt
+	median := time.Duration(state.renewal-state.lead)*time.Millisecond + elapsed
+	if (own - median).Abs() > maxWallClockError+elapsed/100*model.MaxClockDriftPercent {
+		return int64(median)
+	}
+	return int64(own)
+}
+
+func (h replicaHost) AwaitClusterTime(expiresAt model.ClusterTime, done func(isSettled bool)) {
+	h.time.waiters = append(h.time.waiters, timeWaiter{expiresAt, h.driver.Now() + timeWaitTimeout, done})
+	h.requestTime(expiresAt)
+}
+
+// requestTime starts the next step that the committed time needs to pass expiresAt.
+func (n *Node) requestTime(expiresAt model.ClusterTime) {
+	switch state := &n.time; {
+	case state.logged.HasPassed(expiresAt) && state.received.HasPassed(expiresAt):
+	case !state.received.HasPassed(expiresAt):
+		if state.awaited == 0 || expiresAt < state.awaited {
+			state.awaited, n.lease.reportDue = expiresAt, true
+		}
+	case n.log.HasSpace():
+		n.saveRevision()
+	}
+}
+
+// applyCommittedTime follows the records of an Assignment. No earlier server of their partitions has used a later time.
+func (n *Node) applyCommittedTime(committed model.ClusterTime) {
+	if committed > n.time.received {
+		n.time.received = committed
+		n.releaseTimeWaiters()
+	}
+}
+
+// applyCurrentTime takes the leader's time from the renewal of the heartbeat of sentAt.
+func (n *Node) applyCurrentTime(assigned wire.TimeAssignment, sentAt time.Duration) {
+	current := assigned.Current
+	if current == 0 || n.driver.Now()-sentAt > maxRenewalDelay {
+		return
+	}
+	if previous, isAgreed := n.EstimateClusterTime(); isAgreed {
+		n.time.minEstimate = min(previous, current+maxEstimatePause)
+	}
+	n.time.renewal, n.time.renewalSentAt, n.time.lead = current, sentAt, assigned.Lead
+}
+
+// newRevisionHeader returns the record that shows a later run, and a rebuild of the metadata, what this one has seen.
+func (n *Node) newRevisionHeader() *model.LogHeader {
+	return &model.LogHeader{Revision: &n.identity.newest, ClusterTime: max(n.time.logged, n.time.received)}
+}
+
+// noteLoggedTime follows the append of newRevisionHeader.
+func (n *Node) noteLoggedTime() {
+	if logged := n.time.received; logged > n.time.logged {
+		n.time.logged = logged
+		n.runWhenDurable(func() {
+			n.time.durable = logged
+			n.releaseTimeWaiters()
+		})
+	}
+}
+
+func (s *timeState) replayTime(logged model.ClusterTime) {
+	s.logged = max(s.logged, logged)
+	s.durable = s.logged
+}
+
+// releaseTimeWaiters updates the committed time, and ends the waits that are settled or cannot be.
+func (n *Node) releaseTimeWaiters() {
+	state := &n.time
+	n.env.CommittedTime = min(state.received, state.durable)
+	if len(state.waiters) == 0 {
+		return
+	}
+	waiters, now, hasLease := state.waiters, n.driver.Now(), n.HasLease()
+	estimate, _ := n.EstimateClusterTime()
+	state.waiters, state.awaited = nil, 0
+	for _, waiter := range waiters {
+		switch {
+		case n.env.CommittedTime.HasPassed(waiter.expiresAt) || !estimate.HasPassed(waiter.expiresAt):
+			waiter.done(true)
+		case !hasLease || now >= waiter.deadline:
+			waiter.done(false)
+		default:
+			state.waiters = append(state.waiters, waiter)
+			n.requestTime(waiter.expiresAt)
+		}
+	}
+}
+
+func (n *Node) newTimeReport() wire.TimeReport {
+	if !n.identity.current.Definition.HasVersion(model.OptionsVersion) {
+		return wire.TimeReport{}
+	}
+	return wire.TimeReport{WallTime: n.driver.GetWallTime(), Awaited: n.time.awaited}
+}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// startDeferringNode returns a node that has registered in a mass recovery, and has been given role.
+func startDeferringNode(t *testing.T, role model.Role) (*Node, *steppedDriver) {
+	n, driver := startSteppedNode(t, vfs.NewMemory())
+	driver.finishDiskWork()
+	n.HandleMetaMessage(&wire.Registered{Run: steppedRun, Current: steppedRun, Generation: 1, IsMassRecovery: true})
+	n.HandleMetaMessage(&wire.Assignment{Run: steppedRun, IsMassRecovery: true, Records: []*model.Record{{
+		Ballot: 4, Seals: []model.Seal{{}}, Copies: []model.Copy{{Role: role, Run: steppedRun}, {Node: 1, Role: model.RolePrimary, Run: 9}},
+	}}})
+	n.requestSync()
+	return n, driver
+}
+
+func TestMassRecoveryDefersOnlyUnawaitedRecords(t *testing.T) {
+	for name, awaitLog := range map[string]func(*Node){
+		"entry": func(n *Node) {
+			n.appendLazily(func() { n.appendRecord(&model.LogHeader{Entry: &model.EntryHeader{}}, nil) })
+		},
+		"fence":            func(n *Node) { n.HandleMetaMessage(&wire.Fence{Run: steppedRun, Items: []wire.FenceItem{{Ballot: 5}}}) },
+		"end":              func(n *Node) { n.HandleMetaMessage(&wire.Assignment{Run: steppedRun}) },
+		"leader is silent": func(n *Node) { n.tickDeferral(deferralTimeout) },
+	} {
+		n, _ := startDeferringNode(t, model.RoleBackup)
+		require.Positive(t, n.log.appended)
+		require.Zero(t, n.log.requested)
+		awaitLog(n)
+		n.requestSync()
+		require.Equal(t, n.log.appended, n.log.requested, name)
+	}
+	for _, role := range []model.Role{model.RoleLearner, model.RoleAssembler} {
+		n, _ := startDeferringNode(t, role)
+		require.Equal(t, n.log.appended, n.log.requested, "role %d", role)
+	}
+}
+
+func TestDeferredIdentityIsStoredAfterTheMassRecovery(t *testing.T) {
+	n, driver := startDeferringNode(t, model.RoleBackup)
+	readLoggedRun := func() model.RunID {
+		n.tickDeferral(driver.now)
+		driver.finishDiskWork()
+		stored, err := readIdentity(n.options.FS)
+		require.NoError(t, err)
+		return stored.LoggedRun
+	}
+	require.Zero(t, readLoggedRun())
+	n.updateDeferral(false)
+	driver.now += 2 * maintenanceDelay
+	require.Equal(t, steppedRun, readLoggedRun())
+}

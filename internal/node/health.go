@@ -1,0 +1,69 @@
+package node
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// healthState collects the observations from which the metadata leader finds impaired nodes.
+type healthState struct {
+	check wire.HealthCheck
+	// report accompanies the next request for a renewal.
+	report wire.HealthReport
+	probes probeState
+	// timedLSN is the newest log record whose sync was timed. timedAt is the start of that, or 0 once it is durable.
+	timedLSN wal.LSN
+	timedAt  time.Duration
+}
+
+func (n *Node) reportsHealth() bool {
+	return n.identity.current.Definition.HasVersion(wire.HealthVersion)
+}
+
+func (n *Node) isImpaired() bool { return n.health.check.Impairment != wire.ImpairmentNone }
+
+func (n *Node) applyHealthCheck(check *wire.HealthCheck) {
+	if n.health.check = (wire.HealthCheck{}); check != nil {
+		n.health.check = *check
+	}
+}
+
+func (n *Node) tickHealth(now time.Duration) {
+	if n.reportsHealth() {
+		n.sendProbes(now)
+		n.timeDisk(now)
+	}
+	n.health.probes.watched = n.health.probes.watched[:0]
+}
+
+// timeDisk measures how long the newest log record takes to become durable. An impaired node appends one for that.
+func (n *Node) timeDisk(now time.Duration) {
+	health := &n.health
+	if health.timedAt != 0 {
+		health.report.DiskDelay = now - health.timedAt
+		return
+	}
+	if n.isImpaired() && n.HasSpace() && n.stopDeadline == 0 {
+		n.appendRecord(&model.LogHeader{Revision: &n.identity.newest}, nil)
+	}
+	if health.timedLSN < n.log.appended && n.log.awaited >= n.log.appended {
+		health.timedLSN, health.timedAt = n.log.appended, now
+		n.runWhenDurable(func() {
+			health.timedAt, health.report.DiskDelay = 0, max(n.driver.Now()-now, time.Nanosecond)
+		})
+	}
+}
+
+// takeHealthReport returns the observations since the last call, or nil if the cluster version permits none.
+func (n *Node) takeHealthReport(now time.Duration) *wire.HealthReport {
+	if !n.reportsHealth() {
+		return nil
+	}
+	report := n.health.report
+	n.health.report = wire.HealthReport{}
+	report.Impairment, report.Silences = n.health.check.Impairment, n.health.probes.listSilences(now)
+	return &report
+}

@@ -1,0 +1,171 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+const (
+	// ticksPerProbe spaces the probes of a node that sees nothing wrong. It takes its peers in turn, so the cost does not
+	// depend on their number.
+	ticksPerProbe = 2
+	// maxUrgentProbeCount bounds the overdue peers that one tick probes. In an overload all are, and probes would add to it.
+	maxUrgentProbeCount = 4
+	// paddedProbeTimeout is how long a padded probe may delay the next one.
+	paddedProbeTimeout = time.Second
+)
+
+// probePadding takes 300 ms there and back at 200 kB/s, and 0.5 ms at 1 Gbit/s.
+var probePadding [32 << 10]byte
+
+// pendingProbe is a peer that owes an echo. It counts as overdue.
+type pendingProbe struct {
+	peer model.NodeID
+	// silentSince is the time of the first probe or of the last answer, and sentAt that of the newest probe.
+	silentSince, sentAt time.Duration
+}
+
+type probeState struct {
+	// partners lists, in order, the nodes that this one replicates with. It is valid while arePartnersKnown is set.
+	partners         []model.NodeID
+	arePartnersKnown bool
+	// watched lists, in order, the peers for which a request has been overdue since the last tick.
+	watched []model.NodeID
+	pending []pendingProbe
+	// lastUrgent is the overdue peer that was probed last.
+	lastUrgent model.NodeID
+	// turn is the peer that was last probed in turn, at turnAt.
+	turn   model.NodeID
+	turnAt time.Duration
+}
+
+// insertNode adds node to the sorted set nodes.
+func insertNode(nodes []model.NodeID, node model.NodeID) []model.NodeID {
+	if index, found := slices.BinarySearch(nodes, node); !found {
+		return slices.Insert(nodes, index, node)
+	}
+	return nodes
+}
+
+// WatchPeer reports that a replicated or forwarded request to peer is overdue. The peer may itself be waiting for
+// another node, so only the probes that follow count as evidence. In a mass recovery, most requests are overdue.
+func (n *Node) WatchPeer(peer model.NodeID) {
+	if peer != n.env.Node && !n.IsDeferring() {
+		n.health.probes.watched = insertNode(n.health.probes.watched, peer)
+	}
+}
+
+func (n *Node) listPartners() (partners []model.NodeID) {
+	for _, r := range n.replicas {
+		if r.GetRole() == model.RoleNone {
+			continue
+		}
+		for _, holder := range r.GetRecord().Copies {
+			exchangesEntries := r.GetRecord().Sealed || r.GetRole() == model.RolePrimary || holder.Role == model.RolePrimary
+			if exchangesEntries && holder.Role != model.RoleNone && holder.Node != n.env.Node {
+				partners = insertNode(partners, holder.Node)
+			}
+		}
+	}
+	return partners
+}
+
+func (n *Node) sendProbes(now time.Duration) {
+	probes := &n.health.probes
+	if !probes.arePartnersKnown {
+		probes.partners, probes.arePartnersKnown = n.listPartners(), true
+	}
+	peers, urgent := slices.Clone(probes.partners), slices.Clone(probes.watched)
+	for _, peer := range n.health.check.Peers {
+		peers = insertNode(peers, peer)
+	}
+	probes.pending = slices.DeleteFunc(probes.pending, func(pending pendingProbe) bool {
+		return !slices.Contains(peers, pending.peer) && !slices.Contains(urgent, pending.peer)
+	})
+	for _, pending := range probes.pending {
+		urgent = insertNode(urgent, pending.peer)
+	}
+	if len(peers) > 0 && n.isTurnDue(now) {
+		index, _ := slices.BinarySearch(peers, probes.turn+1)
+		probes.turn, probes.turnAt = peers[index%len(peers)], now
+		if !slices.Contains(urgent, probes.turn) {
+			n.sendProbe(probes.turn, now, n.isImpaired())
+		}
+	}
+	first := 0
+	if len(urgent) > maxUrgentProbeCount {
+		first, _ = slices.BinarySearch(urgent, probes.lastUrgent+1)
+	}
+	for offset := range min(len(urgent), maxUrgentProbeCount) {
+		probes.lastUrgent = urgent[(first+offset)%len(urgent)]
+		n.sendProbe(probes.lastUrgent, now, false)
+	}
+}
+
+// isTurnDue reports whether to probe the next peer at this tick. A node that misses an echo needs a second opinion, and
+// one that misses a renewal needs its peers to tell the leader that it is alive.
+func (n *Node) isTurnDue(now time.Duration) bool {
+	probes := &n.health.probes
+	if n.isImpaired() {
+		return probes.findPending(probes.turn) < 0 || now-probes.turnAt >= paddedProbeTimeout
+	}
+	return n.env.TickCount%ticksPerProbe == 0 || len(probes.pending) > 0 || n.lease.renewed < n.lease.sequence
+}
+
+func (s *probeState) findPending(peer model.NodeID) int {
+	return slices.IndexFunc(s.pending, func(pending pendingProbe) bool { return pending.peer == peer })
+}
+
+func (n *Node) sendProbe(peer model.NodeID, now time.Duration, isPadded bool) {
+	probes, probe := &n.health.probes, &wire.PeerProbe{Run: n.identity.current.Run, SentAt: now}
+	if isPadded {
+		probe.Padding = probePadding[:]
+	}
+	if index := probes.findPending(peer); index >= 0 {
+		probes.pending[index].sentAt = now
+	} else {
+		probes.pending = append(probes.pending, pendingProbe{peer: peer, silentSince: now, sentAt: now})
+	}
+	n.driver.SendLive(peer, probe)
+}
+
+func (n *Node) handleProbe(from model.NodeID, probe *wire.PeerProbe) {
+	probes, report, now := &n.health.probes, &n.health.report, n.driver.Now()
+	report.Heard = insertNode(report.Heard, from)
+	if !probe.IsEcho {
+		probe.IsEcho = true
+		n.driver.SendLive(from, probe)
+		return
+	}
+	index := probes.findPending(from)
+	if index < 0 || probe.Run != n.identity.current.Run {
+		return
+	}
+	// The oldest probe has waited longest, so later echoes of the same peer add nothing to a report.
+	if !slices.ContainsFunc(report.RoundTrips, func(known wire.PeerDelay) bool { return known.Node == from }) {
+		report.RoundTrips = append(report.RoundTrips, wire.PeerDelay{Node: from, Delay: now - probe.SentAt})
+	}
+	if probes.pending[index].silentSince = now; probe.SentAt >= probes.pending[index].sentAt {
+		probes.pending = slices.Delete(probes.pending, index, index+1)
+	}
+}
+
+// noteAcknowledgement ends the silence of a peer that answers the data that a probe queues behind.
+func (s *probeState) noteAcknowledgement(peer model.NodeID, now time.Duration) {
+	if index := s.findPending(peer); index >= 0 {
+		s.pending[index].silentSince = now
+	}
+}
+
+// listSilences returns the peers that have sent no echo since an earlier tick.
+func (s *probeState) listSilences(now time.Duration) (silences []wire.PeerDelay) {
+	for _, pending := range s.pending {
+		if silence := now - pending.silentSince; silence > TickInterval/2 {
+			silences = append(silences, wire.PeerDelay{Node: pending.peer, Delay: silence})
+		}
+	}
+	return silences
+}

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// maxDeletionSize bounds the encoded blocks of one deletion, which stay in the record.
+const maxDeletionSize = 256 << 10
+
+// approvalPhase is a primary's progress toward the deletion of the approved blocks.
+type approvalPhase uint8
+
+const (
+	approvalIdle approvalPhase = iota
+	// approvalRepairing asks the holders once more, since one may have returned after the approval.
+	approvalRepairing
+	// approvalRepaired awaits a last round of salvage attempts.
+	approvalRepaired
+	// approvalRequested lasts until the record has the deletion. The checkpoint that it names must not change meanwhile.
+	approvalRequested
+)
+
+// approvalState is the state of a primary that applies approvals.
+type approvalState struct {
+	phase approvalPhase
+	// request is set in approvalRequested.
+	request *model.Deletion
+	// suppliedAt is when the primary last had no pending install, or a source for its tables. It is 0 before the first tick.
+	suppliedAt time.Duration
+}
+
+// listApprovedBlocks returns the checkpoint's lost blocks whose loss the record accepts.
+func (r *Replica) listApprovedBlocks() []model.LostBlock {
+	if len(r.record.AcceptedBlocks) == 0 {
+		return nil
+	}
+	lost := r.env.Tables.GetLocatedBlocks(r.partition, r.log.manifest)
+	return slices.DeleteFunc(lost, func(block model.LostBlock) bool { return !r.record.IsAccepted(block) })
+}
+
+// advanceApproval takes the next step of a primary without a flush or an uncommitted install. It reports whether an
+// approval is in progress, which no other job may overtake.
+func (r *Replica) advanceApproval() bool {
+	primary, state := r.primary, &r.primary.checkpoints.approval
+	if state.phase == approvalRequested && state.request.Sequence < r.record.GetNextDeletionSequence() {
+		state.phase, state.request = approvalIdle, nil
+	}
+	hasDeletions, approved := len(r.listDeletions()) > 0, r.listApprovedBlocks()
+	switch {
+	case state.phase == approvalRequested:
+	case !hasDeletions && len(approved) == 0:
+		if state.phase == approvalRepaired {
+			state.phase = approvalIdle
+		}
+		return false
+	case r.env.Now() < primary.checkpoints.retryAt || r.isSwitching():
+	case hasDeletions && !r.hasInapplicableDeletion():
+		r.startFlush(r.log.manifest)
+	case hasDeletions || len(r.tables.installs) > 0:
+		// The tables of the pending install are better than a flush, which supersedes them.
+		if len(r.tables.installs) == 0 || state.suppliedAt != 0 && r.env.Now() >= state.suppliedAt+r.env.IsolationTimeout {
+			r.startFlush(r.log.manifest)
+		}
+	case state.phase == approvalIdle:
+		state.phase = approvalRepairing
+		r.env.Tables.RetryLostBlocks(r.partition, r.log.manifest, func() {
+			state.phase = approvalRepaired
+			if r.primary == primary {
+				r.startSalvageRound()
+				r.advanceCheckpoints()
+			}
+		})
+	case state.phase == approvalRepaired && primary.checkpoints.salvage.phase == salvageIdle:
+		state.phase, state.request = approvalRequested, r.newDeletion(approved)
+		r.env.ScheduleChanges(r)
+	}
+	return true
+}
+
+// isSwitching reports whether the replica needs only its own disk to apply its pending install.
+func (r *Replica) isSwitching() bool {
+	fetch := r.tables.installing
+	return r.tables.damage.isStale || fetch != nil && r.env.Tables.IsFetched(r.partition, fetch.manifest)
+}
+
+// newDeletion returns the deletion of as many of blocks as one can hold.
+func (r *Replica) newDeletion(blocks []model.LostBlock) *model.Deletion {
+	deletion := &model.Deletion{
+		Sequence: r.record.GetNextDeletionSequence(), Blocks: blocks, Checkpoint: r.log.manifest.GetDigest(), Through: r.log.getBase(),
+	}
+	for len(model.Append(nil, deletion)) > maxDeletionSize {
+		deletion.Blocks = deletion.Blocks[:len(deletion.Blocks)/2]
+	}
+	return deletion
+}
+
+// tickApproval notes whether a primary's pending install has a source.
+func (r *Replica) tickApproval(now time.Duration) {
+	state, fetch := &r.primary.checkpoints.approval, r.tables.installing
+	isSupplied := r.isSwitching() || fetch != nil && r.env.Tables.HasSource(r.partition, fetch.manifest)
+	if isSupplied || len(r.tables.installs) == 0 || state.suppliedAt == 0 {
+		state.suppliedAt = now
+	}
+}

@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+func TestValuesThatAWriteReadsCountAsPendingBytes(t *testing.T) {
+	r := newPrimary(t)
+	r.startRequest(wire.OperationSet)
+	r.host.isOverloaded = true
+	for operation, options := range map[wire.Operation]*wire.Options{wire.OperationSet: {ReturnsValue: true}, wire.OperationExpire: {}} {
+		request := r.newRequest(operation)
+		request.Options = options
+		r.sendRequest(request)
+		require.True(t, r.host.responses[len(r.host.responses)-1].Overloaded)
+	}
+	require.Len(t, r.host.responses, 2)
+	require.Equal(t, model.Decree(1), r.GetLastDecree())
+}
+
+func TestReceiptsOfACheckpointBoundTheirPreviousValues(t *testing.T) {
+	builder := receiptTableBuilder{omissions: make(map[uint64]int)}
+	for sequence := uint64(3); sequence > 0; sequence-- {
+		id := model.WriteID{Writer: 1, Sequence: sequence}
+		builder.addReceipt(model.Receipt{ID: id, Decree: model.Decree(sequence), Previous: strings.Repeat("v", model.MaxValueSize)})
+	}
+	require.Len(t, builder.Receipts, 2)
+	require.Equal(t, model.Receipt{ID: model.WriteID{Writer: 1, Sequence: 2}}, builder.Receipts[1])
+}
+
+// The size of the log bounds a node's memory, and the messages that bring a follower up to date.
+func TestPreviousValueCountsInTheSizeOfTheLog(t *testing.T) {
+	r := newPrimary(t)
+	request := r.newRequest(wire.OperationSet)
+	request.Value = make([]byte, model.MaxValueSize)
+	r.sendRequest(request)
+	request = r.newRequest(wire.OperationSet)
+	request.Options = &wire.Options{ReturnsValue: true}
+	r.sendRequest(request)
+	require.Len(t, r.log.entries[1].Previous, model.MaxValueSize)
+	require.Greater(t, r.log.getSize(1, 2), int64(model.MaxValueSize))
+}

@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/engine"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// An approved lost block takes effect as a model.Deletion in the record. A replica with the checkpoint that the deletion
+// names reads the block's keys as absent at once, and its next flush removes them.
+//
+// A replica with another checkpoint cannot tell which keys of the range those are. It refuses that range while it
+// fetches the tables of its pending install. If it has none, or no copy supplies them, its flush makes the range a new
+// lost block.
+
+// deletion is a deletion that the replica's checkpoint does not include.
+type deletion struct {
+	blocks []model.LostBlock
+	// through is at or above the decree of every write that is deleted.
+	through model.Decree
+	// isApplicable is set if the checkpoint shows which keys are deleted.
+	isApplicable bool
+}
+
+// deletionCache holds the deletions of record that manifest does not include.
+type deletionCache struct {
+	record    *model.Record
+	manifest  *model.Manifest
+	deletions []deletion
+}
+
+// listDeletions returns the deletions that the checkpoint does not include.
+func (r *Replica) listDeletions() []deletion {
+	cache, own := &r.tables.deletions, r.log.manifest
+	if cache.record != r.record || cache.manifest != own {
+		*cache = deletionCache{record: r.record, manifest: own}
+		for _, stored := range r.record.Deletions {
+			if stored.Sequence > own.DeletionSequence {
+				cache.deletions = append(cache.deletions, deletion{stored.Blocks, stored.Through, stored.Checkpoint == own.GetDigest()})
+			}
+		}
+	}
+	if installed := r.findCommittedInstall(); installed != nil {
+		return r.appendUnrecordedDeletions(slices.Clip(cache.deletions), installed)
+	}
+	return cache.deletions
+}
+
+// appendUnrecordedDeletions adds the approvals that installed has applied without a model.Deletion, as cluster version 1
+// did. Only the replica's own checkpoint can tell their keys.
+func (r *Replica) appendUnrecordedDeletions(deletions []deletion, installed *model.Manifest) []deletion {
+	own := r.log.manifest
+	for _, block := range own.ListMissedApprovals(installed) {
+		if isDeleted(deletions, block) {
+			continue
+		}
+		gapIndex := slices.IndexFunc(own.Gaps, func(gap model.Gap) bool { return gap.Lost.Compare(block) == 0 && !gap.Accepted })
+		isApplicable := gapIndex >= 0 || r.findFile(block.File) != nil
+		if gapIndex >= 0 {
+			block = own.Gaps[gapIndex].Lost
+		} else if !isApplicable {
+			block.Keys.End = bytes.Repeat([]byte{0xff}, model.MaxKeySize)
+		}
+		deletions = append(deletions, deletion{[]model.LostBlock{block}, installed.Position.Decree, isApplicable})
+	}
+	return deletions
+}
+
+func isDeleted(deletions []deletion, block model.LostBlock) bool {
+	return slices.ContainsFunc(deletions, func(known deletion) bool { return table.ContainsBlock(known.blocks, block) })
+}
+
+// findFile returns the checkpoint's file id, or nil.
+func (r *Replica) findFile(id model.FileID) *model.TableFile {
+	files := r.log.manifest.Files
+	if index := slices.IndexFunc(files, func(file model.TableFile) bool { return file.ID == id }); index >= 0 {
+		return &files[index]
+	}
+	return nil
+}
+
+func (r *Replica) hasInapplicableDeletion() bool {
+	return slices.ContainsFunc(r.listDeletions(), func(pending deletion) bool { return !pending.isApplicable })
+}
+
+// getReadManifest returns the tables that answer reads: the checkpoint without the deleted blocks.
+func (r *Replica) getReadManifest() *model.Manifest {
+	manifest := r.log.manifest
+	for _, pending := range r.listDeletions() {
+		if pending.isApplicable {
+			manifest = table.HideLostBlocks(manifest, slices.DeleteFunc(slices.Clone(pending.blocks), hasUnknownKeys))
+		}
+	}
+	return manifest
+}
+
+// excludeDeletedKeys returns an older checkpoint that supplies no key of a later deletion.
+func (r *Replica) excludeDeletedKeys(older *model.Manifest) *model.Manifest {
+	result := older
+	for _, stored := range r.record.Deletions {
+		if stored.Checkpoint == older.GetDigest() {
+			result = table.HideLostBlocks(result, stored.Blocks)
+		} else if stored.Sequence > older.DeletionSequence {
+			result = table.LoseRanges(result, stored.Blocks, model.FileID{})
+		}
+	}
+	return result
+}
+
+func hasUnknownKeys(block model.LostBlock) bool { return len(block.Keys.End) == 0 }
+
+// needsDeletedRange reports whether request reads a key of which the replica cannot tell whether a deletion covers it.
+func (r *Replica) needsDeletedRange(request *wire.Request) bool {
+	if request.Operation == wire.OperationSet && !request.Options.ReadsKey() {
+		return false
+	}
+	for _, pending := range r.listDeletions() {
+		for _, block := range pending.blocks {
+			keys := block.Keys
+			if hasUnknownKeys(block) {
+				keys = table.GetFileKeys(r.findFile(block.File))
+			} else if pending.isApplicable {
+				continue
+			}
+			if keys.Contains(request.Key) || request.Operation == wire.OperationScan && bytes.Compare(request.Key, keys.End) <= 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// applyDeletions makes the flush of request include the deletions. The range of one that is not applicable becomes a
+// gap above every write that it may cover, unless the replica has no such write.
+func (r *Replica) applyDeletions(request *engine.BuildRequest) {
+	request.Base = new(*request.Base)
+	request.Base.DeletionSequence = max(request.Base.DeletionSequence, r.record.GetNextDeletionSequence()-1)
+	for _, pending := range r.listDeletions() {
+		if pending.isApplicable || !r.log.hasDataThrough(pending.through) {
+			request.Accepted = append(request.Accepted, pending.blocks...)
+			continue
+		}
+		request.Base = table.LoseRanges(request.Base, pending.blocks, request.GetUnusedID())
+		request.Entries = slices.DeleteFunc(slices.Clone(request.Entries), func(entry model.Entry) bool {
+			return entry.Decree <= pending.through &&
+				slices.ContainsFunc(pending.blocks, func(block model.LostBlock) bool { return block.Keys.Contains(entry.Key) })
+		})
+	}
+}

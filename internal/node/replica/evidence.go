@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// maxEvidenceKeys bounds the keys that one replica contributes to a loss report.
+const maxEvidenceKeys = 1000
+
+// IsEvidenceDurable reports whether the log has prepared the replica's state and entries.
+func (r *Replica) IsEvidenceDurable() bool {
+	return r.stateLSN <= r.durableLSN && r.prepared >= r.log.getLast().Decree
+}
+
+// HasEntriesInFlight reports whether GetEvidence omits the replica's last entry.
+func (r *Replica) HasEntriesInFlight() bool { return r.isInFlight(len(r.log.entries)) }
+
+// isInFlight reports whether the last of the log's first count entries has yet to be prepared.
+func (r *Replica) isInFlight(count int) bool {
+	return count > 0 && r.log.slots[count-1].lsn > r.durableLSN && r.log.entries[count-1].Decree > r.prepared
+}
+
+// GetEvidence describes what the replica holds durably.
+func (r *Replica) GetEvidence(epoch model.Epoch, member model.Member) model.Evidence {
+	log := &r.log
+	count := len(log.entries)
+	for r.isInFlight(count) {
+		count--
+	}
+	evidence := model.Evidence{
+		Partition: r.partition, Epoch: epoch, Member: member,
+		Promised:   r.promised,
+		Checkpoint: log.manifest.Position, CheckpointTime: log.manifest.Time,
+		Committed:          log.getPrefixPosition(min(count, log.countThrough(r.committed))),
+		Tail:               r.env.Identity.GetTail(r.tailEpoch),
+		PrimaryBallot:      r.primaryBallot,
+		LostBlocks:         r.listReportedBlocks(),
+		AcceptedBlockCount: len(log.manifest.AcceptedBlocks),
+		Run:                r.env.Identity.Run,
+		CanSkipDamage:      len(log.damaged) > 0 && r.env.Identity.Definition.HasVersion(3),
+	}
+	for index := range count {
+		entry := &log.entries[index]
+		damaged := len(log.damaged) > 0 && log.isDamaged(entry.Decree)
+		last := len(evidence.Spans) - 1
+		if last < 0 || evidence.Spans[last].Last.Ballot != entry.Ballot || evidence.Spans[last].Damaged != damaged {
+			evidence.Spans, last = append(evidence.Spans, model.Span{First: entry.Decree, Damaged: damaged}), last+1
+		}
+		evidence.Spans[last].Last, evidence.Spans[last].Time = entry.Position(), entry.Time
+		isAtRisk := damaged || len(log.damaged) > 0 && entry.Decree > log.damaged[0] && !evidence.CanSkipDamage
+		if isAtRisk && entry.IsWrite() && len(evidence.Keys) < maxEvidenceKeys {
+			evidence.Keys = append(evidence.Keys, model.KnownKey{Ballot: entry.Ballot, Decree: entry.Decree, Key: entry.Key})
+		}
+	}
+	evidence.IsUnprepared = r.prepared < min(evidence.GetPrepared().Decree, log.getIntactEnd()) && r.env.Identity.Definition.HasVersion(3)
+	return evidence
+}
+
+// listReportedBlocks returns the lost blocks of the checkpoint, and those of the install that is about to replace it.
+func (r *Replica) listReportedBlocks() []model.LostBlock {
+	lost := r.getLostBlocks()
+	if installed := r.findCommittedInstall(); installed != nil && r.assembly == nil {
+		lost = append(lost, r.env.Tables.GetLostBlocks(r.partition, installed)...)
+		slices.SortStableFunc(lost, model.LostBlock.Compare)
+	}
+	return slices.CompactFunc(lost, func(a, b model.LostBlock) bool { return a.Compare(b) == 0 })
+}
+
+func (r *Replica) getLostBlocks() []model.LostBlock {
+	return r.env.Tables.GetLostBlocks(r.partition, r.log.manifest)
+}

@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// followerState is the state of a backup or a learner.
+type followerState struct {
+	primary model.Copy
+	// grantLSN locates the state that a learner stored with its grant. It sends nothing before that is
+	// durable, so a primary never starts to wait for a stuck disk.
+	grantLSN wal.LSN
+	// next holds the flags and the check number of the next Ack, which is due if pending is set.
+	next    wire.Ack
+	pending bool
+	// acknowledged is the Prepared of the last Ack.
+	acknowledged model.Decree
+}
+
+func (r *Replica) becomeFollower() {
+	r.follower = &followerState{primary: *r.record.FindServer()}
+	if r.grant.Role == model.RoleLearner {
+		// A learner is no witness until it holds every committed entry, whatever its log lost before.
+		r.tailEpoch = r.env.Identity.TailEpoch
+		r.saveState()
+		r.follower.grantLSN = r.stateLSN
+	}
+	r.applyInstalls() // The end of the previous role cancelled the fetch of a committed install.
+	r.requestResend()
+}
+
+// requestResend tells the primary to continue from the end of the intact prefix.
+func (r *Replica) requestResend() {
+	r.follower.next.Resend = true
+	r.forceAck()
+}
+
+func (r *Replica) forceAck() {
+	r.follower.pending = true
+	r.env.ScheduleFlush(r)
+}
+
+// scheduleAck sends an Ack if one is due or the prepared point has advanced.
+func (r *Replica) scheduleAck() {
+	if r.follower.pending || r.prepared > r.follower.acknowledged {
+		r.forceAck()
+	}
+}
+
+func (r *Replica) sendAck() {
+	follower := r.follower
+	if !follower.pending || r.durableLSN < follower.grantLSN {
+		return
+	}
+	ack := follower.next
+	ack.Partition, ack.Ballot, ack.Prepared, ack.Received = r.partition, r.grantBallot, r.prepared, r.log.getIntactEnd()
+	ack.Since, ack.DamagedThrough = r.grant.Since, r.log.getDamagedThrough()
+	for _, offer := range r.tables.offers {
+		if offer.done && r.addsLostBlocks(r.getJobOutput(offer)) {
+			ack.Damaged = append(ack.Damaged, offer.id)
+		} else if offer.done {
+			ack.Fetched = append(ack.Fetched, offer.id)
+		}
+	}
+	outbox := r.env.GetOutbox(follower.primary.Node, 0)
+	outbox.Acks = append(outbox.Acks, ack)
+	follower.next, follower.pending, follower.acknowledged = wire.Ack{Check: ack.Check}, false, r.prepared
+}
+
+// HandlePrepare accepts a message from the run that holds the primary role under this replica's ballot (I3).
+func (r *Replica) HandlePrepare(from model.NodeID, run model.RunID, prepare *wire.Prepare) {
+	follower := r.follower
+	if follower == nil || prepare.Ballot != r.grantBallot || from != follower.primary.Node || run != follower.primary.Run {
+		return
+	}
+	if prepare.Check > follower.next.Check {
+		follower.next.Check = prepare.Check
+		r.forceAck()
+	}
+	if !r.env.HasSpace() {
+		return
+	}
+	if prepare.Checkpoint != nil {
+		if prepare.Checkpoint.Position.Decree > r.log.getIntactEnd() {
+			r.fetchCheckpoint(prepare.Checkpoint, from, r.requestResend)
+			return
+		}
+		r.requestResend()
+	}
+	if r.grant.Role == model.RoleBackup {
+		r.learnCommitted(prepare.Committed) // The entries store the committed point. A learner's log may still prove to diverge.
+	}
+	result := r.acceptEntries(prepare.Entries)
+	if r.grant.Role == model.RoleLearner {
+		r.countAccepted(r.record.FindServer().Node, result)
+	}
+	if result.diverged != 0 {
+		if r.grant.Role == model.RoleBackup {
+			return // A witness keeps its log. The primary drops it, and it resets as a learner.
+		}
+		if r.resetDivergedLog(result.diverged); r.isContradicted {
+			return
+		}
+	}
+	if prepare.Probe || result.gap || result.repaired || result.diverged != 0 {
+		r.requestResend()
+	}
+	r.learnCommitted(prepare.Committed)
+	if len(prepare.Offers) > 0 {
+		r.fetchOffers(prepare.Offers, from)
+	}
+}
+
+// learnCommitted applies the primary's committed point to the intact prefix of the log.
+func (r *Replica) learnCommitted(committed model.Decree) {
+	if committed > r.committed {
+		r.advanceCommitted(r.log.getPrefixPosition(r.log.countThrough(min(committed, r.log.getIntactEnd()))).Decree)
+	}
+}
+
+// fetchOffers starts to fetch the new offers, and forgets those that the primary no longer lists.
+func (r *Replica) fetchOffers(offers []wire.Offer, source model.NodeID) {
+	hasAbandoned := false
+	r.tables.offers = slices.DeleteFunc(r.tables.offers, func(fetch *tableFetch) bool {
+		withdrawn := !slices.ContainsFunc(offers, func(offer wire.Offer) bool { return offer.ID == fetch.id })
+		if withdrawn {
+			hasAbandoned = hasAbandoned || !fetch.done
+			fetch.cancel()
+		}
+		return withdrawn
+	})
+	if hasAbandoned {
+		defer r.deleteAbandonedTables()
+	}
+	for _, offer := range offers {
+		if offer.Manifest == nil || slices.ContainsFunc(r.tables.offers, func(fetch *tableFetch) bool { return fetch.id == offer.ID }) {
+			continue
+		}
+		// The output of a merge has no position. Nothing waits for it, and the primary repeats its offer.
+		if offer.Manifest.Position.Decree == 0 && !r.env.Tables.HasSpaceForMerge(r.env.Tables.CountMissingBytes(r.partition, offer.Manifest)) {
+			continue
+		}
+		fetch := r.startFetch(offer.Manifest, source, transfer.Checkpoint, func(fetch *tableFetch) {
+			if fetch.done {
+				r.follower.next.LowSpace = r.env.Identity.Definition.HasVersion(3) && r.env.Tables.IsSpaceLow(r.log.manifest)
+				r.forceAck()
+			} else {
+				r.tables.offers = slices.DeleteFunc(r.tables.offers, func(other *tableFetch) bool { return other == fetch })
+			}
+		})
+		fetch.id = offer.ID
+		r.tables.offers = append(r.tables.offers, fetch)
+	}
+}

@@ -1,0 +1,120 @@
+// Package replica is the PacificA state machine of one copy of one partition.
+//
+// It has no goroutine, clock or I/O of its own. Its node calls every method from one event loop, and
+// supplies the outside world through Host.
+package replica
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/engine"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// Host is the node that holds a replica. No method blocks or calls back into the replica.
+type Host interface {
+	// Now returns monotonic time.
+	Now() time.Duration
+	// GetWallTime returns Unix nanoseconds.
+	GetWallTime() int64
+	// Go runs work on another goroutine, and then done on the event loop.
+	Go(work, done func())
+
+	// Append adds a record to the shared log, and calls replica.HandleDurable once it is prepared.
+	Append(replica *Replica, header *model.LogHeader, payload []byte) wal.LSN
+	// HasSpace reports whether the log accepts entries.
+	HasSpace() bool
+	// Quarantine keeps the data that the truncation record at lsn removed.
+	Quarantine(lsn wal.LSN, data *model.Quarantined)
+	// ReadQuarantine calls done with the partition's readable items, oldest first.
+	ReadQuarantine(partition model.PartitionID, done func([]*model.Quarantined))
+	// ReleaseQuarantine removes the item of the truncation record at lsn, and alarm. After false, the caller tries again.
+	ReleaseQuarantine(lsn wal.LSN, truncation *model.Truncation, alarm string) bool
+	// RetainTables deletes the partition's tables that neither keep nor the quarantine lists.
+	RetainTables(partition model.PartitionID, keep []*model.Manifest)
+
+	// GetOutbox returns the next message to node, for the caller to add payloadBytes of entries to.
+	GetOutbox(node model.NodeID, payloadBytes int64) *wire.Replication
+	// ScheduleFlush calls replica.Flush after the current batch of events.
+	ScheduleFlush(replica *Replica)
+	// ScheduleChanges sends the result of replica.AppendChanges after the current batch of events.
+	ScheduleChanges(replica *Replica)
+	Respond(caller Caller, response wire.Response)
+	// AddPendingBytes counts size more bytes of a Caller.Size. It returns false if the node is then overloaded.
+	AddPendingBytes(size int) bool
+
+	// EstimateClusterTime returns a time that is not below any that the metadata service has committed. Unless isAgreed is
+	// set, it follows the node's own wall clock.
+	EstimateClusterTime() (estimate model.ClusterTime, isAgreed bool)
+	// AwaitClusterTime has the time committed. It later calls done with whether Environment.CommittedTime and the
+	// estimate agree on expiresAt.
+	AwaitClusterTime(expiresAt model.ClusterTime, done func(isSettled bool))
+
+	// WatchPeer reports that an acknowledgement of node is overdue.
+	WatchPeer(node model.NodeID)
+	// HasLease reports whether the node's lease is valid now.
+	HasLease() bool
+	// IsIsolated reports whether the isolation timeout has passed since the last renewal.
+	IsIsolated() bool
+
+	// RaiseAlarm reports, until the run ends, a refused entry or the extent of an approved loss.
+	RaiseAlarm(text string)
+	// RaiseLastingAlarm reports, across restarts, entries in quarantine that may be an unapproved loss.
+	RaiseLastingAlarm(partition model.PartitionID, text string)
+	// StoreContradiction has the partition stopped, and calls done once a restart would not forget found.
+	StoreContradiction(found *model.Contradiction, done func())
+	// ReportError reports a failure that the replica will retry, unless it takes the node out of service.
+	ReportError(partition model.PartitionID, err error)
+	// CountCopied adds to the entry bytes received for assembly and catch-up.
+	CountCopied(bytes int64)
+}
+
+// Environment is what all replicas of one run of a node share.
+type Environment struct {
+	Host
+	Tables *engine.Engine
+	Node   model.NodeID
+	// Identity supplies the run ID and the tail epoch.
+	Identity *model.Identity
+	// StallTimeout is how long a primary waits for a follower's progress before it asks to drop it.
+	StallTimeout     time.Duration
+	IsolationTimeout time.Duration
+
+	// CommittedTime is the cluster time by which keys expire. It is durable on the metadata service and on this node.
+	CommittedTime model.ClusterTime
+	// FullNodes is the newest wire.Assignment.FullNodes.
+	FullNodes []model.NodeID
+	// RestoreFlushSize is the size of entries from the archive at which an assembler writes a table.
+	RestoreFlushSize int64
+	// TickCount is the number of the node's ticks.
+	TickCount uint64
+	// CatchUpWindow, if positive, lowers the entry bytes in flight to a learner, to leave the link to live writes.
+	CatchUpWindow int64
+	// OnRelease, if not nil, receives the entries that a checkpoint replaces.
+	OnRelease func(ReleasedEntries)
+
+	// restoreFlushCount makes the file identifiers of each assembler's flush unique within the run.
+	restoreFlushCount uint64
+	retries           retrySet
+	mergeTurn         mergeTurn
+	// scratch spares an allocation for each stored entry.
+	scratch struct {
+		header model.LogHeader
+		entry  model.EntryHeader
+	}
+}
+
+// Caller identifies a client request that awaits its response.
+type Caller struct {
+	Connection uint64
+	ID         uint64
+	// Size is the request's share of the node's bound on pending bytes.
+	Size int
+	// SampledAt is the arrival time of a write whose latency the node measures, and otherwise 0.
+	SampledAt time.Duration
+	Partition model.PartitionID
+	// firstWaitTime is the estimated cluster time at which the request first awaited an expiry, or 0. It awaits no later one.
+	firstWaitTime model.ClusterTime
+}

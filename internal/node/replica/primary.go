@@ -1,0 +1,305 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+const (
+	// backupWindow and learnerWindow bound the bytes of entries in flight to one follower.
+	backupWindow  = 4 << 20
+	learnerWindow = 256 << 10
+	// nearlyCurrentSize is the lag in bytes below which a primary starts to wait for a learner.
+	nearlyCurrentSize = 256 << 10
+	// probesPerStallTimeout spaces the probes of a follower that commits wait for.
+	probesPerStallTimeout = 3
+	// overdueDelay is the wait for a follower after which the node probes it.
+	overdueDelay = 150 * time.Millisecond
+)
+
+// progress is a primary's view of one backup or learner.
+type progress struct {
+	grant model.Copy
+	// awaited is set while every commit waits for the follower. It is set for each backup, and stays set
+	// for a learner until the record excludes it (I2).
+	awaited bool
+	// streaming is set while sent is believed to continue the follower's log.
+	streaming                bool
+	sent, received, prepared model.Decree
+	// resentAfter and resentAt tell where and when the stream last restarted.
+	resentAfter      model.Decree
+	resentAt         time.Duration
+	sentCommitted    model.Decree
+	sentCheck, check uint64
+	// offersChanged is set when the next Prepare must list the offers.
+	offersChanged bool
+	fetched       []uint64
+	// suspected is set once the primary asks to drop the follower.
+	suspected bool
+	// advancedAt is when the follower last advanced or had nothing to do. probedAt is the last probe.
+	advancedAt, probedAt time.Duration
+	// awaitedAt is when a learner became awaited.
+	awaitedAt time.Duration
+}
+
+func (p *progress) hasFetched(job *tableJob) bool { return slices.Contains(p.fetched, job.offer.ID) }
+
+// primaryState is the state of the primary role.
+type primaryState struct {
+	followers []*progress
+	writes    writeQueue
+	reads     readQueue
+	limit     limitTracker
+
+	checkpoints checkpointState
+}
+
+func (r *Replica) becomePrimary() {
+	r.primary, r.primaryBallot = &primaryState{}, r.grantBallot
+	r.primary.limit.start(r.env.Now(), r.getNextDecree()-1)
+	r.applyInstalls()
+}
+
+// updateFollowers makes the followers match the record.
+func (r *Replica) updateFollowers() {
+	primary, now := r.primary, r.env.Now()
+	var followers []*progress
+	for _, grant := range r.record.Copies {
+		if grant.Role != model.RoleBackup && grant.Role != model.RoleLearner {
+			continue
+		}
+		index := slices.IndexFunc(primary.followers, func(known *progress) bool {
+			return known.grant.Node == grant.Node && known.grant.Since == grant.Since
+		})
+		follower := &progress{advancedAt: now, resentAt: -retryInterval}
+		switch {
+		case index >= 0:
+			follower = primary.followers[index]
+		case grant.Role == model.RoleBackup:
+			// The record opened with this backup, so it holds exactly the sealed position.
+			sealed := r.record.LastSeal().Position.Decree
+			follower.awaited, follower.streaming = true, true
+			follower.sent, follower.received, follower.prepared, follower.sentCommitted = sealed, sealed, sealed, sealed
+		}
+		follower.grant = grant
+		if index < 0 && !follower.streaming {
+			r.sendProbe(follower)
+		}
+		followers = append(followers, follower)
+	}
+	primary.followers = followers
+	r.maybeCommit()
+	r.releaseReads()
+	r.advanceCheckpoints()
+	r.env.ScheduleFlush(r)
+}
+
+// sendPrepare completes prepare with the primary's state and queues it.
+func (r *Replica) sendPrepare(follower *progress, prepare wire.Prepare, size int64) {
+	prepare.Partition, prepare.Ballot, prepare.Committed, prepare.Check = r.partition, r.grantBallot, r.committed, r.primary.reads.check
+	if follower.awaited && (follower.offersChanged || prepare.Probe) {
+		prepare.Offers = r.primary.checkpoints.listOffers()
+	}
+	follower.sentCommitted, follower.sentCheck, follower.offersChanged = r.committed, prepare.Check, false
+	outbox := r.env.GetOutbox(follower.grant.Node, size)
+	outbox.Prepares = append(outbox.Prepares, prepare)
+}
+
+func (r *Replica) sendProbe(follower *progress) {
+	follower.probedAt = r.env.Now()
+	r.sendPrepare(follower, wire.Prepare{Probe: true}, 0)
+}
+
+// sendEntries sends up to maxSize bytes of the entries after follower.sent, up to the decree through.
+func (r *Replica) sendEntries(follower *progress, through model.Decree, maxSize int64) {
+	if follower.sent < r.log.getBase() {
+		follower.streaming = false
+		r.sendPrepare(follower, wire.Prepare{Checkpoint: r.protectCheckpoint(follower.grant.Node, follower.sent)}, 0)
+		return
+	}
+	if entries := r.log.getIntactSlice(follower.sent, through, maxSize); len(entries) > 0 {
+		after := follower.sent
+		follower.sent = entries[len(entries)-1].Decree
+		size := r.log.getSize(after, follower.sent)
+		r.sendPrepare(follower, wire.Prepare{Entries: entries}, size)
+	}
+}
+
+func (r *Replica) limitWindow(size int64) int64 { return min(size, cmp.Or(r.env.CatchUpWindow, size)) }
+
+func (r *Replica) sendPrepares() {
+	r.primary.reads.startCheck()
+	last := r.log.getLast().Decree
+	for _, follower := range r.primary.followers {
+		if follower.streaming && follower.sent < last {
+			window := r.limitWindow(learnerWindow)
+			if follower.awaited {
+				window = backupWindow
+			}
+			r.sendEntries(follower, last, window-r.log.getSize(follower.received, follower.sent))
+		}
+		if follower.awaited && (follower.offersChanged || follower.sentCheck < r.primary.reads.check) {
+			r.sendPrepare(follower, wire.Prepare{}, 0)
+		}
+	}
+}
+
+// HandleAck accepts the state of a run that holds a follower role under this primary's ballot.
+func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
+	if r.primary == nil || ack.Ballot != r.grantBallot || ack.Received > r.log.getLast().Decree {
+		return
+	}
+	index := slices.IndexFunc(r.primary.followers, func(known *progress) bool {
+		return known.grant.Node == from && known.grant.Run == run && known.grant.Since == ack.Since
+	})
+	if index < 0 {
+		return
+	}
+	follower := r.primary.followers[index]
+	if ack.Prepared > follower.prepared || ack.Check > follower.check {
+		follower.advancedAt = r.env.Now()
+	}
+	wasCurrent := follower.awaited && follower.prepared >= r.committed
+	if follower.awaited {
+		follower.prepared = max(follower.prepared, ack.Prepared)
+	} else {
+		follower.prepared = ack.Prepared // A learner may have reset its log.
+	}
+	follower.received, follower.sent = ack.Received, max(follower.sent, ack.Received)
+	follower.check, follower.fetched = max(follower.check, ack.Check), ack.Fetched
+	// A new learner asks twice: for its grant, and for the primary's first probe.
+	isRepeated := follower.streaming && ack.Received == follower.resentAfter && r.env.Now()-follower.resentAt < retryInterval
+	if ack.Resend && !isRepeated {
+		follower.resentAfter, follower.resentAt = ack.Received, r.env.Now()
+		follower.sent, follower.streaming = ack.Received, ack.DamagedThrough == 0
+		if !follower.streaming {
+			r.sendEntries(follower, ack.DamagedThrough, learnerWindow)
+		}
+	}
+	if !follower.awaited && r.isNearlyCurrent(follower) {
+		follower.awaited, follower.offersChanged = true, true
+		follower.advancedAt, follower.awaitedAt = r.env.Now(), r.env.Now()
+	}
+	if !wasCurrent && r.isPromotable(follower) {
+		r.env.ScheduleChanges(r)
+	}
+	r.withdrawOffers(ack.Damaged)
+	if ack.LowSpace {
+		r.primary.checkpoints.merges.lowSpaceUntil = r.env.Now() + lowSpaceTimeout
+	}
+	if ack.Flush {
+		r.RequestCheckpoint()
+	}
+	r.maybeCommit()
+	r.releaseReads()
+	r.advanceCheckpoints()
+	if follower.sent < r.log.getLast().Decree || follower.offersChanged || follower.sentCheck < r.primary.reads.check {
+		r.env.ScheduleFlush(r)
+	}
+}
+
+// isNearlyCurrent reports whether follower lags so little that commits can wait for it.
+func (r *Replica) isNearlyCurrent(follower *progress) bool {
+	return follower.streaming && follower.prepared >= r.log.getBase() &&
+		r.log.getSize(follower.prepared, r.committed) < r.limitWindow(nearlyCurrentSize)
+}
+
+// isPromotable reports whether follower is a learner that holds every committed entry, and will hold
+// every later one (I2).
+func (r *Replica) isPromotable(follower *progress) bool {
+	return follower.grant.Role == model.RoleLearner && follower.awaited && follower.prepared >= r.committed
+}
+
+// maybeCommit commits the entries that the primary and every awaited follower hold durably (I1).
+func (r *Replica) maybeCommit() {
+	decree := r.prepared
+	for _, follower := range r.primary.followers {
+		if follower.awaited {
+			decree = min(decree, follower.prepared)
+		}
+	}
+	if decree > r.committed {
+		r.acknowledgeWrites(decree)
+		r.advanceCommitted(decree)
+		r.advanceCheckpoints()
+	}
+}
+
+// HandlePeerFailure reports that the connection to node broke.
+func (r *Replica) HandlePeerFailure(node model.NodeID) {
+	if r.assembly != nil && r.assembly.isAsking(node) {
+		r.skipDonor()
+	}
+	if r.primary == nil {
+		return
+	}
+	for _, follower := range r.primary.followers {
+		if follower.grant.Node == node {
+			r.suspectFollower(follower)
+		}
+	}
+}
+
+// AwaitsFollower reports whether the replica is a primary whose commits wait for a follower that matches. advancedAt is
+// when that follower last advanced or had nothing to do.
+func (r *Replica) AwaitsFollower(matches func(follower model.NodeID, advancedAt time.Duration) bool) bool {
+	return r.primary != nil && slices.ContainsFunc(r.primary.followers, func(follower *progress) bool {
+		return follower.awaited && matches(follower.grant.Node, follower.advancedAt)
+	})
+}
+
+func (r *Replica) suspectFollower(follower *progress) {
+	if follower.awaited && !follower.suspected {
+		follower.suspected = true
+		r.env.ScheduleChanges(r)
+	}
+}
+
+func (r *Replica) tickPrimary(now time.Duration) {
+	primary := r.primary
+	for _, follower := range primary.followers {
+		behind := follower.prepared < r.log.getLast().Decree || follower.awaited && follower.check < primary.reads.check
+		if !behind && follower.awaited {
+			follower.advancedAt = now
+		}
+		if follower.awaited && now-follower.advancedAt > overdueDelay {
+			r.env.WatchPeer(follower.grant.Node)
+		}
+		if now-follower.advancedAt > r.env.StallTimeout || primary.checkpoints.isBlocking(follower, now, r.env.IsolationTimeout) {
+			r.suspectFollower(follower)
+		}
+		probeInterval := retryInterval
+		if follower.awaited && follower.streaming {
+			// The follower is far more often slow than missing a message, and probes add to an overload.
+			probeInterval = max(retryInterval, r.env.StallTimeout/probesPerStallTimeout)
+		}
+		needsProbe := now-follower.advancedAt > probeInterval || follower.awaited && primary.checkpoints.isOverdue(follower, now)
+		if needsProbe && now-follower.probedAt > probeInterval {
+			r.sendProbe(follower)
+		} else if follower.streaming && follower.sentCommitted < r.committed {
+			r.sendPrepare(follower, wire.Prepare{}, 0)
+		}
+	}
+	r.tickLimit(now)
+	r.expireWrites(now)
+	r.expireReads(now)
+	r.advanceCheckpoints()
+}
+
+func (r *Replica) listPrimaryChanges(add func(wire.ChangeRequest)) {
+	for _, follower := range r.primary.followers {
+		switch {
+		case follower.suspected:
+			add(wire.ChangeRequest{Kind: wire.ChangeDrop, Node: follower.grant.Node, Since: follower.grant.Since})
+		case r.isPromotable(follower):
+			add(wire.ChangeRequest{Kind: wire.ChangePromote, Node: follower.grant.Node, Since: follower.grant.Since})
+		}
+	}
+	if request, isNeeded := r.getLimitRequest(); isNeeded {
+		add(request)
+	}
+}

@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/engine"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// readTimeout bounds how long a read waits for its check.
+const readTimeout = 3 * time.Second
+
+// unconfirmedRead is the answer to a read, held until every backup has echoed check, and barrier is committed.
+type unconfirmedRead struct {
+	caller   Caller
+	response wire.Response
+	check    uint64
+	barrier  model.Decree
+	since    time.Duration
+}
+
+// readQueue confirms a primary's ballot with its backups while the node has no lease.
+type readQueue struct {
+	// check is the newest check number that has been sent.
+	check       uint64
+	unconfirmed []unconfirmedRead
+	// valueSize is the size of the values in unconfirmed.
+	valueSize int
+}
+
+// maxUnconfirmedSize is the valueSize at which a primary refuses further reads.
+const maxUnconfirmedSize = 2 << 20
+
+func (q *readQueue) takeFirst() unconfirmedRead {
+	first := q.unconfirmed[0]
+	q.unconfirmed[0] = unconfirmedRead{}
+	q.unconfirmed, q.valueSize = q.unconfirmed[1:], q.valueSize-len(first.response.Value)
+	return first
+}
+
+// startCheck takes a new check number if a read needs one. The last queued read may be an older one that awaits its barrier.
+// The number never decreases, since an earlier echo would confirm a read that reused it.
+func (q *readQueue) startCheck() {
+	if count := len(q.unconfirmed); count > 0 {
+		q.check = max(q.check, q.unconfirmed[count-1].check)
+	}
+}
+
+// lookUpKey calls done, at once or later, with the state that key has once barrier is committed.
+func (r *Replica) lookUpKey(key []byte, barrier model.Decree, done func(table.Version, error)) {
+	if barrier > r.committed {
+		done(table.NewVersion(r.findNewestEntry(key)), nil)
+	} else if entry := r.findCommittedEntry(key); entry != nil {
+		done(table.NewVersion(entry), nil)
+	} else if r.log.manifest.IsEmpty() {
+		done(table.NewAbsentVersion(r.log.manifest), nil)
+	} else {
+		r.env.Tables.Lookup(r.partition, r.getReadManifest(), key, done)
+	}
+}
+
+// startedRead is a read with the state that it reflects.
+type startedRead struct {
+	caller  Caller
+	request wire.Request
+	ballot  model.Ballot
+	barrier model.Decree
+	// time is the committed time at the start. A later one could pass an expiry that a later write has removed.
+	time model.ClusterTime
+}
+
+// startRead reads the committed state as of now, or as of the commit of its barrier.
+func (r *Replica) startRead(caller Caller, request *wire.Request) {
+	read := &startedRead{caller, *request, r.grantBallot, r.findReadBarrier(request), r.env.CommittedTime}
+	if request.Operation == wire.OperationScan {
+		r.scanKeys(read)
+		return
+	}
+	r.lookUpKey(request.Key, read.barrier, func(version table.Version, err error) {
+		version.ApplyTime(read.time)
+		r.settleRead(read, r.newReadResponse(&read.request, &version), version.ExpiresAt, err)
+	})
+}
+
+func (r *Replica) newReadResponse(request *wire.Request, version *table.Version) wire.Response {
+	response := wire.Response{Found: version.Exists}
+	switch {
+	case request.Operation == wire.OperationGet:
+		response.Value = version.Value
+	case request.Options != nil:
+		response.Verdict = evaluateCondition(request.Options, version, 0)
+	case request.Operation == wire.OperationTimeToLive && version.ExpiresAt == 0:
+		response.TimeToLive = wire.NoExpiry
+	case request.Operation == wire.OperationTimeToLive:
+		now, _ := r.env.EstimateClusterTime()
+		response.TimeToLive = int64(max(version.ExpiresAt-now, 0))
+	}
+	return response
+}
+
+// settleRead finishes read, or repeats it once the cluster time has settled firstExpiry, the earliest expiry of a key
+// that response shows.
+func (r *Replica) settleRead(read *startedRead, response wire.Response, firstExpiry model.ClusterTime, err error) {
+	if err == nil && r.isExpiryUnsettled(&read.caller, read.time, firstExpiry) {
+		r.awaitExpiry(read.caller, firstExpiry, model.FindingNone, func(caller Caller) {
+			if r.grantBallot != read.ballot {
+				caller.firstWaitTime = 0 // A server in between may have used a later time.
+			}
+			r.HandleRequest(caller, &read.request)
+		})
+	} else {
+		r.finishRead(read.caller, read.ballot, read.barrier, response, err)
+	}
+}
+
+// findReadBarrier returns the last entry that a read without a lease must not precede. A lone reader that a remote mark has
+// proven may already show that entry, although no member of this write set is fenced. With a lease, only
+// writeQueue.expiryBarrier needs one.
+func (r *Replica) findReadBarrier(request *wire.Request) model.Decree {
+	switch {
+	case r.committed == r.log.getLast().Decree || (r.primary == nil || r.primary.writes.expiryBarrier <= r.committed) && r.env.HasLease():
+		return 0
+	case request.Operation == wire.OperationScan:
+		return r.log.getLast().Decree
+	}
+	if entry := r.findNewestEntry(request.Key); entry != nil {
+		return entry.Decree
+	}
+	return 0
+}
+
+// finishRead answers a read that began under ballot, once no later primary can have served before it began.
+func (r *Replica) finishRead(caller Caller, ballot model.Ballot, barrier model.Decree, response wire.Response, err error) {
+	switch {
+	case !r.isServing() || r.grantBallot != ballot:
+		r.refuseRequest(caller, wire.StatusWrongNode, "the primary changed")
+	case err != nil:
+		r.env.Respond(caller, r.handleReadError(err))
+	case r.env.HasLease() && barrier <= r.committed:
+		r.env.Respond(caller, response)
+	case r.primary == nil:
+		r.refuseRequest(caller, wire.StatusTryAgain, "the lone reader has no lease")
+	case r.primary.reads.valueSize >= maxUnconfirmedSize:
+		r.refuseRequest(caller, wire.StatusTryAgain, "too many reads await the primary's backups")
+	default:
+		reads := &r.primary.reads
+		reads.valueSize += len(response.Value)
+		reads.unconfirmed = append(reads.unconfirmed, unconfirmedRead{caller, response, reads.check + 1, barrier, r.env.Now()})
+		r.env.ScheduleFlush(r)
+	}
+}
+
+// handleReadError reports a failed read of the tables, and returns the refusal of the request that needed it.
+func (r *Replica) handleReadError(err error) wire.Response {
+	if errors.Is(err, table.ErrDamaged) {
+		r.env.ScheduleChanges(r)
+		return wire.Response{Status: wire.StatusDamaged, Detail: err.Error()}
+	}
+	if !errors.Is(err, engine.ErrOverloaded) {
+		r.env.ReportError(r.partition, err)
+	}
+	return wire.Response{Status: wire.StatusTryAgain, Detail: err.Error()}
+}
+
+// expireReads refuses the unconfirmed reads that have waited for readTimeout.
+func (r *Replica) expireReads(now time.Duration) {
+	for reads := &r.primary.reads; len(reads.unconfirmed) > 0 && now-reads.unconfirmed[0].since > readTimeout; {
+		r.refuseRequest(reads.takeFirst().caller, wire.StatusTryAgain, "the primary cannot reach its backups to confirm the read")
+	}
+}
+
+// releaseReads answers the reads whose check every awaited follower has echoed.
+func (r *Replica) releaseReads() {
+	reads := &r.primary.reads
+	if len(reads.unconfirmed) == 0 || r.env.IsIsolated() {
+		return
+	}
+	confirmed := reads.check
+	for _, follower := range r.primary.followers {
+		if follower.awaited {
+			confirmed = min(confirmed, follower.check)
+		}
+	}
+	var blocked []unconfirmedRead
+	for len(reads.unconfirmed) > 0 && reads.unconfirmed[0].check <= confirmed {
+		if read := reads.takeFirst(); read.barrier <= r.committed {
+			r.env.Respond(read.caller, read.response)
+		} else {
+			blocked, reads.valueSize = append(blocked, read), reads.valueSize+len(read.response.Value)
+		}
+	}
+	reads.unconfirmed = slices.Insert(reads.unconfirmed, 0, blocked...)
+}
+
+// scanKeys lists the keys of read that exist once its barrier is committed.
+func (r *Replica) scanKeys(read *startedRead) {
+	entries, request := r.log.entries[:r.log.countThrough(max(r.committed, read.barrier))], &read.request
+	r.env.Tables.ListKeys(r.partition, r.getReadManifest(), entries, request.Key, request.Limit, read.time, func(page table.KeyPage, err error) {
+		r.settleRead(read, wire.Response{Keys: page.Keys, Found: page.Next != nil, Value: page.Next}, page.FirstExpiry, err)
+	})
+}

@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
+)
+
+// An assembler switches to a fetched checkpoint before it has read that back, since the partition waits for it. The
+// tables and entries that the checkpoint replaces stay, across restarts, until the read-back has found no lost block.
+
+// replacedPhase is the progress of the read-back.
+type replacedPhase uint8
+
+const (
+	// replacedWaiting follows the switch, a restart and a failure. The next tick of a replica with a role ends it.
+	replacedWaiting replacedPhase = iota
+	replacedChecking
+)
+
+// replacedData is the replica's log from before the switch. Its entries are intact, and end below the current base.
+type replacedData struct {
+	entryLog
+	phase replacedPhase
+}
+
+// mayDeferReadBack reports whether the replica may switch to the manifest of fetch at once.
+func (r *Replica) mayDeferReadBack(fetch *tableFetch) bool {
+	return r.assembly != nil && r.tables.replaced == nil && r.env.Identity.Definition.HasVersion(3) &&
+		len(r.log.damaged) == 0 && r.GetLastDecree() < fetch.manifest.Position.Decree &&
+		!r.hasLostBlocks() && !r.needsSalvage(&r.log, fetch.manifest)
+}
+
+// switchBeforeReadBack is switchManifest, except that the replica keeps its data.
+func (r *Replica) switchBeforeReadBack(manifest *model.Manifest) {
+	r.tables.replaced = &replacedData{entryLog: r.log}
+	r.switchManifest(manifest)
+	r.maybeCheckReplacement()
+}
+
+// maybeCheckReplacement reads the tables that have replaced the replica's data, and then releases or quarantines that data.
+func (r *Replica) maybeCheckReplacement() {
+	replaced := r.tables.replaced
+	if replaced == nil || replaced.phase != replacedWaiting || r.grant.Role == model.RoleNone {
+		return
+	}
+	replaced.phase = replacedChecking
+	isCurrent := func() bool { return r.tables.replaced == replaced }
+	getAddedFiles := func() *model.Manifest {
+		if !isCurrent() {
+			return nil
+		}
+		return listAddedFiles(replaced.manifest, r.log.manifest)
+	}
+	r.verifyTables(getAddedFiles, func(succeeded bool) {
+		if replaced.phase = replacedWaiting; succeeded && isCurrent() && r.grant.Role != model.RoleNone {
+			r.maybeQuarantineReplacedData(&replaced.entryLog, r.log.manifest, replaced.getLast().Decree)
+			r.tables.replaced = nil
+			r.switchManifest(r.log.manifest)
+		}
+	})
+}
+
+// dropReplacedData precedes the removal of the checkpoint that has replaced it.
+func (r *Replica) dropReplacedData(isRetired bool) {
+	if replaced := r.tables.replaced; replaced != nil && !isRetired {
+		r.truncateWithCheckpoint(&replaced.entryLog, model.Truncation{Keep: replaced.getLast().Decree, Replaced: true})
+	}
+	r.tables.replaced = nil
+}
+
+// getReplacedManifest returns the Replaced of the stored state.
+func (r *Replica) getReplacedManifest() *model.Manifest {
+	if r.tables.replaced == nil {
+		return nil
+	}
+	return r.tables.replaced.manifest
+}
+
+// replayReplacedManifest precedes the switch to the manifest of a stored state whose Replaced is manifest.
+func (r *Replica) replayReplacedManifest(manifest *model.Manifest) {
+	if manifest == nil {
+		r.tables.replaced = nil
+	} else if r.tables.replaced == nil {
+		log := r.log
+		log.entries, log.slots, log.damaged = slices.Clone(log.entries), slices.Clone(log.slots), slices.Clone(log.damaged)
+		log.setManifest(manifest)
+		r.tables.replaced = &replacedData{entryLog: log}
+	}
+}
+
+// finishReplacedReplay keeps the replaced entries that their digests prove to be intact, and to be one history.
+func (r *Replica) finishReplacedReplay() {
+	if replaced := r.tables.replaced; replaced != nil {
+		last := replaced.manifest.Position
+		for index := range replaced.entries {
+			entry := &replaced.entries[index]
+			if entry.Decree >= r.log.getBase() || entry.Digest != entry.ComputeDigest(r.partition, last.Digest) {
+				break
+			}
+			last = entry.Position()
+		}
+		replaced.truncate(last.Decree)
+	}
+}
+
+// CaptureEntries returns a function that appends the records of the replica's present entries below cut. It
+// may run off the event loop.
+func (r *Replica) CaptureEntries(cut wal.LSN) func([]wal.Record) []wal.Record {
+	appendCurrent := r.captureLog(r.log, cut)
+	if r.tables.replaced == nil {
+		return appendCurrent
+	}
+	appendReplaced := r.captureLog(r.tables.replaced.entryLog, cut)
+	return func(records []wal.Record) []wal.Record { return appendCurrent(appendReplaced(records)) }
+}

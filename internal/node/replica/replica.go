@@ -1,0 +1,336 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// retryInterval is how long a replica waits for an answer before it repeats a message.
+const retryInterval = 300 * time.Millisecond
+
+// Replica is one node's copy of one partition.
+type Replica struct {
+	// Marks belongs to the Host, to queue the replica at most once for each purpose.
+	Marks uint8
+
+	env       *Environment
+	partition model.PartitionID
+	log       entryLog
+	// record is the newest known record, or nil. Until the first ApplyRecord it is an earlier run's.
+	record *model.Record
+	// promised is the highest accepted ballot. The replica holds no role under a lower one (I3).
+	promised model.Ballot
+	// committed is between the log's base and its last decree.
+	committed model.Decree
+	// prepared is the end of the log's intact, durable prefix.
+	prepared  model.Decree
+	tailEpoch uint64
+	// primaryBallot is the last ballot under which this run was the primary.
+	primaryBallot model.Ballot
+
+	// lastLSN, stateLSN and recordLSN locate the newest log record of any kind, of the state and of the
+	// record. manifestLSN locates the state that changed the manifest, until that is durable.
+	lastLSN, stateLSN, recordLSN, manifestLSN, durableLSN wal.LSN
+
+	// grant is the role that the replica holds now, under grantBallot. At most one of primary, follower and
+	// assembly is set, as the role requires.
+	grant       model.Copy
+	grantBallot model.Ballot
+	primary     *primaryState
+	follower    *followerState
+	assembly    *assemblyState
+
+	tables tableState
+	index  memoryIndex
+	// verification is nil unless the record asks this member for one.
+	verification *Verification
+	// isDeleted is set once the replica has deleted its data under the retired role that it holds.
+	isDeleted bool
+	// isContradicted is set while the node stores a contradiction that the log shows. The replica holds no role meanwhile.
+	isContradicted bool
+	// lostWrites awaits quarantineLostWrites.
+	lostWrites []lostWrite
+}
+
+// New returns an empty replica.
+func New(env *Environment, partition model.PartitionID) *Replica {
+	return &Replica{env: env, partition: partition, log: entryLog{manifest: &model.Manifest{}}}
+}
+
+// GetPartition returns the replica's partition.
+func (r *Replica) GetPartition() model.PartitionID { return r.partition }
+
+// GetRecord returns the newest record that the replica knows, or nil.
+func (r *Replica) GetRecord() *model.Record { return r.record }
+
+// GetRole returns the role that the replica holds now.
+func (r *Replica) GetRole() model.Role { return r.grant.Role }
+
+// GetManifest returns the current checkpoint.
+func (r *Replica) GetManifest() *model.Manifest { return r.log.manifest }
+
+// GetMemorySize returns the size of the entries that no checkpoint covers.
+func (r *Replica) GetMemorySize() int64 { return r.log.getPrefixSize(len(r.log.entries)) - r.log.start }
+
+// GetLastDecree returns the decree of the last entry, committed or not.
+func (r *Replica) GetLastDecree() model.Decree { return r.log.getLast().Decree }
+
+// GetPromised returns the highest ballot that the replica has accepted.
+func (r *Replica) GetPromised() model.Ballot { return r.promised }
+
+// GetPrepared returns the end of the log's intact, durable prefix.
+func (r *Replica) GetPrepared() model.Decree { return r.prepared }
+
+// GetCommitted returns the position of the last entry that the replica knows to be committed.
+func (r *Replica) GetCommitted() model.Position {
+	return r.log.getPrefixPosition(r.log.countThrough(r.committed))
+}
+
+// CountDamagedEntries returns the number of entries whose values no copy has supplied yet.
+func (r *Replica) CountDamagedEntries() int { return len(r.log.damaged) }
+
+// GetProgress returns the ballot of the replica's role and its committed point.
+func (r *Replica) GetProgress() wire.Progress {
+	return wire.Progress{Partition: r.partition, Ballot: r.grantBallot, Committed: r.committed}
+}
+
+// ApplyRecord clips the log by record's seals, and takes the role that record grants to this run.
+func (r *Replica) ApplyRecord(record *model.Record) {
+	if r.record == nil || r.record.Revision != record.Revision {
+		r.recordLSN = r.appendRecord(&model.LogHeader{Record: record}, nil)
+	}
+	previous := r.record
+	r.record = record
+	grant := r.getRecordedGrant()
+	if grant.Role != model.RoleNone && record.Ballot < r.promised {
+		grant = model.Copy{}
+		r.env.ScheduleChanges(r)
+	}
+	wasAssembled := r.assembly != nil
+	// A learner that joins the write set, and an assembler that becomes the reader, keep their state.
+	sameGrant := grant.Role != model.RoleNone && r.grant.Role != model.RoleNone &&
+		grant.Since == r.grant.Since && record.Ballot == r.grantBallot
+	if !sameGrant {
+		r.dropRole()
+	}
+	r.clipLog(previous)
+	if r.isContradicted {
+		return
+	}
+	r.replaceLostEntries()
+	if !sameGrant && grant.Role.IsMember() && !r.holdsSeal() {
+		grant = model.Copy{} // The copy has changed since its evidence.
+		r.env.ScheduleChanges(r)
+	}
+	r.grant = grant
+	if !sameGrant && grant.Role != model.RoleNone {
+		r.takeRole(wasAssembled)
+	}
+	r.updateVerification()
+	if r.primary != nil {
+		r.updateProtections()
+		r.updateFollowers()
+		r.assignBlockedWrites()
+	} else if sameGrant && r.assembly != nil && !r.assembly.complete {
+		r.restartAssembly() // A new donor may have joined.
+	}
+}
+
+// getRecordedGrant returns the role that the record grants to this run, or the zero Copy.
+func (r *Replica) getRecordedGrant() model.Copy {
+	if r.record != nil {
+		if grant := r.record.FindCopy(r.env.Node); grant != nil && grant.Run == r.env.Identity.Run {
+			return *grant
+		}
+	}
+	return model.Copy{}
+}
+
+func (r *Replica) takeRole(wasAssembled bool) {
+	r.grantBallot, r.promised = r.record.Ballot, r.record.Ballot
+	if !r.grant.Role.IsMember() || !wasAssembled {
+		// The tables that the copy fetched under an earlier role may have gone bad since.
+		r.env.Tables.MarkUnverified(r.partition, r.log.manifest)
+	}
+	if r.grant.Role.IsMember() {
+		r.commitSeal()
+	}
+	switch r.grant.Role {
+	case model.RolePrimary:
+		r.becomePrimary()
+	case model.RoleBackup, model.RoleLearner:
+		r.becomeFollower()
+	case model.RoleAssembler, model.RoleReader:
+		r.becomeAssembler()
+	case model.RoleRetired:
+		r.maybeDeleteRetiredCopy()
+	}
+}
+
+func (r *Replica) dropRole() {
+	if r.primary != nil {
+		r.endRequests()
+	}
+	r.cancelFetches()
+	r.grant, r.grantBallot, r.isDeleted = model.Copy{}, 0, false
+	r.primary, r.follower, r.assembly, r.verification = nil, nil, nil, nil
+}
+
+// Fence makes the replica refuse every ballot below ballot. The promise need not be durable: a later run
+// has no role until a new epoch grants one, which voids the evidence.
+func (r *Replica) Fence(ballot model.Ballot) {
+	if ballot > r.promised {
+		r.promised = ballot
+		r.dropRole()
+	}
+}
+
+// discardLog empties the replica, checkpoint included.
+func (r *Replica) discardLog(truncation model.Truncation) {
+	r.dropReplacedData(truncation.Retired)
+	r.truncateWithCheckpoint(&r.log, truncation)
+	r.switchManifest(&model.Manifest{})
+}
+
+// truncateWithCheckpoint is truncateLog for a truncation that also covers the checkpoint of source. The caller replaces that.
+func (r *Replica) truncateWithCheckpoint(source *entryLog, truncation model.Truncation) {
+	if !source.manifest.IsEmpty() {
+		truncation.Manifest = source.manifest
+	}
+	r.truncateLog(truncation)
+}
+
+func (r *Replica) truncateLog(truncation model.Truncation) {
+	truncation.Partition, truncation.Committed, truncation.Time = r.partition, r.getSettledDecree(), r.env.GetWallTime()
+	r.applyTruncation(r.appendRecord(&model.LogHeader{Truncation: &truncation}, nil), &truncation)
+}
+
+func (r *Replica) applyTruncation(lsn wal.LSN, truncation *model.Truncation) {
+	item := &model.Quarantined{Truncation: *truncation, Damaged: slices.Clone(r.log.damaged)}
+	if truncation.Replaced {
+		source := &r.log
+		if r.tables.replaced != nil && truncation.Keep < r.log.getBase() {
+			source = &r.tables.replaced.entryLog
+		}
+		item.Entries = slices.Clone(source.entries[:source.countThrough(truncation.Keep)])
+		r.tables.displaced = append(r.tables.displaced, displacedItem{lsn, new(*truncation)})
+		r.env.Quarantine(lsn, item)
+		return
+	}
+	if truncation.Keep == 0 {
+		r.tables.displaced = nil // A later checkpoint may have another history.
+	}
+	item.Entries = r.log.truncate(truncation.Keep)
+	r.committed, r.prepared = min(r.committed, truncation.Keep), min(r.prepared, truncation.Keep)
+	r.index = memoryIndex{}
+	r.dropInstallsAfter(truncation.Keep)
+	if !truncation.Retired && (len(item.Entries) > 0 || truncation.Manifest != nil) {
+		r.env.Quarantine(lsn, item)
+	}
+}
+
+// advanceCommitted raises the committed point to decree, which the log must contain.
+func (r *Replica) advanceCommitted(decree model.Decree) {
+	if decree > r.committed {
+		r.committed = decree
+		r.applyInstalls()
+	}
+}
+
+// HandleDurable reports that the log is prepared through lsn. It returns whether the replica has later
+// records.
+func (r *Replica) HandleDurable(lsn wal.LSN) bool {
+	r.durableLSN = lsn
+	if r.manifestLSN != 0 && r.manifestLSN <= lsn {
+		r.manifestLSN = 0
+		r.prepared = max(r.prepared, r.log.getBase())
+		r.MaybeReleaseTables()
+	}
+	// A fetched checkpoint counts as prepared only once its state is durable.
+	if r.prepared >= r.log.getBase() {
+		intactEnd := r.log.getIntactEnd()
+		for index := r.log.countThrough(r.prepared); index < len(r.log.entries); index++ {
+			if r.log.slots[index].lsn > lsn || r.log.entries[index].Decree > intactEnd {
+				break
+			}
+			r.prepared = r.log.entries[index].Decree
+		}
+	}
+	switch {
+	case r.primary != nil:
+		r.maybeCommit()
+		r.releaseReads()
+	case r.follower != nil:
+		r.scheduleAck()
+	case r.assembly != nil:
+		r.maybeFinishAssembly()
+	}
+	return r.lastLSN > lsn
+}
+
+// Flush sends the messages that the last batch of events made necessary.
+func (r *Replica) Flush() {
+	switch {
+	case r.primary != nil:
+		r.sendPrepares()
+	case r.follower != nil:
+		r.sendAck()
+	}
+}
+
+// Tick repeats unanswered messages and detects stalled followers.
+func (r *Replica) Tick(now time.Duration) {
+	isUrgent := r.env.Tables.HasLostBlocks() || r.tables.damage.isStale || r.tables.replaced != nil || len(r.tables.displaced) > 0
+	if isUrgent || (r.env.TickCount+uint64(r.partition))%damageTickPeriod == 0 {
+		r.tickDamage()
+	}
+	r.maybeDeleteRetiredCopy()
+	switch {
+	case r.primary != nil:
+		r.tickApproval(now)
+		r.tickSalvage(now)
+		r.tickGarbage(now)
+		r.tickPrimary(now)
+	case r.assembly != nil:
+		r.tickAssembly(now)
+	}
+}
+
+// AppendChanges appends the requests that the record does not reflect yet.
+func (r *Replica) AppendChanges(changes []wire.ChangeRequest) []wire.ChangeRequest {
+	add := func(change wire.ChangeRequest) {
+		change.Partition, change.Ballot = r.partition, r.record.Ballot
+		changes = append(changes, change)
+	}
+	switch {
+	case r.primary != nil:
+		r.listPrimaryChanges(add)
+		if deletion := r.primary.checkpoints.approval.request; deletion != nil {
+			add(wire.ChangeRequest{Kind: wire.ChangeDeletion, Deletion: deletion})
+		}
+	case r.assembly != nil && r.assembly.complete && r.grant.Role == model.RoleAssembler:
+		add(wire.ChangeRequest{Kind: wire.ChangeAssembled, Since: r.grant.Since})
+	case r.isContradicted:
+	case r.isDeleted:
+		add(wire.ChangeRequest{Kind: wire.ChangeDeleted, Since: r.grant.Since})
+	case r.grant.Role == model.RoleNone && r.getRecordedGrant().Role != model.RoleNone:
+		add(wire.ChangeRequest{Kind: wire.ChangeNoRole})
+	}
+	if r.grant.Role != model.RoleNone && r.hasLostBlocks() {
+		add(wire.ChangeRequest{Kind: wire.ChangeLostBlocks})
+	}
+	if r.isVerified() {
+		add(wire.ChangeRequest{Kind: wire.ChangeVerified, Since: r.verification.epoch})
+	}
+	return changes
+}
+
+// Resign gives up the replica's role and answers its pending writes, because the node is stopping.
+func (r *Replica) Resign() {
+	r.saveDamagedFiles()
+	r.dropRole()
+}

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// maxRetryCount bounds the writes that a node sees retried within model.MaxAttemptDuration, under their own ballots.
+const maxRetryCount = 1 << 18
+
+type retryKey struct {
+	partition model.PartitionID
+	write     model.WriteID
+}
+
+// retrySet maps each write that a node's primaries have seen retried to the request ID of its newest attempt. An
+// earlier attempt that arrives later gets no decree.
+type retrySet struct {
+	// An element moves from current to previous, and then goes, so it outlasts the deadlines of the earlier attempts.
+	current, previous map[retryKey]uint64
+	rotatedAt         time.Duration
+}
+
+// addAttempt returns false if the set is full.
+func (s *retrySet) addAttempt(key retryKey, requestID uint64) bool {
+	if len(s.current) >= maxRetryCount {
+		return false
+	}
+	if s.current == nil {
+		s.current = make(map[retryKey]uint64)
+	}
+	s.current[key] = max(s.current[key], requestID)
+	return true
+}
+
+func (s *retrySet) isSuperseded(key retryKey, requestID uint64) bool {
+	return s.current[key] > requestID || s.previous[key] > requestID
+}
+
+func (s *retrySet) expireAttempts(now time.Duration) {
+	if now-s.rotatedAt > model.MaxAttemptDuration {
+		s.current, s.previous, s.rotatedAt = nil, s.current, now
+	}
+}
+
+// resolveRetry answers the retry of a write that has a decree. For any other retry, it returns what the replica
+// knows about the earlier attempts.
+func (r *Replica) resolveRetry(caller Caller, request *wire.Request) (finding model.Finding, isAnswered bool) {
+	// An attempt gets a decree only under its own ballot. A server holds the final history of every lower ballot, and a
+	// primary also every entry of its own. That needs no lease, because no later seal revives a void entry.
+	retry := request.Retry
+	if retry == nil || !r.isServing() || retry.LastBallot > r.grantBallot || retry.LastBallot == r.grantBallot && r.primary == nil {
+		return model.FindingNone, false
+	}
+	if retry.LastBallot == r.grantBallot && !r.env.retries.addAttempt(retryKey{r.partition, request.Write}, request.ID) {
+		return model.FindingNone, false
+	}
+	index := r.updateReceiptIndex()
+	if receipt, found := index.receipts[request.Write]; found {
+		r.awaitCommit(pendingWrite{caller, receipt.Ballot, receipt.Decree, receipt.Existed, receipt.Previous})
+		return model.FindingNone, true
+	}
+	// A write that an approval has lost may have been read, so it is neither absent nor safe to apply again.
+	horizon := index.horizon
+	if r.record.LostThrough > r.log.getLast().Decree {
+		horizon = raiseHorizon(horizon, model.Deadline{Ballot: r.grantBallot})
+	}
+	if retry.First.Compare(horizon) <= 0 || request.Write.Sequence <= index.omittedThrough[request.Write.Writer] {
+		return model.FindingUndecidable, false
+	}
+	return model.FindingAbsent, false
+}

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// Verification is a member's progress in reading its copy from the device, which the retirement of a former copy
+// awaits. The node does the reading.
+type Verification struct {
+	// IsLogVerified is set once a pass over the node's log has found no bad sector.
+	IsLogVerified bool
+	// Files holds the tables in which a pass has found no bad block.
+	Files map[model.FileID]bool
+
+	// epoch is the Record.Verification that this one answers.
+	epoch model.Epoch
+}
+
+// updateVerification starts or ends the verification as the record asks. A new role starts over.
+func (r *Replica) updateVerification() {
+	if epoch := r.record.Verification; epoch == 0 || !r.grant.Role.IsMember() {
+		r.verification = nil
+	} else if r.verification == nil || r.verification.epoch != epoch {
+		r.verification = &Verification{Files: map[model.FileID]bool{}, epoch: epoch, IsLogVerified: len(r.record.VerificationFiles) > 0}
+	}
+}
+
+// GetPendingVerification returns the verification that has something left to read, or nil. None can pass while a
+// block is lost.
+func (r *Replica) GetPendingVerification() *Verification {
+	if r.verification == nil || r.isVerified() || r.hasLostBlocks() {
+		return nil
+	}
+	return r.verification
+}
+
+// FindUnverifiedFile returns a table of the current checkpoint that the verification has not read, or nil. The
+// oldest comes first, because a merge replaces it last.
+func (r *Replica) FindUnverifiedFile() *model.TableFile {
+	scope := r.record.VerificationFiles
+	for index, file := range slices.Backward(r.log.manifest.Files) {
+		if !r.verification.Files[file.ID] && (len(scope) == 0 || slices.Contains(scope, file.ID)) {
+			return &r.log.manifest.Files[index]
+		}
+	}
+	return nil
+}
+
+// isVerified reports whether the verification covers everything that the replica now consists of.
+func (r *Replica) isVerified() bool {
+	return r.verification != nil && r.verification.IsLogVerified && r.FindUnverifiedFile() == nil &&
+		!r.hasLostBlocks() && len(r.log.damaged) == 0
+}
+
+// maybeDeleteRetiredCopy deletes the data of a retired copy. Without a lease the grant may be old, as after a pause,
+// and the metadata service may have revoked it.
+func (r *Replica) maybeDeleteRetiredCopy() {
+	if r.grant.Role == model.RoleRetired && !r.isDeleted && r.env.HasLease() {
+		r.isDeleted = true
+		r.discardLog(model.Truncation{Retired: true})
+		r.env.ScheduleChanges(r)
+	}
+}

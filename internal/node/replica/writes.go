@@ -1,0 +1,234 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// waitingWrite is one attempt of a client's write that has no decree yet.
+type waitingWrite struct {
+	caller Caller
+	// entry is the request as a set. That of a plain set is final, and the log owns its key and value.
+	entry    model.Entry
+	deadline model.Deadline
+	// finding accompanies a refusal.
+	finding   model.Finding
+	operation wire.Operation
+	options   *wire.Options
+	// stored is nil unless the key has just been read from the tables.
+	stored *storedVersion
+}
+
+func (w *waitingWrite) isPlainSet() bool { return w.operation == wire.OperationSet && w.options == nil }
+
+// copyForWait omits the stored value, which the node's bound on pending bytes does not count.
+func (w *waitingWrite) copyForWait() waitingWrite {
+	waiting := *w
+	waiting.stored = nil
+	return waiting
+}
+
+// pendingWrite is a client's write that has a decree and awaits its commit.
+type pendingWrite struct {
+	caller   Caller
+	ballot   model.Ballot
+	decree   model.Decree
+	existed  bool
+	previous string
+}
+
+// writeQueue holds a primary's unanswered writes. The node bounds their total size.
+type writeQueue struct {
+	// pending is in decree order.
+	pending []pendingWrite
+	// blocked awaits a higher decree limit, in arrival order.
+	blocked []waitingWrite
+	// expiryBarrier is the last decree whose write found a key with an expiry present. Until that is committed, the
+	// committed state must not show the key as expired.
+	expiryBarrier model.Decree
+}
+
+// HandleRequest starts a valid client request. Host.Respond is called exactly once for caller.
+func (r *Replica) HandleRequest(caller Caller, request *wire.Request) {
+	switch {
+	case !r.isServing():
+		r.refuseRequest(caller, wire.StatusWrongNode, "the node does not serve the partition")
+	case r.record.IsStopped():
+		r.RefuseNewWork(caller, request, wire.Response{
+			Status: wire.StatusUnavailable, Detail: "the partition lacks committed writes, and awaits the approval of that loss",
+		})
+	case r.needsDeletedRange(request):
+		r.RefuseNewWork(caller, request, wire.Response{
+			Status: wire.StatusTryAgain, Detail: "the replica is fetching the tables that apply an approved loss",
+		})
+	case !request.Operation.IsWrite():
+		r.startRead(caller, request)
+	case r.primary == nil:
+		r.RefuseNewWork(caller, request, wire.Response{Status: wire.StatusReadOnly, Detail: wire.LoneReplicaDetail})
+	case request.Deadline.Ballot != r.grantBallot:
+		r.RefuseNewWork(caller, request, wire.Response{Status: wire.StatusWrongNode, Ballot: r.grantBallot})
+	default:
+		r.startWrite(caller, request)
+	}
+}
+
+// RefuseNewWork answers a valid request with refusal, unless it is the retry of a write that has a decree.
+func (r *Replica) RefuseNewWork(caller Caller, request *wire.Request, refusal wire.Response) {
+	var isAnswered bool
+	if refusal.Finding, isAnswered = r.resolveRetry(caller, request); !isAnswered {
+		r.env.Respond(caller, refusal)
+	}
+}
+
+func (r *Replica) isServing() bool {
+	return r.primary != nil || r.grant.Role == model.RoleReader && r.assembly.complete
+}
+
+func (r *Replica) refuseRequest(caller Caller, status wire.Status, detail string) {
+	r.env.Respond(caller, wire.Response{Status: status, Detail: detail})
+}
+
+func (r *Replica) refuseWrite(write *waitingWrite, refusal wire.Response) {
+	refusal.Finding = write.finding
+	r.env.Respond(write.caller, refusal)
+}
+
+func (r *Replica) startWrite(caller Caller, request *wire.Request) {
+	finding, isAnswered := r.resolveRetry(caller, request)
+	if isAnswered {
+		return
+	}
+	write := waitingWrite{caller: caller, deadline: request.Deadline, finding: finding, operation: request.Operation, options: request.Options}
+	if request.Retry != nil && finding != model.FindingAbsent {
+		r.refuseWrite(&write, wire.Response{Status: wire.StatusTryAgain, Detail: "the primary cannot tell the fate of an earlier attempt"})
+		return
+	}
+	write.entry = model.Entry{Kind: model.EntrySet, Key: request.Key, Value: request.Value, Write: request.Write, Lag: request.Lag}
+	if write.isPlainSet() {
+		write.entry = r.log.cloneEntry(&write.entry)
+	}
+	r.advanceWrite(&write)
+}
+
+// advanceWrite gives write a decree, refuses it, or makes it wait. It is the only way to a decree, so it runs again
+// after each wait.
+func (r *Replica) advanceWrite(write *waitingWrite) {
+	if r.primary == nil || r.grantBallot != write.deadline.Ballot {
+		r.refuseWrite(write, wire.Response{Status: wire.StatusWrongNode, Detail: "the primary changed"})
+		return
+	}
+	switch queue := &r.primary.writes; {
+	case write.hasExpired(r.env.Now()):
+		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Expired: true, Detail: "the write's deadline has passed"})
+	case r.env.retries.isSuperseded(retryKey{r.partition, write.entry.Write}, write.caller.ID):
+		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "a later attempt of the write has arrived"})
+	case len(queue.blocked) > 0 || !r.canAssignDecree():
+		queue.blocked = append(queue.blocked, write.copyForWait())
+	case write.isPlainSet():
+		r.appendWrite(write)
+	default:
+		r.evaluateWrite(write)
+	}
+	r.maybeRequestLimit()
+}
+
+func (w *waitingWrite) hasExpired(now time.Duration) bool { return int64(now) >= w.deadline.Time }
+
+// appendWrite gives the final entry of write its decree.
+func (r *Replica) appendWrite(write *waitingWrite) model.Decree {
+	queue, decree := &r.primary.writes, r.assignDecree(write.entry)
+	queue.pending = append(queue.pending, pendingWrite{write.caller, r.grantBallot, decree, write.entry.Existed, write.entry.Previous})
+	return decree
+}
+
+func (r *Replica) canAssignDecree() bool { return r.getNextDecree() <= r.getDecreeLimit() }
+
+// assignDecree appends entry as the next of the partition's history.
+func (r *Replica) assignDecree(entry model.Entry) model.Decree {
+	last := r.log.getLast()
+	entry.Ballot, entry.Decree, entry.Time = r.grantBallot, r.getNextDecree(), r.env.GetWallTime()
+	entry.Skipped = entry.Decree - last.Decree - 1
+	entry.Digest = entry.ComputeDigest(r.partition, last.Digest)
+	r.appendEntry(entry)
+	r.env.ScheduleFlush(r)
+	return entry.Decree
+}
+
+func (r *Replica) assignBlockedWrites() {
+	queue := &r.primary.writes
+	blocked := queue.blocked
+	queue.blocked = nil
+	for ; len(blocked) > 0 && r.canAssignDecree(); blocked = blocked[1:] {
+		r.advanceWrite(&blocked[0])
+	}
+	queue.blocked = append(queue.blocked, blocked...)
+	r.maybeRequestLimit()
+}
+
+// awaitCommit answers write, which has a decree, once that is committed.
+func (r *Replica) awaitCommit(write pendingWrite) {
+	if write.decree <= r.committed {
+		r.sendReceipt(&write)
+		return
+	}
+	queue := &r.primary.writes // A lone reader has committed its whole log.
+	index, _ := slices.BinarySearchFunc(queue.pending, write.decree, func(other pendingWrite, decree model.Decree) int {
+		return cmp.Compare(other.decree, decree)
+	})
+	queue.pending = slices.Insert(queue.pending, index, write)
+}
+
+func (r *Replica) sendReceipt(write *pendingWrite) {
+	response := wire.Response{Ballot: write.ballot, Decree: write.decree, Found: write.existed}
+	if write.previous != "" {
+		response.Value = []byte(write.previous)
+	}
+	r.env.Respond(write.caller, response)
+}
+
+// acknowledgeWrites answers the pending writes up to the decree through, which are now committed.
+func (r *Replica) acknowledgeWrites(through model.Decree) {
+	queue := &r.primary.writes
+	isolated := r.env.IsIsolated()
+	count := 0
+	for ; count < len(queue.pending) && queue.pending[count].decree <= through; count++ {
+		if write := &queue.pending[count]; isolated {
+			r.refuseRequest(write.caller, wire.StatusUnknown, "the primary is isolated from the metadata service")
+		} else {
+			r.sendReceipt(write)
+		}
+	}
+	queue.pending = slices.Delete(queue.pending, 0, count)
+}
+
+// endRequests answers the requests of a primary that loses its role. The successor knows the pending writes' fates.
+func (r *Replica) endRequests() {
+	queue := &r.primary.writes
+	for _, write := range queue.pending {
+		r.refuseRequest(write.caller, wire.StatusUnknown, "the primary changed while the write was pending")
+	}
+	for index := range queue.blocked {
+		r.refuseWrite(&queue.blocked[index], wire.Response{Status: wire.StatusWrongNode, Detail: "the primary changed"})
+	}
+	for _, read := range r.primary.reads.unconfirmed {
+		r.refuseRequest(read.caller, wire.StatusWrongNode, "the primary changed")
+	}
+}
+
+// expireWrites refuses the blocked writes whose deadlines have passed.
+func (r *Replica) expireWrites(now time.Duration) {
+	queue := &r.primary.writes
+	r.env.retries.expireAttempts(now)
+	queue.blocked = slices.DeleteFunc(queue.blocked, func(write waitingWrite) bool {
+		if write.hasExpired(now) {
+			r.refuseWrite(&write, wire.Response{
+				Status: wire.StatusTryAgain, Detail: "the partition awaits a higher decree limit from the metadata service",
+			})
+		}
+		return write.hasExpired(now)
+	})
+}

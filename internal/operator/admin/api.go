@@ -1,0 +1,247 @@
+// Package admin defines the operator API of the metadata leader: JSON over HTTP.
+//
+// A member that is not the leader answers 503, a refusal is 409, a malformed request is 400, and each
+// has an Error body. Every request may be repeated after a failure.
+package admin
+
+import (
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// Endpoints. Each takes a POST whose body is a Request.
+const (
+	PathStatus           = "/v1/status"            // Returns Status.
+	PathPartitions       = "/v1/partitions"        // Returns PartitionList.
+	PathDiagnose         = "/v1/diagnose"          // Takes an optional Partition. Returns Diagnosis.
+	PathRecover          = "/v1/recover"           // Takes an optional Partition. Returns Recovery.
+	PathApprove          = "/v1/approve"           // Takes Partition, Token and Operator. Returns Recovery.
+	PathHistory          = "/v1/history"           // Takes Partition. Returns History.
+	PathTimings          = "/v1/timings"           // Returns Timings.
+	PathCheckpoint       = "/v1/checkpoint"        // Takes TaskID. Returns TaskState.
+	PathScrub            = "/v1/scrub"             // Takes TaskID. Returns TaskState.
+	PathQuarantineList   = "/v1/quarantine/list"   // Returns QuarantineList.
+	PathQuarantineExport = "/v1/quarantine/export" // Takes Node, Name and Cursor. Returns QuarantinePage.
+	PathQuarantinePurge  = "/v1/quarantine/purge"  // Takes TaskID, Node and Names. Returns TaskState.
+	PathRebuildMeta      = "/v1/meta/rebuild"      // Takes the Nodes that are permanently lost. Returns MetaRebuild.
+	PathCheckStop        = "/v1/ok-to-stop"        // Takes Nodes. Returns StopCheck.
+	PathDrain            = "/v1/drain"             // Takes Node. Returns DrainState.
+	PathCancelDrain      = "/v1/drain/cancel"      // Takes Node. Returns an empty object.
+	PathSetRebuild       = "/v1/rebuild/set"       // Takes Rebuild. Returns RebuildStatus.
+	PathEstimateRebuild  = "/v1/rebuild/estimate"  // Takes Nodes. Returns RebuildEstimate.
+	PathDecommission     = "/v1/decommission"      // Takes Nodes. Returns an empty object.
+	PathRecommission     = "/v1/recommission"      // Takes Nodes. Returns an empty object.
+	PathBootstrap        = "/v1/bootstrap"         // Takes Cluster. Returns Bootstrap.
+	PathSettings         = "/v1/settings"          // Returns Settings.
+	PathSetSettings      = "/v1/settings/set"      // Takes Assignments. Returns Settings.
+	PathFinalizeUpgrade  = "/v1/upgrade/finalize"  // Returns Upgrade.
+)
+
+// Request holds the parameters of all endpoints.
+type Request struct {
+	// Brief omits the drop histories from a diagnosis.
+	Brief     bool               `json:"brief,omitempty"`
+	Partition *model.PartitionID `json:"partition,omitempty"`
+	Token     string             `json:"token,omitempty"`
+	Operator  string             `json:"operator,omitempty"`
+	// TaskID is random and nonzero. Requests with one TaskID poll one task.
+	TaskID  uint64        `json:"task_id,omitempty"`
+	Node    string        `json:"node,omitempty"`
+	Nodes   []string      `json:"nodes,omitempty"`
+	Name    string        `json:"name,omitempty"`
+	Names   []string      `json:"names,omitempty"`
+	Cursor  []byte        `json:"cursor,omitempty"`
+	Rebuild RebuildChange `json:"rebuild,omitzero"`
+	// PartitionCount is that of the caller's cluster file. If it is not 0, it must be the cluster's.
+	PartitionCount int             `json:"partition_count,omitempty"`
+	Cluster        *config.Cluster `json:"cluster,omitempty"`
+	Assignments    []string        `json:"assignments,omitempty"`
+	// ListedNodes names the nodes of the caller's cluster file.
+	ListedNodes []string `json:"listed_nodes,omitempty"`
+
+	Revocation wire.Revocation `json:"revocation,omitzero"`
+	Restore    *RestoreRequest `json:"restore,omitempty"`
+}
+
+// Error is the body of a failed request.
+type Error struct {
+	Message string `json:"error"`
+	// Leader names the leader, when a member that is not the leader knows it.
+	Leader string `json:"leader,omitempty"`
+}
+
+// Status summarizes the cluster.
+type Status struct {
+	Leader     string          `json:"leader"`
+	Nodes      []NodeStatus    `json:"nodes"`
+	Partitions PartitionCounts `json:"partitions"`
+	Rebuild    RebuildStatus   `json:"rebuild"`
+	// Conditions lists everything that is wrong, and Alarms those of them that no other field shows. AddConditions sets both.
+	Conditions []Condition  `json:"conditions"`
+	Alarms     []string     `json:"alarms"`
+	Metas      []MetaStatus `json:"metas"`
+	// Recovery is the stored recovery mode.
+	Recovery       string               `json:"recovery"`
+	ClusterVersion model.ClusterVersion `json:"cluster_version"`
+	Provenance
+}
+
+// NodeStatus describes one storage node.
+type NodeStatus struct {
+	Name           string           `json:"name"`
+	Rack           string           `json:"rack"`
+	Zone           string           `json:"zone,omitempty"`
+	Alive          bool             `json:"alive"`
+	ClientAddress  string           `json:"client_address"`
+	Generation     model.Generation `json:"generation"`
+	Decommissioned bool             `json:"decommissioned"`
+	TableBytes     int64            `json:"table_bytes"`
+	// FreeBytes is the disk space that the node last reported.
+	FreeBytes int64 `json:"free_bytes"`
+	// Draining is set from a drain until the node restarts, or the drain is cancelled.
+	Draining bool `json:"draining"`
+	// RebuildBytesReceived and RebuildBytesSent count the blocks of new copies in the current run.
+	RebuildBytesReceived int64 `json:"rebuild_bytes_received"`
+	RebuildBytesSent     int64 `json:"rebuild_bytes_sent"`
+	// RebuildBudget is the node's bytes per second for background work in each direction.
+	RebuildBudget int64 `json:"rebuild_budget"`
+	Software
+}
+
+// PartitionCounts counts the partitions in each state.
+type PartitionCounts struct {
+	Healthy  int `json:"healthy"`
+	Degraded int `json:"degraded"`
+	ReadOnly int `json:"read_only"`
+	Dead     int `json:"dead"`
+	// Damaged counts the partitions whose live copies report a lost block. Each is also counted in its state.
+	Damaged int `json:"damaged"`
+}
+
+// RebuildStatus counts the bytes of assembly, catch-up and repair. BytesCopied covers every run that the
+// current leader has heard from.
+type RebuildStatus struct {
+	BytesRemaining int64 `json:"bytes_remaining"`
+	BytesCopied    int64 `json:"bytes_copied"`
+	// Paused tells that an operator has paused the copying of new replicas.
+	Paused bool `json:"paused"`
+	// BytesPerSecond is the recent rate of the whole cluster.
+	BytesPerSecond int64 `json:"bytes_per_second"`
+	// EstimatedSeconds is the time that LimitingNode needs at its recent rate, and 0 if unknown.
+	EstimatedSeconds float64 `json:"estimated_seconds"`
+	// LimitingNode is the node that will finish last, and empty if nothing is being rebuilt.
+	LimitingNode string `json:"limiting_node"`
+	// LiveP99Milliseconds is the highest recent write p99 that a primary has measured.
+	LiveP99Milliseconds float64 `json:"live_p99_ms"`
+	DeadlineSeconds     float64 `json:"deadline_seconds"`
+	LatencyFactor       float64 `json:"latency_factor"`
+	// FixedRate is each node's bytes per second, or 0 if the controller finds the rate.
+	FixedRate int64 `json:"fixed_rate"`
+	// ConflictNodes exceed the latency budget in order to keep the deadline.
+	ConflictNodes []string `json:"conflict_nodes"`
+	// MissingBytes is the size of the copies that no live node has been given, and SpareBytes what the live nodes can take.
+	MissingBytes int64 `json:"missing_bytes"`
+	SpareBytes   int64 `json:"spare_bytes"`
+}
+
+// PartitionList lists all partitions by ID.
+type PartitionList struct {
+	Partitions []Partition `json:"partitions"`
+}
+
+// Partition describes one partition.
+type Partition struct {
+	ID    model.PartitionID `json:"id"`
+	State string            `json:"state"`
+	// Primary is the primary or the lone reader, and null for a dead partition.
+	Primary *string `json:"primary"`
+	// Replicas is the lone reader of a read-only partition, and otherwise the last write set.
+	Replicas []string `json:"replicas"`
+	// Copies is every node that holds data, stale copies included.
+	Copies []string `json:"copies"`
+	// Damaged is set while a live copy reports a lost block.
+	Damaged bool `json:"damaged"`
+}
+
+// Recovery is the state of recovery. PathRecover permits proven recoveries, and answers within about a
+// second: callers repeat it for as long as they wait, and merge the Recovered lists.
+type Recovery struct {
+	// Recovered lists the partitions that were dead at this or the previous request and now serve.
+	Recovered []Recovered `json:"recovered"`
+	// Unrecovered lists the partitions that are still dead.
+	Unrecovered []model.PartitionID `json:"unrecovered"`
+	// InProgress counts the partitions that can still advance with the nodes that are alive now.
+	InProgress int `json:"in_progress"`
+	// ApprovalPending is set if the request named a partition, and that still has an approved lost block.
+	ApprovalPending bool `json:"approval_pending,omitempty"`
+}
+
+// Recovered is one partition that returned to service.
+type Recovered struct {
+	ID            model.PartitionID `json:"id"`
+	RecoveryPoint Point             `json:"recovery_point"`
+}
+
+// Timings tells when each node and each partition last passed the stages of a recovery under this leader.
+// Times are Unix nanoseconds, and 0 for a stage that was not passed.
+type Timings struct {
+	Nodes      []NodeTiming      `json:"nodes"`
+	Partitions []PartitionTiming `json:"partitions"`
+}
+
+// NodeTiming is the start of a node's current run.
+type NodeTiming struct {
+	Name       string `json:"name"`
+	Started    int64  `json:"started"`
+	Replayed   int64  `json:"replayed"`
+	Registered int64  `json:"registered"`
+}
+
+// PartitionTiming is a partition's last recovery.
+type PartitionTiming struct {
+	// Fenced is when the last of the deciding fences was sent.
+	Fenced  int64 `json:"fenced"`
+	Decided int64 `json:"decided"`
+	// DecideTime is the duration of the decision.
+	DecideTime int64 `json:"decide_time"`
+	Sealed     int64 `json:"sealed"`
+	Assembled  int64 `json:"assembled"`
+	Opened     int64 `json:"opened"`
+}
+
+// StopCheck tells whether processes can stop without making a partition unwritable.
+type StopCheck struct {
+	OK bool `json:"ok"`
+	// AtRisk lists the partitions that would lack two working replicas.
+	AtRisk []model.PartitionID `json:"at_risk"`
+	// WaitingFor names their other copies that are down, silent, draining or catching up.
+	WaitingFor []string `json:"waiting_for"`
+	// LocalErrors has "name: cause" for each live node that a local error keeps from holding roles.
+	LocalErrors []string `json:"local_errors"`
+	// LosesQuorum is set if too few current metadata members would remain. WaitingFor then names the others too.
+	LosesQuorum bool `json:"loses_quorum"`
+	// Conditions holds those of WaitingFor. PathDrain omits them.
+	Conditions []Condition `json:"conditions"`
+}
+
+// DrainState is the progress of a drain. Callers repeat the request until Done is set.
+type DrainState struct {
+	StopCheck
+	// RoleCount is the number of roles that the node still holds.
+	RoleCount int  `json:"roles"`
+	Done      bool `json:"done"`
+}
+
+// TaskState is the state of a task on all live nodes.
+type TaskState struct {
+	Done               bool  `json:"done"`
+	BlocksTotal        int64 `json:"blocks_total"`
+	BlocksChecked      int64 `json:"blocks_checked"`
+	BlocksRepaired     int64 `json:"blocks_repaired"`
+	BlocksUnrepairable int64 `json:"blocks_unrepairable"`
+	// Errors describes each node's failure.
+	Errors []string `json:"errors"`
+	// Unreachable names the nodes that are down or did not answer.
+	Unreachable []string `json:"unreachable"`
+}

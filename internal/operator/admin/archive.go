@@ -1,0 +1,92 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// Endpoints of the archive.
+const (
+	PathArchive     = "/v1/archive"      // Returns Archive.
+	PathSyncArchive = "/v1/archive/sync" // Takes TaskID. Returns TaskState.
+	PathRestore     = "/v1/restore"      // Takes Restore. Returns an empty object.
+)
+
+// maxArchiveLag is the lag above which a node has a condition.
+const maxArchiveLag = 5 * time.Second
+
+// Archive is what the metadata leader knows of the cluster's archive.
+type Archive struct {
+	URL model.ArchiveURL `json:"url"`
+	// Cluster names the cluster's directory in the store.
+	Cluster   string          `json:"cluster"`
+	Retention model.Retention `json:"retention"`
+	// ArchiveFigures has the highest lag of Nodes, and the sums of their counters.
+	ArchiveFigures
+	// Nodes lists the live nodes.
+	Nodes []NodeArchive `json:"nodes"`
+}
+
+// ArchiveFigures are those of wire.ArchiveStats.
+type ArchiveFigures struct {
+	LagSeconds    float64 `json:"lag_seconds"`
+	Requests      int64   `json:"requests"`
+	UploadedBytes int64   `json:"uploaded_bytes"`
+	WrittenBytes  int64   `json:"written_bytes"`
+}
+
+// NodeArchive describes the uploads of one node's current run.
+type NodeArchive struct {
+	Name string `json:"name"`
+	ArchiveFigures
+	Error string `json:"error,omitempty"`
+}
+
+// RestoreRequest fills an empty cluster from the archive of another.
+type RestoreRequest struct {
+	// Source has no Fence.
+	Source      model.RestoreSource `json:"source"`
+	ClusterTime model.ClusterTime   `json:"cluster_time"`
+	// Partitions is indexed by partition.
+	Partitions []RestoredPartition `json:"partitions"`
+}
+
+// RestoredPartition is the position to restore, and the archived record that clips the history before it.
+type RestoredPartition struct {
+	Position model.Position `json:"position"`
+	// Record is an encoded model.Record, or empty if the archive has none.
+	Record []byte `json:"record"`
+}
+
+// GetArchive fails if the cluster has no archive.
+func (c *Client) GetArchive(ctx context.Context) (*Archive, error) {
+	return callLeader[Archive](ctx, c, PathArchive, Request{})
+}
+
+// SyncArchive polls until the archive holds every earlier write and the current tables, or ctx ends. It is like Checkpoint.
+func (c *Client) SyncArchive(ctx context.Context, progress func(*TaskState)) (*TaskState, error) {
+	return runTask(ctx, func(ctx context.Context, taskID uint64) (*TaskState, error) {
+		return callLeader[TaskState](ctx, c, PathSyncArchive, Request{TaskID: taskID})
+	}, progress)
+}
+
+// Restore returns once every partition is sealed at its position.
+func (c *Client) Restore(ctx context.Context, request *RestoreRequest) error {
+	_, err := callLeader[struct{}](ctx, c, PathRestore, Request{Restore: request})
+	return err
+}
+
+func listArchiveConditions(name string, stats *wire.ArchiveStats) []Condition {
+	if stats == nil || stats.Error == "" && time.Duration(stats.Lag) <= maxArchiveLag {
+		return nil
+	}
+	cause := fmt.Sprintf("the archive lags by %v", time.Duration(stats.Lag).Round(time.Second))
+	if stats.Error != "" {
+		cause += ", and its requests fail: " + stats.Error
+	}
+	return []Condition{NewCondition(ConditionArchiveBehind, name, cause)}
+}

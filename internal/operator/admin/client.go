@@ -1,0 +1,224 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
+)
+
+// ErrNoLeader means that no metadata member answered as the leader in time. The request may have been applied.
+var ErrNoLeader = errors.New("no metadata leader answered")
+
+// RefusalError is the leader's final, negative answer to a request.
+type RefusalError struct {
+	// StatusCode is 409 for a refusal, 403 for an insufficient role, and 400 for a malformed request.
+	StatusCode int
+	Message    string
+}
+
+func (e *RefusalError) Error() string { return e.Message }
+
+// ClusterHeader is the HTTP header with the caller's cluster ID. A member of another cluster answers 421.
+const ClusterHeader = "Salvor-Cluster"
+
+// errWrongPeer marks an address at which no member of the cluster listens. A retry would not help.
+var errWrongPeer = errors.New("not a member of this cluster")
+
+const (
+	retryInterval = 50 * time.Millisecond
+	// nodeDialTimeout ends a dial or a handshake that outlasts its request.
+	nodeDialTimeout  = 2 * time.Second
+	maxErrorBodySize = 64 << 10
+	maxResponseSize  = 4 << 30
+)
+
+// Client calls the metadata leader. It is safe for concurrent use.
+type Client struct {
+	// ElectionTimeout is how long a call retries members that are unreachable or are not the leader.
+	ElectionTimeout time.Duration
+	// RequestTimeout bounds a whole call, including the wait for a member that does not answer.
+	RequestTimeout time.Duration
+	// StallTimeout is how long a recovery is followed past its wait while no partition advances, in addition
+	// to the isolation timeout, which an approved recovery may have to wait out.
+	StallTimeout time.Duration
+
+	// CredentialName is the name under which approvals are recorded, or empty in a cluster without credentials.
+	CredentialName string
+
+	cluster    *config.Cluster
+	credential *credentials.Credential
+	// transport reaches the members, and nodeTransport the nodes.
+	transport, nodeTransport *http.Transport
+}
+
+// OpenClient is NewClient with the operator or reader credential in credentialFile, if the cluster has
+// credentials. An empty credentialFile selects the cluster's default operator.
+func OpenClient(cluster *config.Cluster, credentialFile string) (*Client, error) {
+	credential, err := credentials.Load(cluster, credentialFile, credentials.RoleOperator, credentials.RoleReader)
+	if err != nil {
+		return nil, err
+	}
+	client := NewClient(cluster)
+	if credential != nil {
+		client.CredentialName, client.credential = credential.Name, credential
+		client.transport.DialTLSContext = newTLSDial(credential, credentials.RoleMeta, client.ElectionTimeout)
+		client.nodeTransport.DialTLSContext = newTLSDial(credential, credentials.RoleNode, nodeDialTimeout)
+	}
+	return client, nil
+}
+
+// newTLSDial returns a dial that uses the current files of credential, and accepts a process with role.
+func newTLSDial(
+	credential *credentials.Credential, role credentials.Role, timeout time.Duration,
+) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: timeout}, Config: credential.NewClientConfig(credentials.Identity{Role: role})}
+		return dialer.DialContext(ctx, network, address)
+	}
+}
+
+// NewClient returns a client of the cluster's metadata service, without TLS. It opens no connection.
+func NewClient(cluster *config.Cluster) *Client {
+	return &Client{
+		ElectionTimeout: 10 * time.Second,
+		RequestTimeout:  20 * time.Second,
+		StallTimeout:    30 * time.Second,
+		cluster:         cluster,
+		transport:       &http.Transport{IdleConnTimeout: 5 * time.Second},
+		nodeTransport: &http.Transport{
+			DisableKeepAlives: true, DialContext: (&net.Dialer{Timeout: nodeDialTimeout}).DialContext, TLSHandshakeTimeout: nodeDialTimeout,
+		},
+	}
+}
+
+// callLeader sends the request to all members at once, and decodes the leader's answer. Requests are
+// repeatable and the other members do nothing but decline, so no member's failure can delay the call.
+func callLeader[Response any](ctx context.Context, c *Client, path string, request Request) (*Response, error) {
+	request.PartitionCount = c.cluster.Partitions
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	callContext, cancel := context.WithTimeout(ctx, c.RequestTimeout)
+	defer cancel()
+	type result struct {
+		member config.Meta
+		body   []byte
+		err    error
+	}
+	results := make(chan result, len(c.cluster.Metas))
+	for _, member := range c.cluster.Metas {
+		go func() {
+			response, err := c.postWithRetries(callContext, member, path, body)
+			results <- result{member, response, err}
+		}()
+	}
+	var failures []string
+	for range c.cluster.Metas {
+		result := <-results
+		if result.err == nil {
+			response := new(Response)
+			if err := json.Unmarshal(result.body, response); err != nil {
+				return nil, fmt.Errorf("decode the answer of %s to %s: %w", result.member.Name, path, err)
+			}
+			return response, nil
+		}
+		if isRefusal(result.err) {
+			return nil, result.err
+		}
+		failures = append(failures, fmt.Sprintf("%s at %s: %v", result.member.Name, result.member.AdminAddress, result.err))
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	slices.Sort(failures)
+	return nil, fmt.Errorf("%w; %d of the %d members must be running and connected, on their current disks; `salvor status` says what is missing:\n  %s",
+		ErrNoLeader, len(failures)/2+1, len(failures), strings.Join(failures, "\n  "))
+}
+
+func isRefusal(err error) bool {
+	var refusal *RefusalError
+	return errors.As(err, &refusal)
+}
+
+// postWithRetries repeats a request until the member answers as the leader, or ElectionTimeout has passed.
+func (c *Client) postWithRetries(ctx context.Context, member config.Meta, path string, body []byte) ([]byte, error) {
+	deadline := time.Now().Add(c.ElectionTimeout)
+	for {
+		response, err := c.postRequest(ctx, member, path, body)
+		if err == nil || isRefusal(err) || errors.Is(err, errWrongPeer) {
+			return response, err
+		}
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("no answer within %s", c.RequestTimeout)
+		}
+		if time.Now().After(deadline) || sleep.ForDuration(ctx, retryInterval) != nil {
+			return nil, err
+		}
+	}
+}
+
+func (c *Client) newRequest(ctx context.Context, address, path string, body []byte) (*http.Request, error) {
+	scheme := "http://"
+	if c.CredentialName != "" {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+address+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(ClusterHeader, c.cluster.ID)
+	return request, nil
+}
+
+func (c *Client) postRequest(ctx context.Context, member config.Meta, path string, body []byte) ([]byte, error) {
+	request, err := c.newRequest(ctx, member.AdminAddress, path, body)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.transport.RoundTrip(request)
+	if errors.As(err, new(*tls.CertificateVerificationError)) {
+		return nil, fmt.Errorf("%w: %w", errWrongPeer, err)
+	} else if networkError, ok := errors.AsType[*net.OpError](err); ok {
+		return nil, networkError.Err // The caller names the address.
+	} else if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
+	}
+	return nil, decodeFailure(response, path)
+}
+
+// decodeFailure returns the error in a response whose status is not 200.
+func decodeFailure(response *http.Response, path string) error {
+	var failure Error
+	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&failure) != nil || failure.Message == "" {
+		return fmt.Errorf("unexpected HTTP status %d for %s", response.StatusCode, path)
+	}
+	if response.StatusCode == http.StatusMisdirectedRequest {
+		return fmt.Errorf("%w: %s", errWrongPeer, failure.Message)
+	}
+	if response.StatusCode != http.StatusServiceUnavailable {
+		return &RefusalError{StatusCode: response.StatusCode, Message: failure.Message}
+	}
+	if failure.Leader != "" {
+		return fmt.Errorf("%s (it follows %s)", failure.Message, failure.Leader)
+	}
+	return errors.New(failure.Message)
+}

@@ -1,0 +1,107 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// Endpoints on the first port of every process that has credentials. They need no metadata quorum.
+const (
+	PathCredentials = "/v1/credentials" // Returns CredentialReport.
+	PathRevoke      = "/v1/revoke"      // Takes Revocation, and stores it. Returns CredentialReport.
+)
+
+// processTimeout is how long a process may take to answer these endpoints.
+const processTimeout = 5 * time.Second
+
+// memberReportTimeout bounds how long a member's CredentialReport delays a status.
+const memberReportTimeout = 250 * time.Millisecond
+
+// CredentialReport describes the credentials that one process uses now.
+type CredentialReport struct {
+	Name string `json:"name"`
+	// Error tells why the process gave no report. The later fields are then zero.
+	Error string `json:"error,omitempty"`
+	// Issuer has signed the process's certificate, and Authorities are those that it trusts.
+	Issuer      credentials.AuthorityID   `json:"issuer,omitempty"`
+	Authorities []credentials.AuthorityID `json:"authorities,omitempty"`
+	Expires     time.Time                 `json:"expires,omitzero"`
+	Revocations []wire.Revocation         `json:"revocations,omitempty"`
+	// Failure tells why the process cannot reload its files or store its revocations.
+	Failure string `json:"failure,omitempty"`
+}
+
+// ListCredentialReports asks every member and node of the cluster file, once.
+func (c *Client) ListCredentialReports(ctx context.Context) []CredentialReport {
+	return c.collectCredentialReports(ctx, c.cluster.Metas, c.cluster.Nodes, PathCredentials, Request{})
+}
+
+// Revoke sends revocation to every member and node of the cluster file, once. Those without an Error have stored it.
+func (c *Client) Revoke(ctx context.Context, revocation wire.Revocation) []CredentialReport {
+	return c.collectCredentialReports(ctx, c.cluster.Metas, c.cluster.Nodes, PathRevoke, Request{Revocation: revocation})
+}
+
+// ListOwnConditions returns the condition, if any, of the client's own certificate.
+func (c *Client) ListOwnConditions() []Condition {
+	if c.credential == nil {
+		return nil
+	}
+	return ListCertificateConditions(c.CredentialName, c.credential.GetExpiryTime(), time.Now())
+}
+
+// ListMemberCredentialConditions asks the live members of status for their credential failures, which the leader does not learn.
+func (c *Client) ListMemberCredentialConditions(ctx context.Context, status *Status) (conditions []Condition) {
+	if c.credential == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, memberReportTimeout)
+	defer cancel()
+	live := slices.DeleteFunc(slices.Clone(c.cluster.Metas), func(member config.Meta) bool {
+		return !slices.ContainsFunc(status.Metas, func(other MetaStatus) bool { return other.Name == member.Name && other.Alive })
+	})
+	for _, report := range c.collectCredentialReports(ctx, live, nil, PathCredentials, Request{}) {
+		if report.Failure != "" {
+			conditions = append(conditions, NewCondition(ConditionCredentialFiles, report.Name, report.Failure))
+		}
+	}
+	return conditions
+}
+
+// IsRefusedBy reports whether revocation covers the client's own certificate.
+func (c *Client) IsRefusedBy(revocation wire.Revocation) bool {
+	return c.credential != nil && c.credential.IsRefusedBy(revocation)
+}
+
+func (c *Client) collectCredentialReports(
+	ctx context.Context, members []config.Meta, nodes []config.Node, path string, request Request,
+) []CredentialReport {
+	reports := make([]CredentialReport, len(members)+len(nodes))
+	var group sync.WaitGroup
+	startRequest := func(report *CredentialReport, transport *http.Transport, name, address string) {
+		group.Go(func() {
+			body, err := c.askProcess(ctx, transport, address, path, request, processTimeout)
+			if err == nil {
+				err = json.Unmarshal(body, report)
+			}
+			if report.Name = name; err != nil {
+				report.Error = err.Error()
+			}
+		})
+	}
+	for index, member := range members {
+		startRequest(&reports[index], c.transport, member.Name, member.Address)
+	}
+	for index, node := range nodes {
+		startRequest(&reports[len(members)+index], c.nodeTransport, node.Name, node.Address)
+	}
+	group.Wait()
+	return reports
+}

@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"context"
+	"errors"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// ErrBootstrapIncomplete starts the message with which the leader refuses a bootstrap that may succeed later.
+var ErrBootstrapIncomplete = errors.New("a bootstrap needs every node of the cluster file to be running")
+
+// Bootstrap is the result of PathBootstrap.
+type Bootstrap struct {
+	// Created is false if the cluster already had its partitions, and nothing was changed.
+	Created    bool `json:"created"`
+	Partitions int  `json:"partitions"`
+	// Absent names the nodes that are not running.
+	Absent []string `json:"absent"`
+}
+
+// Settings is the stored definition of a cluster, without its nodes.
+type Settings struct {
+	Partitions     int                  `json:"partitions"`
+	ClusterVersion model.ClusterVersion `json:"cluster_version"`
+	// Values maps each setting's name to its text form.
+	Values map[string]string `json:"settings"`
+}
+
+// Upgrade is the result of PathFinalizeUpgrade. The versions are equal if there was nothing to finalize.
+type Upgrade struct {
+	PreviousVersion model.ClusterVersion `json:"previous_version"`
+	ClusterVersion  model.ClusterVersion `json:"cluster_version"`
+}
+
+// Software is the program that a process last ran. It is zero if that is unknown.
+type Software struct {
+	Build string               `json:"version"`
+	Min   model.ClusterVersion `json:"min_cluster_version"`
+	Max   model.ClusterVersion `json:"max_cluster_version"`
+}
+
+// Bootstrap stores the definition in the client's cluster file, and returns once the partitions exist.
+func (c *Client) Bootstrap(ctx context.Context) (*Bootstrap, error) {
+	return callLeader[Bootstrap](ctx, c, PathBootstrap, Request{Cluster: c.cluster})
+}
+
+// GetSettings returns the stored settings.
+func (c *Client) GetSettings(ctx context.Context) (*Settings, error) {
+	return callLeader[Settings](ctx, c, PathSettings, Request{})
+}
+
+// SetSettings stores assignments of the form NAME=VALUE, all or none.
+func (c *Client) SetSettings(ctx context.Context, assignments []string) (*Settings, error) {
+	return callLeader[Settings](ctx, c, PathSetSettings, Request{Assignments: assignments})
+}
+
+// FinalizeUpgrade raises the cluster version to the highest that every process supports.
+func (c *Client) FinalizeUpgrade(ctx context.Context) (*Upgrade, error) {
+	return callLeader[Upgrade](ctx, c, PathFinalizeUpgrade, Request{})
+}

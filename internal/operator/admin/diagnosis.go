@@ -1,0 +1,155 @@
+package admin
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// Diagnosis lists the partitions that are dead or have unrepairable damage, or the one requested.
+type Diagnosis struct {
+	Partitions []PartitionDiagnosis `json:"partitions"`
+	// LocalErrors has "name: cause" for each live node that a local error keeps from holding roles.
+	LocalErrors []string `json:"local_errors"`
+	// Unresponsive names the live nodes that sent no evidence in time.
+	Unresponsive []string `json:"unresponsive"`
+	Provenance
+	// Conditions is that of the Status.
+	Conditions []Condition `json:"conditions"`
+}
+
+// IsComplete reports whether every live node that was asked could examine its copies.
+func (d *Diagnosis) IsComplete() bool { return len(d.LocalErrors) == 0 && len(d.Unresponsive) == 0 }
+
+// IsAllWell reports whether a diagnosis of the whole cluster is the leader's, is complete, and lists no partition.
+func (d *Diagnosis) IsAllWell() bool {
+	return !d.Provisional && d.IsComplete() && len(d.Partitions) == 0
+}
+
+// Point is a position without its digest.
+type Point struct {
+	Ballot model.Ballot `json:"ballot"`
+	Decree model.Decree `json:"decree"`
+}
+
+// PartitionDiagnosis is the decision that the present evidence supports.
+type PartitionDiagnosis struct {
+	ID    model.PartitionID `json:"id"`
+	State string            `json:"state"`
+	// Verdict is "proven", "unproven" or "damaged".
+	Verdict string `json:"verdict"`
+	// Rule is the row of the decision table that matched: "seal", "verified_tail", "two_witnesses",
+	// "remote_mark", "all_copies" or "none".
+	Rule          string     `json:"rule"`
+	Reason        string     `json:"reason"`
+	Sealed        bool       `json:"sealed"`
+	RecoveryPoint *Point     `json:"recovery_point"`
+	WaitingFor    []string   `json:"waiting_for"`
+	DropHistory   []Event    `json:"drop_history"`
+	Survivors     []Survivor `json:"survivors"`
+	Loss          *Loss      `json:"loss"`
+	// MarkProofs lists sets of absent nodes. Each would complete a pair of a witness and a holder of its remote marks.
+	MarkProofs [][]string `json:"mark_proofs,omitempty"`
+}
+
+// Survivor is one node's evidence, clipped by the recorded seals.
+type Survivor struct {
+	Node           string       `json:"node"`
+	Ballot         model.Ballot `json:"ballot"`
+	Committed      model.Decree `json:"committed"`
+	Prepared       model.Decree `json:"prepared"`
+	Witness        bool         `json:"witness"`
+	TailVerified   bool         `json:"tail_verified"`
+	DamagedEntries int          `json:"damaged_entries"`
+}
+
+// Loss is what an approval may lose. With source "block" the decree range is empty (both ends are 0),
+// and KeyRanges bounds the loss.
+type Loss struct {
+	// BestCopy is the position that an approval keeps. Decree 0 restarts the partition empty.
+	BestCopy    Point        `json:"best_copy"`
+	FirstDecree model.Decree `json:"first_decree"`
+	LastDecree  model.Decree `json:"last_decree"`
+	// LastDecreeSource is "seal", "witness", "decree_limit" or "block".
+	LastDecreeSource string       `json:"last_decree_source"`
+	CommittedThrough model.Decree `json:"committed_through"`
+	FromTime         time.Time    `json:"from_time"`
+	ToTime           time.Time    `json:"to_time"`
+	// Keys lists the keys that are known to be in the decree range. It need not be complete.
+	Keys      []Text     `json:"keys"`
+	KeyRanges []KeyRange `json:"key_ranges"`
+	Token     string     `json:"token"`
+	// LastBallot is nonzero when a copy has returned with committed writes that the partition lacks. The decrees of
+	// higher ballots are not lost, and BestCopy is the partition's present history.
+	LastBallot model.Ballot `json:"last_ballot,omitempty"`
+	// DamagedDecrees lists the decrees below BestCopy that no copy has intact. Every other decree through BestCopy is kept.
+	DamagedDecrees []model.DecreeRange `json:"damaged_decrees,omitempty"`
+	// HasAllKeys is set when Keys has the key of every decree at risk.
+	HasAllKeys bool `json:"keys_complete"`
+	// LikelyLastDecree and LikelyToTime estimate the last acknowledged write. Only LastDecree and ToTime are proven.
+	LikelyLastDecree model.Decree `json:"likely_last_decree"`
+	LikelyToTime     time.Time    `json:"likely_to_time"`
+	// Ballot is that of the last primary that may have assigned a decree at risk. An approval before cluster version 3 lacks it.
+	Ballot model.Ballot `json:"ballot,omitempty"`
+}
+
+// KeyRange is the keys from Start to End, both included, that need one lost block. An empty End means
+// no upper bound.
+type KeyRange struct {
+	Start Text   `json:"start"`
+	End   Text   `json:"end"`
+	File  string `json:"file"`
+	Block int64  `json:"block"`
+}
+
+// History is a partition's durable history, oldest first.
+type History struct {
+	Partition model.PartitionID `json:"partition"`
+	// Events holds every retained change. The other lists are subsets of it.
+	Events      []Event `json:"events"`
+	DropHistory []Event `json:"drop_history"`
+	Seals       []Event `json:"seals"`
+	Approvals   []Event `json:"approvals"`
+	// Donations lists the newest repairs and merges.
+	Donations      []Donation      `json:"donations"`
+	MissingReports *MissingReports `json:"missing_reports,omitempty"`
+}
+
+// MissingReports bounds the approved losses whose reports are no longer stored, as after `meta rebuild`.
+type MissingReports struct {
+	Partition model.PartitionID `json:"partition"`
+	// LastDecree is at or above each lost decree.
+	LastDecree model.Decree `json:"last_decree"`
+	// HasBlocks is set if blocks were lost. Their key ranges are unknown.
+	HasBlocks bool `json:"has_blocks"`
+	// Before is later than the approvals, or zero if no such time is stored.
+	Before time.Time `json:"before,omitzero"`
+}
+
+// Donation is data that one copy has supplied to the repair or the merge of another.
+type Donation struct {
+	Time     time.Time `json:"time"`
+	Donor    string    `json:"donor"`
+	Receiver string    `json:"receiver"`
+	// Data names the decrees or the table blocks.
+	Data string `json:"data"`
+}
+
+// Event is one change to a partition's record.
+type Event struct {
+	Epoch  model.Epoch  `json:"epoch"`
+	Ballot model.Ballot `json:"ballot"`
+	Time   time.Time    `json:"time"`
+	// Kind is "open", "drop", "add", "seal", "reader" or "approval".
+	Kind     string   `json:"kind"`
+	Reason   string   `json:"reason"`
+	Dropped  []string `json:"dropped"`
+	WriteSet []string `json:"write_set"`
+	// Primary is the primary or the lone reader after the change.
+	Primary       string     `json:"primary,omitempty"`
+	Rule          string     `json:"rule,omitempty"`
+	RecoveryPoint *Point     `json:"recovery_point,omitempty"`
+	Evidence      []Survivor `json:"evidence,omitempty"`
+	Operator      string     `json:"operator,omitempty"`
+	Loss          *Loss      `json:"loss,omitempty"`
+}

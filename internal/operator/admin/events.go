@@ -1,0 +1,84 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// PathEvents takes a Cursor that is an EventQuery in JSON. It returns an EventPage.
+const PathEvents = "/v1/events"
+
+// EventQuery selects one page of the histories of all partitions.
+type EventQuery struct {
+	Since          time.Time         `json:"since"`
+	FirstPartition model.PartitionID `json:"first_partition"`
+}
+
+// EventPage condenses the histories of consecutive partitions.
+type EventPage struct {
+	Groups         []EventGroup     `json:"groups"`
+	Approvals      []Approval       `json:"approvals"`
+	MissingReports []MissingReports `json:"missing_reports,omitempty"`
+	// NextPartition starts the next page, and is null after the last.
+	NextPartition *model.PartitionID `json:"next_partition"`
+}
+
+// EventGroup counts events that have one kind and one rule.
+type EventGroup struct {
+	Kind  string    `json:"kind"`
+	Rule  string    `json:"rule"`
+	Count int       `json:"count"`
+	First time.Time `json:"first"`
+	Last  time.Time `json:"last"`
+	// Dropped names each node that one of the events dropped.
+	Dropped []string `json:"dropped"`
+	// Partition and Reason are those of the first event.
+	Partition model.PartitionID `json:"first_partition"`
+	Reason    string            `json:"first_reason"`
+}
+
+// Add counts the events of other in g.
+func (g *EventGroup) Add(other EventGroup) {
+	if g.Count == 0 || other.First.Before(g.First) {
+		g.Kind, g.Rule, g.First, g.Partition, g.Reason = other.Kind, other.Rule, other.First, other.Partition, other.Reason
+	}
+	if other.Last.After(g.Last) {
+		g.Last = other.Last
+	}
+	g.Count += other.Count
+	for _, name := range other.Dropped {
+		if !slices.Contains(g.Dropped, name) {
+			g.Dropped = append(g.Dropped, name)
+		}
+	}
+}
+
+// Approval is an approval in the history of Partition.
+type Approval struct {
+	Partition model.PartitionID `json:"partition"`
+	Event
+}
+
+// ListEvents returns all pages of the events at or after since, as one page.
+func (c *Client) ListEvents(ctx context.Context, since time.Time) (*EventPage, error) {
+	all := &EventPage{NextPartition: new(model.PartitionID)}
+	for all.NextPartition != nil {
+		cursor, err := json.Marshal(EventQuery{Since: since, FirstPartition: *all.NextPartition})
+		if err != nil {
+			return nil, err
+		}
+		page, err := callLeader[EventPage](ctx, c, PathEvents, Request{Cursor: cursor})
+		if err != nil {
+			return nil, err
+		}
+		all.Groups = append(all.Groups, page.Groups...)
+		all.Approvals = append(all.Approvals, page.Approvals...)
+		all.MissingReports = append(all.MissingReports, page.MissingReports...)
+		all.NextPartition = page.NextPartition
+	}
+	return all, nil
+}

@@ -1,0 +1,43 @@
+package admin
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// ListDecreeRanges returns, in order, exactly the decrees that an approval gives up.
+func (l *Loss) ListDecreeRanges() []model.DecreeRange {
+	last := model.DecreeRange{First: max(1, l.FirstDecree), Last: l.LastDecree}
+	if len(l.DamagedDecrees) > 0 {
+		last.First = l.BestCopy.Decree + 1
+	}
+	if last.First > last.Last {
+		return l.DamagedDecrees
+	}
+	return append(slices.Clip(l.DamagedDecrees), last)
+}
+
+// CountDecrees returns how many of ListDecreeRanges are at most through.
+func (l *Loss) CountDecrees(through model.Decree) (count int64) {
+	for _, decrees := range l.ListDecreeRanges() {
+		if decrees.First <= through {
+			count += int64(min(decrees.Last, through) - decrees.First + 1)
+		}
+	}
+	return count
+}
+
+// HasReceipt reports whether an approval gives up the write with that receipt.
+func (l *Loss) HasReceipt(ballot model.Ballot, decree model.Decree) bool {
+	isKept := len(l.DamagedDecrees) > 0 && decree <= l.BestCopy.Decree && !model.ContainsDecree(l.DamagedDecrees, decree)
+	return max(1, l.FirstDecree) <= decree && decree <= l.LastDecree && !isKept && (l.LastBallot == 0 || ballot <= l.LastBallot)
+}
+
+// IsInLostBlock reports whether one of KeyRanges has key.
+func (l *Loss) IsInLostBlock(key []byte) bool { return ContainsKey(l.KeyRanges, key) }
+
+// ContainsKey reports whether one of ranges has key.
+func ContainsKey(ranges []KeyRange, key []byte) bool {
+	return slices.ContainsFunc(ranges, func(keys KeyRange) bool { return model.KeyRange{Start: keys.Start, End: keys.End}.Contains(key) })
+}

@@ -1,0 +1,129 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+)
+
+// Endpoints that a process answers without a metadata leader. Each takes a POST whose body is a Request.
+const (
+	// PathMember returns a member's MemberReport.
+	PathMember = "/v1/member"
+	// PathView takes an optional Partition. It returns a member's encoded state or, on a node's first port, a wire.NodeView.
+	PathView = "/v1/view"
+)
+
+// ErrUnsupported marks a process that is running, and whose program lacks an endpoint.
+var ErrUnsupported = errors.New("the process runs an older program")
+
+// MetaStatus describes one metadata member.
+type MetaStatus struct {
+	Name    string `json:"name"`
+	Alive   bool   `json:"alive"`
+	Zone    string `json:"zone,omitempty"`
+	Rack    string `json:"rack,omitempty"`
+	Address string `json:"address"`
+	Software
+}
+
+// NewMetaStatus returns what the cluster file tells of member.
+func NewMetaStatus(member config.Meta) MetaStatus {
+	return MetaStatus{Name: member.Name, Zone: member.Zone, Rack: member.Rack, Address: member.Address}
+}
+
+// FormatLocation tells where the member's machine is.
+func (m *MetaStatus) FormatLocation() (location string) {
+	if m.Zone != "" {
+		location = "zone " + m.Zone + ", "
+	}
+	if m.Rack != "" {
+		location += "rack " + m.Rack + ", "
+	}
+	return location + m.Address
+}
+
+// MemberReport is a member's own account of its part in the group.
+type MemberReport struct {
+	// Leader is the member that it believes to lead, or empty.
+	Leader string `json:"leader"`
+	// LeaderlessSeconds is the time since it knew a leader or finished reading its disk.
+	LeaderlessSeconds float64 `json:"leaderless_seconds"`
+	// Disk is "loading", "current", "empty", "restored" or "incomplete".
+	Disk string `json:"disk"`
+	Software
+}
+
+// Provenance tells whether a report comes from the metadata leader.
+type Provenance struct {
+	// Provisional is set for a report that was assembled without a leader.
+	Provisional bool           `json:"provisional"`
+	Metadata    MetadataQuorum `json:"metadata"`
+}
+
+// MetadataQuorum tells whether the metadata service can decide, and otherwise what it needs.
+type MetadataQuorum struct {
+	Quorum bool `json:"quorum"`
+	// WaitingFor names the members to power on.
+	WaitingFor []string `json:"waiting_for"`
+	// Advice says why there is no quorum, and what to do.
+	Advice string `json:"advice,omitempty"`
+}
+
+// NewLeaderProvenance returns the Provenance of a leader's report.
+func NewLeaderProvenance() Provenance {
+	return Provenance{Metadata: MetadataQuorum{Quorum: true, WaitingFor: []string{}}}
+}
+
+// GetMemberReport asks one member, once.
+func (c *Client) GetMemberReport(ctx context.Context, member config.Meta, timeout time.Duration) (*MemberReport, error) {
+	body, err := c.askProcess(ctx, c.transport, member.AdminAddress, PathMember, Request{}, timeout)
+	if err != nil {
+		return nil, err
+	}
+	report := &MemberReport{}
+	return report, json.Unmarshal(body, report)
+}
+
+// GetMemberView returns the answer of one member to PathView. timeout ends when the answer begins.
+func (c *Client) GetMemberView(ctx context.Context, member config.Meta, partition *model.PartitionID, timeout time.Duration) ([]byte, error) {
+	return c.askProcess(ctx, c.transport, member.AdminAddress, PathView, Request{Partition: partition}, timeout)
+}
+
+// GetNodeView is GetMemberView for a node.
+func (c *Client) GetNodeView(ctx context.Context, node config.Node, partition *model.PartitionID, timeout time.Duration) ([]byte, error) {
+	return c.askProcess(ctx, c.nodeTransport, node.Address, PathView, Request{Partition: partition}, timeout)
+}
+
+func (c *Client) askProcess(
+	ctx context.Context, transport *http.Transport, address, path string, parameters Request, headerTimeout time.Duration,
+) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.RequestTimeout)
+	defer cancel()
+	body, _ := json.Marshal(parameters) // It has no value that can fail.
+	request, err := c.newRequest(ctx, address, path, body)
+	if err != nil {
+		return nil, err
+	}
+	timer := time.AfterFunc(headerTimeout, cancel)
+	response, err := transport.RoundTrip(request)
+	timer.Stop()
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+		return io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
+	case http.StatusNotFound, http.StatusForbidden: // An unknown path needs the operator role.
+		return nil, ErrUnsupported
+	default:
+		return nil, decodeFailure(response, path)
+	}
+}

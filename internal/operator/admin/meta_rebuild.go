@@ -1,0 +1,43 @@
+package admin
+
+import (
+	"context"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// PathPreviewMetaRebuild is PathRebuildMeta without its effect. It is a path of its own, because a member that predates
+// it would ignore a parameter.
+const PathPreviewMetaRebuild = "/v1/meta/rebuild/dry-run"
+
+// MetaRebuildRequest holds the parameters of `salvor meta rebuild`.
+type MetaRebuildRequest struct {
+	// Gone names the nodes that are permanently lost, and Listed those of the caller's cluster file.
+	Gone, Listed []string
+	DryRun       bool
+}
+
+// MetaRebuild is the result of a rebuild of the metadata service.
+type MetaRebuild struct {
+	// Complete counts the partitions that recover without an approval, and Incomplete the others, which Unproven lists.
+	Complete   int                 `json:"complete"`
+	Incomplete int                 `json:"incomplete"`
+	Unproven   []model.PartitionID `json:"unproven,omitempty"`
+	// Unheard names the nodes that are gone, empty, or known to have lost data.
+	Unheard []string `json:"unheard,omitempty"`
+	// MaxUnheardCount is the length of Unheard above which no partition is proven. It is 0 if Unheard is empty.
+	MaxUnheardCount int `json:"max_unheard,omitempty"`
+}
+
+// RebuildMeta restores a lost or rolled-back metadata service from the records of every node except goneNodes. With
+// isDryRun it only returns the result.
+func (c *Client) RebuildMeta(ctx context.Context, goneNodes []string, isDryRun bool) (*MetaRebuild, error) {
+	path, request := PathRebuildMeta, Request{Nodes: goneNodes}
+	if isDryRun {
+		path = PathPreviewMetaRebuild
+	}
+	for _, node := range c.cluster.Nodes {
+		request.ListedNodes = append(request.ListedNodes, node.Name)
+	}
+	return callLeader[MetaRebuild](ctx, c, path, request)
+}

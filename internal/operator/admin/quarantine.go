@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// ErrQuarantineVersion refuses a replay or a purge.
+var ErrQuarantineVersion = errors.New("this command needs cluster version 3: upgrade every process, and run `salvor upgrade finalize`")
+
+// The values of QuarantinedWrite.Operation.
+const (
+	OperationSet    = "set"
+	OperationDelete = "delete"
+	// OperationDamaged is a set whose value is lost.
+	OperationDamaged = "damaged"
+)
+
+// QuarantineList lists what recoveries discarded.
+type QuarantineList struct {
+	Items       []QuarantineItem `json:"items"`
+	Unreachable []string         `json:"unreachable"`
+	// Decommissioned names the decommissioned nodes that are down. Their disks may hold discarded writes too.
+	Decommissioned []string `json:"decommissioned"`
+	// Errors describes each failure of a node to read its quarantine.
+	Errors []string `json:"errors"`
+}
+
+// QuarantineItem is the data that one seal removed from one replica.
+type QuarantineItem struct {
+	Node        string            `json:"node"`
+	Name        string            `json:"name"`
+	Partition   model.PartitionID `json:"partition"`
+	Time        time.Time         `json:"time"`
+	FirstDecree model.Decree      `json:"first_decree"`
+	LastDecree  model.Decree      `json:"last_decree"`
+	Committed   model.Decree      `json:"committed"`
+	EntryCount  int               `json:"entry_count"`
+	TableBytes  int64             `json:"table_bytes"`
+	// LastBallot is the ballot of LastDecree. CheckpointDecree is 0 without a checkpoint. Both are 0 before cluster version 3.
+	LastBallot       model.Ballot `json:"last_ballot,omitempty"`
+	CheckpointDecree model.Decree `json:"checkpoint_decree,omitempty"`
+}
+
+// QuarantinePage is one page of an item's content.
+type QuarantinePage struct {
+	Writes []QuarantinedWrite `json:"writes"`
+	// Cursor starts the next page, and is empty after the last.
+	Cursor []byte `json:"cursor"`
+	// Omitted lists the keys of the checkpoint's lost blocks, as far as they are known.
+	Omitted []KeyRange `json:"omitted,omitempty"`
+}
+
+// QuarantinedWrite is one discarded write. A key from a discarded checkpoint has decree 0.
+type QuarantinedWrite struct {
+	Ballot    model.Ballot `json:"ballot"`
+	Decree    model.Decree `json:"decree"`
+	Time      time.Time    `json:"time"`
+	Operation string       `json:"operation"`
+	Key       Text         `json:"key"`
+	Value     Text         `json:"value"`
+	// TableDecree is the decree of a key from a checkpoint, if its table stores one.
+	TableDecree model.Decree      `json:"table_decree,omitempty"`
+	ExpiresAt   model.ClusterTime `json:"expires_at_ms,omitempty"`
+}
+
+// DescribeWrite converts a set or a delete. damaged lists, in order, the decrees whose values are lost.
+func DescribeWrite(entry *model.Entry, damaged []model.Decree) (QuarantinedWrite, error) {
+	write := QuarantinedWrite{
+		Ballot: entry.Ballot, Decree: entry.Decree, Time: time.Unix(0, entry.Time).UTC(),
+		Operation: OperationSet, Key: entry.Key, Value: entry.Value, ExpiresAt: entry.ExpiresAt,
+	}
+	if entry.Ballot == 0 {
+		write.Decree, write.TableDecree = 0, entry.Decree
+	}
+	if entry.Kind == model.EntryDelete {
+		write.Operation = OperationDelete
+	} else if _, isDamaged := slices.BinarySearch(damaged, entry.Decree); isDamaged {
+		write.Operation = OperationDamaged
+	}
+	return write, entry.Validate()
+}

@@ -1,0 +1,79 @@
+package archives
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+)
+
+// Survey tells which times an archive can restore.
+type Survey struct {
+	// RestorableFrom is the earliest time that no partition has expired. It is nil if all reach back to their first write.
+	RestorableFrom *time.Time `json:"restorable_from"`
+	// LastWrite is the time of the newest restorable entry, or nil.
+	LastWrite  *time.Time  `json:"last_write"`
+	Gaps       []Gap       `json:"gaps"`
+	Partitions []Partition `json:"partitions"`
+}
+
+// Gap is a period to which a partition cannot be restored. From is nil if no earlier time can be, and To if no later one.
+type Gap struct {
+	Partition model.PartitionID `json:"partition"`
+	From      *time.Time        `json:"from"`
+	To        *time.Time        `json:"to"`
+	// Cause is set if a damaged record hides the whole partition.
+	Cause string `json:"cause,omitempty"`
+}
+
+// Partition is the newest restorable position of one partition.
+type Partition struct {
+	ID     model.PartitionID `json:"id"`
+	Ballot model.Ballot      `json:"ballot"`
+	Decree model.Decree      `json:"decree"`
+	Time   *time.Time        `json:"time"`
+}
+
+func convertTime(nanoseconds int64) *time.Time {
+	if nanoseconds == 0 {
+		return nil
+	}
+	return new(time.Unix(0, nanoseconds).UTC())
+}
+
+// listGaps omits the time before the first range, which has expired or precedes the archive.
+func listGaps(partition model.PartitionID, index *archive.Index, damage error) (gaps []Gap) {
+	if damage != nil {
+		return []Gap{{Partition: partition, Cause: damage.Error()}}
+	}
+	ranges := index.ListRanges()
+	for next := 1; next < len(ranges); next++ {
+		gaps = append(gaps, Gap{Partition: partition, From: convertTime(ranges[next-1].Last.Time), To: convertTime(ranges[next].First.Time)})
+	}
+	if head, found := index.GetHead(); !found || head.Position.Decree < index.GetEnd().Position.Decree {
+		gaps = append(gaps, Gap{Partition: partition, From: convertTime(head.Time)})
+	}
+	return gaps
+}
+
+// ReadSurvey reads names and envelopes, and no entry or table.
+func (s *Source) ReadSurvey() (*Survey, error) {
+	survey := &Survey{Gaps: []Gap{}, Partitions: make([]Partition, s.PartitionCount)}
+	gaps, bounds := make([][]Gap, s.PartitionCount), make([]archive.Range, s.PartitionCount)
+	err := s.visitPartitions(func(partition model.PartitionID, index *archive.Index, damage error) error {
+		if gaps[partition] = listGaps(partition, index, damage); damage == nil {
+			if head, found := index.GetHead(); found {
+				bounds[partition] = archive.Range{First: index.ListRanges()[0].First, Last: head}
+			}
+		}
+		return nil
+	})
+	var from, last int64
+	for partition, whole := range bounds {
+		head := whole.Last
+		survey.Partitions[partition] = Partition{model.PartitionID(partition), head.Position.Ballot, head.Position.Decree, convertTime(head.Time)}
+		survey.Gaps, from, last = append(survey.Gaps, gaps[partition]...), max(from, whole.First.Time), max(last, head.Time)
+	}
+	survey.RestorableFrom, survey.LastWrite = convertTime(from), convertTime(last)
+	return survey, err
+}

@@ -1,0 +1,61 @@
+package archives
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+)
+
+// Verification is the result of reading every object.
+type Verification struct {
+	ObjectsChecked int64     `json:"objects_checked"`
+	BytesChecked   int64     `json:"bytes_checked"`
+	Problems       []Problem `json:"problems"`
+	ObjectsRemoved int       `json:"objects_removed"`
+	// Gaps is as in Survey.
+	Gaps []Gap `json:"gaps"`
+}
+
+// Problem is a corrupt or missing object.
+type Problem struct {
+	Object string `json:"object"`
+	Cause  string `json:"cause"`
+}
+
+// IsIntact reports whether no object is damaged, and the newest archived entries can be restored.
+func (v *Verification) IsIntact() bool {
+	return len(v.Problems) == 0 && !slices.ContainsFunc(v.Gaps, func(gap Gap) bool { return gap.To == nil })
+}
+
+// Verify checks every digest. If removesDamaged is set, it deletes the corrupt objects and the checkpoints that need them, so
+// that a running cluster notices their absence.
+func (s *Source) Verify(removesDamaged bool) (*Verification, error) {
+	var found archive.Verification
+	if err := s.archive.RunEach(s.PartitionCount+s.NodeCount, func(index int) error {
+		if index < s.PartitionCount {
+			return s.archive.VerifyPartition(model.PartitionID(index), &found)
+		}
+		return s.archive.VerifyBatches(model.NodeID(index-s.PartitionCount), &found)
+	}); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(found.Problems, func(a, b archive.Problem) int { return cmp.Compare(a.Name, b.Name) })
+	result := &Verification{ObjectsChecked: found.ObjectCount, BytesChecked: found.ByteCount, Problems: []Problem{}}
+	var damaged []string
+	for _, problem := range found.Problems {
+		result.Problems = append(result.Problems, Problem{problem.Name, problem.Err.Error()})
+		damaged = append(append(damaged, problem.Name), problem.Owners...)
+	}
+	if slices.Sort(damaged); removesDamaged && len(damaged) > 0 {
+		damaged = slices.Compact(damaged)
+		if err := s.store.Delete(damaged); err != nil {
+			return nil, err
+		}
+		result.ObjectsRemoved = len(damaged)
+	}
+	survey, err := s.ReadSurvey()
+	result.Gaps = survey.Gaps
+	return result, err
+}

@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+var stateDead = wire.StateDead.String()
+
+func newDiagnoseCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "diagnose [--partition N | --key K | --keys FILE] [--csv]",
+		Short: "Explain why partitions are dead or damaged, and what would recover them",
+		Long: `Explain why partitions are dead or damaged, and what would recover them. Changes nothing.
+The exit code is 3 if any partition is dead or has unrepairable damage, or a live node has a local error or
+sends no evidence. Without a metadata quorum it is 3 too: the command then names the members to power on, and
+gives a provisional diagnosis from the processes that run.`,
+	}
+	partition := addParsedFlag(command, "partition", "show the timeline, the evidence and the loss report of partition `N`", parsePartition)
+	key := addParsedFlag(command, "key",
+		"as --partition, for the partition of key `K`; a backslash starts a Go escape, as in Salvor's output", parseKey)
+	var lookup keyLookup
+	command.Flags().StringVar(&lookup.path, "keys", "",
+		"tell which keys of `FILE` (- for standard input) a loss may affect; one key a line, optionally followed by its receipt")
+	command.Flags().BoolVar(&lookup.isEscaped, "escaped", false, "with --keys: a backslash in the file starts a Go escape")
+	since := addParsedFlag(command, "since", "with --keys: ignore the losses that were approved before `TIME`", parseTime)
+	command.Flags().BoolVar(&lookup.isCSV, "csv", false, "print one row for each loss report, worst first, or for each key of --keys")
+	command.MarkFlagsMutuallyExclusive("partition", "key", "keys")
+	command.MarkFlagsMutuallyExclusive("partition", "key", "csv")
+	command.PreRunE = checkDiagnoseFlags
+	return newOperatorCommand(command, func(o operation) error {
+		switch {
+		case o.Flag("keys").Changed:
+			lookup.since = since.getOrDefault(time.Time{})
+			return diagnoseKeys(o, &lookup)
+		case lookup.isCSV:
+			return printReportTable(o)
+		case key.value != nil:
+			id := model.PartitionForKey(*key.value, o.cluster.Partitions)
+			o.PrintErrf("Key %s is in partition %d.\n", formatKey(*key.value), id)
+			return diagnosePartition(o, id)
+		case partition.value != nil:
+			return diagnosePartition(o, *partition.value)
+		case isJSON(o.Command):
+			return copyDiagnosisDocument(o)
+		default:
+			return diagnoseCluster(o)
+		}
+	})
+}
+
+func checkDiagnoseFlags(command *cobra.Command, _ []string) error {
+	switch isGiven := command.Flags().Changed; {
+	case isGiven("csv") && isJSON(command):
+		return newUsageError("--csv and --json exclude each other")
+	case (isGiven("escaped") || isGiven("since")) && !isGiven("keys"):
+		return newUsageError("--escaped and --since need --keys")
+	}
+	return nil
+}
+
+func parseKey(text string) (key admin.Text, err error) {
+	if err = key.UnmarshalText([]byte(text)); len(key) > model.MaxKeySize {
+		err = fmt.Errorf("the key has %d bytes, expected at most %d", len(key), model.MaxKeySize)
+	}
+	return key, err
+}
+
+func diagnosePartition(o operation, partition model.PartitionID) error {
+	observation, err := o.observeCluster(&partition)
+	if err != nil {
+		return err
+	}
+	diagnosis, err := observation.Diagnose(o.Context(), &partition)
+	if err != nil {
+		return err
+	}
+	isAllWell := !diagnosis.Provisional && diagnosis.IsComplete() && !slices.ContainsFunc(diagnosis.Partitions, needsAttention)
+	return printAssessment(o.Command, diagnosis, isAllWell, func(output io.Writer) {
+		printProvenance(output, diagnosis.Provenance)
+		printLocalErrors(output, diagnosis.LocalErrors)
+		printUnresponsive(output, diagnosis.Unresponsive)
+		for _, partition := range diagnosis.Partitions {
+			printPartitionDiagnosis(output, partition, o.suggester)
+		}
+	})
+}
+
+func needsAttention(partition admin.PartitionDiagnosis) bool {
+	return partition.State == stateDead || partition.Loss != nil
+}
+
+// copyDiagnosisDocument prints the leader's document as it is, since it may have tens of megabytes.
+func copyDiagnosisDocument(o operation) error {
+	observation, err := o.observeCluster(nil)
+	if err != nil {
+		return err
+	}
+	if isAllWell, err := observation.CopyDiagnosis(o.Context(), observation.Status.Leader, o.OutOrStdout()); err != nil || isAllWell {
+		return err
+	}
+	return errNotAllWell
+}
+
+func diagnoseCluster(o operation) error {
+	observation, err := o.observeCluster(nil)
+	if err != nil {
+		return err
+	}
+	state, err := triage.RunOn(o.Context(), observation, observation.Status)
+	if err != nil {
+		return err
+	}
+	return printAssessment(o.Command, nil, state.Diagnosis.IsAllWell(), func(output io.Writer) {
+		printProvenance(output, state.Status.Provenance)
+		printAlarmSummary(output, state.Status.Conditions, o.suggester)
+		printLocalErrors(output, state.Diagnosis.LocalErrors)
+		printTriage(output, state.Summary, o.suggester)
+	})
+}
+
+func printUnresponsive(output io.Writer, nodes []string) {
+	if len(nodes) > 0 {
+		fmt.Fprintf(output, "Alive, but sent no evidence in time: %s\n", formatList(nodes, maxListedRows))
+	}
+}
+
+func printLocalErrors(output io.Writer, localErrors []string) {
+	printRows(output, localErrors, maxListedRows, func(cause string) string { return "Local error: " + cause })
+}

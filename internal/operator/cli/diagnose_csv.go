@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"encoding/csv"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+)
+
+var reportColumns = []string{
+	"partition", "impact", "certainly_lost", "likely_lost", "at_most_lost", "likely_seconds", "lost_blocks", "first_decree", "last_decree",
+	"from_time", "likely_to_time", "to_time", "waiting_for", "verdict", "reason", "token", "approval_command",
+}
+
+// diagnoseAll returns the diagnosis of the whole cluster, and prints on standard error what limits it.
+func diagnoseAll(o operation) (*admin.Diagnosis, error) {
+	observation, err := o.observeCluster(nil)
+	if err != nil {
+		return nil, err
+	}
+	diagnosis, err := observation.DiagnoseBriefly(o.Context(), observation.Status.Leader)
+	if err == nil {
+		printProvenance(o.ErrOrStderr(), diagnosis.Provenance)
+		printLocalErrors(o.ErrOrStderr(), diagnosis.LocalErrors)
+		printUnresponsive(o.ErrOrStderr(), diagnosis.Unresponsive)
+	}
+	return diagnosis, err
+}
+
+// printReportTable prints one CSV row for each loss report, worst first.
+func printReportTable(o operation) error {
+	diagnosis, err := diagnoseAll(o)
+	if err != nil {
+		return err
+	}
+	rows := [][]string{reportColumns}
+	for _, partition := range triage.RankReports(diagnosis) {
+		rows = append(rows, formatReportRow(&partition, o.suggester))
+	}
+	if err := csv.NewWriter(o.OutOrStdout()).WriteAll(rows); err != nil || diagnosis.IsAllWell() {
+		return err
+	}
+	return errNotAllWell
+}
+
+func formatReportRow(partition *admin.PartitionDiagnosis, suggest suggester) []string {
+	loss := partition.Loss
+	var seconds, command string
+	if duration, isKnown := triage.GetLikelyDuration(loss); isKnown {
+		seconds = fmt.Sprintf("%.1f", max(0, duration.Seconds()))
+	}
+	if loss.Token != "" {
+		command = suggest.formatApproval(partition)
+	}
+	return []string{
+		fmt.Sprint(partition.ID), triage.ClassifyLoss(loss, partition.Survivors).String(), fmt.Sprint(loss.CountDecrees(loss.CommittedThrough)),
+		fmt.Sprint(loss.CountDecrees(loss.LikelyLastDecree)), fmt.Sprint(loss.CountDecrees(loss.LastDecree)), seconds,
+		fmt.Sprint(len(loss.KeyRanges)), fmt.Sprint(loss.FirstDecree), fmt.Sprint(loss.LastDecree),
+		formatTimeCell(loss.FromTime), formatTimeCell(loss.LikelyToTime), formatTimeCell(loss.ToTime),
+		formatTextCell(admin.Text(strings.Join(partition.WaitingFor, " "))), partition.Verdict,
+		formatTextCell(admin.Text(strings.ReplaceAll(partition.Reason, ";", ","))), loss.Token, command,
+	}
+}
+
+func formatTimeCell(moment time.Time) string {
+	if moment.Unix() <= 0 {
+		return ""
+	}
+	return triage.FormatTime(moment)
+}
+
+// formatTextCell escapes text so that no spreadsheet takes it, or a part after a semicolon, for a formula. The result
+// is still the escaped form of text.
+func formatTextCell(text admin.Text) string {
+	var prefix string
+	if first, size := utf8.DecodeRune(text); !unicode.IsLetter(first) && !unicode.IsDigit(first) {
+		for _, code := range text[:size] {
+			prefix += fmt.Sprintf(`\x%02x`, code)
+		}
+		text = text[size:]
+	}
+	return prefix + strings.ReplaceAll(text.String(), ";", `\x3b`)
+}

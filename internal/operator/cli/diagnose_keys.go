@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+)
+
+// keyLookup holds the flags of `diagnose --keys`.
+type keyLookup struct {
+	path             string
+	isEscaped, isCSV bool
+	// since excludes earlier approvals.
+	since time.Time
+}
+
+// keySummary follows the keys in the document of `diagnose --keys`.
+type keySummary struct {
+	AtRiskCount  int      `json:"at_risk_count"`
+	Unresponsive []string `json:"unresponsive"`
+	admin.Provenance
+}
+
+func parseTime(text string) (time.Time, error) {
+	moment, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return moment, errors.New("expected a time such as 2027-01-15T08:00:00Z")
+	}
+	return moment, nil
+}
+
+func readKeyFile(o operation, lookup *keyLookup) ([]triage.KeyQuery, error) {
+	input := o.InOrStdin()
+	if lookup.path != "-" {
+		file, err := os.Open(lookup.path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		input = file
+	}
+	queries, err := triage.KeyFile{PartitionCount: o.cluster.Partitions, IsEscaped: lookup.isEscaped}.ReadQueries(input)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", lookup.path, err)
+	}
+	return queries, nil
+}
+
+func diagnoseKeys(o operation, lookup *keyLookup) error {
+	queries, err := readKeyFile(o, lookup)
+	if err != nil {
+		return err
+	}
+	// The approvals come second, so that a report that is approved in between is in at least one of the two.
+	diagnosis, err := diagnoseAll(o)
+	if err != nil {
+		return err
+	}
+	events := &admin.EventPage{}
+	if diagnosis.Provisional {
+		o.PrintErrln("Losses that are already approved are not included.")
+	} else if events, err = o.client.ListEvents(o.Context(), lookup.since); err != nil {
+		return err
+	}
+	index := triage.NewLossIndex(diagnosis, events.Approvals)
+	for _, missing := range events.MissingReports {
+		index.AddMissingReports(missing)
+	}
+	if count := len(events.MissingReports); count > 0 {
+		o.PrintErrf("Approved loss reports of %s are no longer stored, so all earlier writes there count as at risk.\n", formatCount(count, "partition"))
+	}
+	summary := &keySummary{Unresponsive: diagnosis.Unresponsive, Provenance: diagnosis.Provenance}
+	risks := func(yield func(triage.KeyRisk) bool) {
+		for _, query := range queries {
+			risk := index.AssessKey(query)
+			if risk.AtRisk {
+				summary.AtRiskCount++
+			}
+			if !yield(risk) {
+				return
+			}
+		}
+	}
+	switch {
+	case isJSON(o.Command):
+		err = printKeyDocument(newListStream(o.Command, "keys"), risks, summary)
+	case lookup.isCSV:
+		err = printKeyTable(o.OutOrStdout(), risks)
+	default:
+		err = printKeysAtRisk(o.OutOrStdout(), risks)
+	}
+	o.PrintErrf("At risk: %d of %s.\n", summary.AtRiskCount, formatCount(len(queries), "key"))
+	if err != nil || summary.AtRiskCount == 0 && !diagnosis.Provisional && diagnosis.IsComplete() {
+		return err
+	}
+	return errNotAllWell
+}
+
+func printKeyDocument(stream *listStream, risks iter.Seq[triage.KeyRisk], summary *keySummary) error {
+	for risk := range risks {
+		if err := stream.printElement(&risk); err != nil {
+			return err
+		}
+	}
+	return stream.printEnd(summary)
+}
+
+func printKeyTable(output io.Writer, risks iter.Seq[triage.KeyRisk]) error {
+	table := csv.NewWriter(output) // Its Error method reports a write error.
+	_ = table.Write([]string{"key", "partition", "ballot", "decree", "at_risk", "match", "from_time", "to_time", "approved"})
+	for risk := range risks {
+		var ballot, decree string
+		if risk.Receipt != nil {
+			ballot, decree = fmt.Sprint(risk.Receipt.Ballot), fmt.Sprint(risk.Receipt.Decree)
+		}
+		_ = table.Write([]string{
+			formatTextCell(risk.Key), fmt.Sprint(risk.Partition), ballot, decree, fmt.Sprint(risk.AtRisk), risk.Match.String(),
+			formatTimeCell(risk.FromTime), formatTimeCell(risk.ToTime), fmt.Sprint(risk.Approved),
+		})
+	}
+	table.Flush()
+	return table.Error()
+}
+
+func printKeysAtRisk(destination io.Writer, risks iter.Seq[triage.KeyRisk]) error {
+	output := bufio.NewWriter(destination)
+	for risk := range risks {
+		if risk.AtRisk {
+			fmt.Fprintf(output, "%s  partition %d: %s\n", formatKey(risk.Key), risk.Partition, describeKeyRisk(&risk))
+		}
+	}
+	return output.Flush()
+}
+
+func describeKeyRisk(risk *triage.KeyRisk) string {
+	consequence := "an approval would lose"
+	if risk.Approved {
+		consequence = "an approval has lost"
+	}
+	window := fmt.Sprintf("between %s and %s", triage.FormatTime(risk.FromTime), triage.FormatTime(risk.ToTime))
+	switch risk.Match {
+	case triage.MatchReceipt:
+		return fmt.Sprintf("%s the write at %s", consequence, triage.FormatPoint(*risk.Receipt))
+	case triage.MatchKey:
+		return fmt.Sprintf("%s a write of this key, made %s", consequence, window)
+	case triage.MatchKeyRange:
+		return consequence + " its value, if that is in the lost block whose key range has this key"
+	default:
+		return fmt.Sprintf("%s its writes %s, if there were any", consequence, window)
+	}
+}

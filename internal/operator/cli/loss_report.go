@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+)
+
+func printLoss(output io.Writer, loss *admin.Loss) {
+	printFacts(output, triage.ExplainLoss(loss))
+	printRows(output, loss.KeyRanges, maxListedKeys, func(keys admin.KeyRange) string {
+		end := "the last key"
+		if len(keys.End) > 0 {
+			end = formatKey(keys.End)
+		}
+		return fmt.Sprintf("    %s to %s (block %d of %s)", formatKey(keys.Start), end, keys.Block, keys.File)
+	})
+	if len(loss.Keys) > 0 {
+		if loss.HasAllKeys {
+			fmt.Fprintln(output, "  Keys of all decrees at risk:")
+		} else {
+			fmt.Fprintln(output, "  Keys known to be affected (there may be others):")
+		}
+		printRows(output, loss.Keys, maxListedKeys, func(key admin.Text) string { return "    " + formatKey(key) })
+	}
+}
+
+func printFacts(output io.Writer, facts []triage.Fact) {
+	table := newTable(output)
+	for _, fact := range facts {
+		fmt.Fprintf(table, "  %s\t%s\n", fact.Label, fact.Text)
+	}
+	table.Flush()
+}

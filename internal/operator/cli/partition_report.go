@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+)
+
+// Limits on the lists in one partition's report.
+const (
+	maxListedDrops = 8
+	maxListedKeys  = 10
+)
+
+// printPartitionDiagnosis prints one partition's drop history, evidence and loss report.
+func printPartitionDiagnosis(output io.Writer, partition admin.PartitionDiagnosis, suggest suggester) {
+	fmt.Fprintf(output, "Partition %d is %s. Verdict: %s.\n", partition.ID, partition.State, partition.Verdict)
+	printFacts(output, triage.ExplainVerdict(&partition))
+
+	fmt.Fprintln(output, "\nTimeline of the write set, oldest first; > marks where a survivor's log ends:")
+	drops := partition.DropHistory
+	if omitted := len(drops) - maxListedDrops; omitted > 0 {
+		fmt.Fprintf(output, "  %s: %s\n", formatCount(omitted, "earlier change"),
+			suggest.formatCommand("history --partition %d", partition.ID))
+		drops = drops[omitted:]
+	}
+	printTimeline(output, drops, partition.Survivors)
+	fmt.Fprintln(output, "\nSurvivors (a witness is a member of the last write set):")
+	printSurvivors(output, partition.Survivors)
+
+	if partition.Loss == nil {
+		if partition.State == stateDead {
+			suggest.printNextCommand(output, "recover --partition %d", partition.ID)
+		}
+		return
+	}
+	fmt.Fprintln(output, "\nLoss report:")
+	printLoss(output, partition.Loss)
+	fmt.Fprintln(output)
+	if len(partition.WaitingFor) > 0 {
+		fmt.Fprintf(output, "To avoid this loss, power on %s, and run:\n  %s\n", formatFullList(partition.WaitingFor),
+			suggest.formatCommand("recover --partition %d --wait 5m", partition.ID))
+	}
+	if partition.Loss.Token == "" {
+		fmt.Fprintln(output, "A provisional report cannot be approved.")
+		return
+	}
+	fmt.Fprintf(output, "To accept this loss, which cannot be undone, run:\n  %s\n", suggest.formatApproval(&partition))
+}
+
+func printTimeline(output io.Writer, events []admin.Event, survivors []admin.Survivor) {
+	printTable(output, "TIME\tBALLOT\tCHANGE", triage.ExplainWriteSet(events, survivors), func(row triage.WriteSetRow) string {
+		return fmt.Sprintf("%s\t%d\t%s", row.Label, row.Ballot, row.Text)
+	})
+}
+
+func printSurvivors(output io.Writer, survivors []admin.Survivor) {
+	const header = "NODE\tBALLOT\tCOMMITTED\tPREPARED\tWITNESS\tTAIL VERIFIED\tDAMAGED ENTRIES"
+	printTable(output, header, survivors, func(survivor admin.Survivor) string {
+		return fmt.Sprintf("%s\t%d\t%d\t%d\t%s\t%s\t%d", survivor.Node, survivor.Ballot, survivor.Committed, survivor.Prepared,
+			formatBool(survivor.Witness), formatBool(survivor.TailVerified), survivor.DamagedEntries)
+	})
+}

@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+)
+
+func newQuarantineCommand() *cobra.Command {
+	command := &cobra.Command{Use: "quarantine", Short: "List, export, replay or purge what recoveries discarded"}
+	command.AddCommand(
+		newQuarantineSubcommand("list", "Print one JSON line for each set of discarded writes", printQuarantineList),
+		newQuarantineSubcommand("export", "Print one JSON line for each discarded write and each node that holds it", exportQuarantine),
+		newReplayCommand(), newPurgeCommand(),
+	)
+	return command
+}
+
+// newQuarantineSubcommand returns a command that passes the selected items to printItems.
+func newQuarantineSubcommand(name, description string, printItems func(operation, *admin.QuarantineList) error) *cobra.Command {
+	command := &cobra.Command{Use: name + " [--partition N]", Short: description}
+	partition := addParsedFlag(command, "partition", "select only partition `N`", parsePartition)
+	return newOperatorCommand(command, func(o operation) error {
+		if id := partition.getOrDefault(0); int64(id) >= int64(o.cluster.Partitions) {
+			return fmt.Errorf("partition %d does not exist: the cluster has partitions 0 to %d", id, o.cluster.Partitions-1)
+		}
+		list, err := o.client.ListQuarantine(o.Context())
+		if err != nil {
+			return err
+		}
+		list.Items = slices.DeleteFunc(list.Items, func(item admin.QuarantineItem) bool {
+			return item.Partition != partition.getOrDefault(item.Partition)
+		})
+		o.PrintErrf("%s in quarantine.\n", formatCount(len(list.Items), "item"))
+		if len(list.Decommissioned) > 0 {
+			o.PrintErrf("Not included, because they are decommissioned and down: %s. "+
+				"Start them, or run 'salvor inspect --export' on their disks.\n",
+				formatList(list.Decommissioned, maxListedNames))
+		}
+		return printItems(o, list)
+	})
+}
+
+// checkQuarantineList returns an error unless list covers every node that is not decommissioned.
+func checkQuarantineList(list *admin.QuarantineList) error {
+	err := joinMessages(list.Errors)
+	if len(list.Unreachable) > 0 {
+		err = errors.Join(err, fmt.Errorf("the result is incomplete, because these nodes are unreachable: %s\n"+
+			"Start them, or run 'salvor inspect --export' on their disks", formatList(list.Unreachable, maxListedNames)))
+	}
+	return err
+}
+
+func printQuarantineList(o operation, list *admin.QuarantineList) error {
+	return errors.Join(checkQuarantineList(list), printResult(o.Command, list, func(output io.Writer) {
+		for _, item := range list.Items {
+			_ = writeJSON(output, item) // printResult reports a write error.
+		}
+	}))
+}
+
+// exportQuarantine streams the writes, since an item can be a whole partition. An item that cannot be read does
+// not stop the export of the others.
+func exportQuarantine(o operation, list *admin.QuarantineList) error {
+	stream, failure := newListStream(o.Command, "writes"), checkQuarantineList(list)
+	for _, item := range list.Items {
+		err := exportItem(o, item, stream)
+		if err == nil {
+			continue
+		}
+		failure = errors.Join(failure, fmt.Errorf("export %s from %s: %w", item.Name, item.Node, err))
+		if !errors.As(err, new(*admin.RefusalError)) {
+			break
+		}
+	}
+	return endExport(stream, list.Unreachable, failure)
+}
+
+func exportItem(o operation, item admin.QuarantineItem, stream *listStream) error {
+	var cursor []byte
+	for {
+		page, err := o.client.GetQuarantinePage(o.Context(), item.Node, item.Name, cursor)
+		if err != nil {
+			return err
+		}
+		for _, write := range page.Writes {
+			exported := exportedWrite{Partition: item.Partition, Node: item.Node, Item: item.Name, QuarantinedWrite: write}
+			if err := stream.printElement(exported); err != nil {
+				return err
+			}
+		}
+		if cursor = page.Cursor; len(cursor) == 0 {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/user"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+)
+
+func newRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover [--wait 5m | --dry-run] [--partition N [--accept-loss TOKEN]]",
+		Short: "Apply every proven recovery, or approve one loss report",
+		Long: `Apply every proven recovery. This never loses an acknowledged write, and is safe to interrupt and repeat.
+
+With --accept-loss, approve the loss report of one partition, which 'salvor diagnose --partition N' shows
+with its token. If the report has changed since, the token is refused. There is no bulk approval.
+
+The exit code is 3 if a partition is still dead, or the approval is not in effect yet.`,
+	}
+	wait := addParsedFlag(command, "wait",
+		"follow nodes as they rejoin for up to `DURATION` (default: use only the nodes that are alive)", parseDuration)
+	partition := addParsedFlag(command, "partition", "recover only partition `N`", parsePartition)
+	token := addParsedFlag(command, "accept-loss", "approve the loss report that `TOKEN` identifies", parseToken)
+	isDryRun := command.Flags().Bool("dry-run", false, "show what the present evidence would recover, and change nothing")
+	command.MarkFlagsMutuallyExclusive("dry-run", "wait")
+	return newOperatorCommand(command, func(o operation) error {
+		if token.value != nil && partition.value == nil {
+			return newUsageError("--accept-loss needs exactly one --partition: there is no bulk approval")
+		}
+		if *isDryRun {
+			return previewRecovery(o, partition.value, token.value)
+		}
+		start := time.Now()
+		recovery, err := runRecovery(o, partition.value, token.value, wait.getOrDefault(0))
+		if err != nil {
+			return err
+		}
+		return printAssessment(o.Command, recovery, isRecoveryComplete(recovery), func(output io.Writer) {
+			printRecovery(output, recovery, time.Since(start), o.suggester)
+		})
+	})
+}
+
+func isRecoveryComplete(recovery *admin.Recovery) bool {
+	return len(recovery.Unrecovered) == 0 && recovery.InProgress == 0 && !recovery.ApprovalPending
+}
+
+func parseToken(text string) (string, error) {
+	if text = strings.TrimSpace(text); text == "" || strings.ContainsAny(text, ", \t\n") {
+		return "", errors.New("expected the token of one loss report")
+	}
+	return text, nil
+}
+
+func runRecovery(o operation, partition *model.PartitionID, token *string, wait time.Duration) (*admin.Recovery, error) {
+	printProgress := newProgressPrinter(o.ErrOrStderr())
+	progress := func(recovery *admin.Recovery) {
+		recoveredCount, deadCount := len(recovery.Recovered), len(recovery.Unrecovered)
+		totalCount := recoveredCount + deadCount
+		printProgress("%s %d of %d recovered, %d in progress, %d waiting for nodes or an approval",
+			formatProgressBar(recoveredCount, totalCount), recoveredCount, totalCount, recovery.InProgress,
+			max(0, deadCount-recovery.InProgress))
+	}
+	switch {
+	case partition == nil:
+		return o.client.RecoverAll(o.Context(), wait, progress)
+	case token == nil:
+		return o.client.RecoverPartition(o.Context(), *partition, wait, progress)
+	}
+	operator, err := getOperatorName()
+	if err != nil {
+		return nil, err
+	}
+	answer, err := o.client.Approve(o.Context(), *partition, *token, operator)
+	if errors.As(err, new(*admin.RefusalError)) {
+		return nil, fmt.Errorf("the approval was refused: %w\nRead the current report: %s", err,
+			o.formatCommand("diagnose --partition %d", *partition))
+	} else if err != nil {
+		return nil, fmt.Errorf("the approval may or may not be recorded, and is safe to repeat: %w", err)
+	}
+	o.PrintErrf("The approval is recorded: %s\n", o.formatCommand("history --partition %d", *partition))
+	return o.client.FollowApproval(o.Context(), *partition, answer, wait, progress)
+}
+
+// getOperatorName returns user@host. A user without a name, as in many containers, is its UID.
+func getOperatorName() (string, error) {
+	name := strconv.Itoa(os.Getuid())
+	if account, err := user.Current(); err == nil {
+		name = account.Username
+	}
+	host, err := os.Hostname()
+	return name + "@" + host, err
+}
+
+func printRecovery(output io.Writer, recovery *admin.Recovery, elapsed time.Duration, suggest suggester) {
+	fmt.Fprintf(output, "Recovered %s in %.1f s.\n", formatCount(len(recovery.Recovered), "partition"), elapsed.Seconds())
+	printRecovered(output, recovery.Recovered)
+	if recovery.InProgress > 0 {
+		fmt.Fprintf(output, "Still in progress: %s.\n", formatCount(recovery.InProgress, "partition"))
+	}
+	if recovery.ApprovalPending {
+		fmt.Fprintln(output, "The approval is not in effect yet: its keys answer DAMAGED until the partition is writable and has applied it.")
+	}
+	printUnrecovered(output, "Still dead", recovery.Unrecovered, suggest)
+	if isRecoveryComplete(recovery) {
+		suggest.printNextCommand(output, "status")
+	}
+}
+
+func printRecovered(output io.Writer, partitions []admin.Recovered) {
+	printRows(output, partitions, maxListedRows, func(partition admin.Recovered) string {
+		return fmt.Sprintf("  partition %d at %s", partition.ID, triage.FormatPoint(partition.RecoveryPoint))
+	})
+}
+
+func printUnrecovered(output io.Writer, label string, partitions []model.PartitionID, suggest suggester) {
+	if len(partitions) == 0 {
+		return
+	}
+	fmt.Fprintf(output, "%s: %s (%s).\n", label, formatCount(len(partitions), "partition"), formatList(partitions, maxListedNames))
+	if len(partitions) == 1 {
+		suggest.printNextCommand(output, "diagnose --partition %d", partitions[0])
+	} else {
+		suggest.printNextCommand(output, "diagnose")
+	}
+}

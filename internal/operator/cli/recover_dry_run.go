@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+)
+
+// recoveryPreview is the JSON of `salvor recover --dry-run`.
+type recoveryPreview struct {
+	WouldRecover []admin.Recovered   `json:"would_recover"`
+	Unrecovered  []model.PartitionID `json:"unrecovered"`
+	// WouldAccept is the loss report that --accept-loss identifies.
+	WouldAccept *admin.Loss `json:"would_accept,omitempty"`
+}
+
+// previewRecovery prints what recover would do with the present evidence. It sends only a diagnosis request.
+func previewRecovery(o operation, partition *model.PartitionID, token *string) error {
+	diagnosis, err := diagnoseSelection(o, partition)
+	if err != nil {
+		return err
+	}
+	var preview recoveryPreview
+	for _, found := range diagnosis.Partitions {
+		point := found.RecoveryPoint
+		if token != nil {
+			if found.Loss == nil || found.Loss.Token != *token {
+				return fmt.Errorf("token %q does not match the present loss report of partition %d\nRead the current report: %s",
+					*token, found.ID, o.formatCommand("diagnose --partition %d", found.ID))
+			}
+			preview.WouldAccept, point = found.Loss, &found.Loss.BestCopy
+		}
+		switch {
+		case found.State != stateDead:
+		case point != nil:
+			preview.WouldRecover = append(preview.WouldRecover, admin.Recovered{ID: found.ID, RecoveryPoint: *point})
+		default:
+			preview.Unrecovered = append(preview.Unrecovered, found.ID)
+		}
+	}
+	return printAssessment(o.Command, &preview, len(preview.Unrecovered) == 0, func(output io.Writer) {
+		fmt.Fprintf(output, "Dry run: nothing was changed. Would recover %s.\n", formatCount(len(preview.WouldRecover), "partition"))
+		printRecovered(output, preview.WouldRecover)
+		if preview.WouldAccept != nil {
+			fmt.Fprintln(output, "Would accept this loss:")
+			printLoss(output, preview.WouldAccept)
+		}
+		printUnrecovered(output, "Would stay dead", preview.Unrecovered, o.suggester)
+	})
+}
+
+// diagnoseSelection diagnoses partition, or the whole cluster if that is nil.
+func diagnoseSelection(o operation, partition *model.PartitionID) (*admin.Diagnosis, error) {
+	if partition != nil {
+		return o.client.Diagnose(o.Context(), partition)
+	}
+	state, err := triage.Run(o.Context(), o.client, o.cluster)
+	if err != nil {
+		return nil, err
+	}
+	return state.Diagnosis, nil
+}

@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+)
+
+const (
+	defaultReportPeriod = 24 * time.Hour
+	// maxReportRows bounds each table of the Markdown. The JSON has every row.
+	maxReportRows = 200
+)
+
+// incidentReport is the JSON of `salvor report`.
+type incidentReport struct {
+	ClusterID string             `json:"cluster_id"`
+	Since     time.Time          `json:"since"`
+	Time      time.Time          `json:"time"`
+	Status    *admin.Status      `json:"status"`
+	Triage    *triage.Summary    `json:"triage"`
+	Timeline  []admin.EventGroup `json:"timeline"`
+	Decisions []admin.EventGroup `json:"decisions"`
+	Approvals []admin.Approval   `json:"approvals"`
+	AtRisk    []rangeAtRisk      `json:"at_risk"`
+}
+
+// rangeAtRisk is a loss report that nobody has approved.
+type rangeAtRisk struct {
+	Partition  model.PartitionID `json:"partition"`
+	Verdict    string            `json:"verdict"`
+	WaitingFor []string          `json:"waiting_for"`
+	Loss       *admin.Loss       `json:"loss"`
+}
+
+func newReportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "report [--since 24h]",
+		Short: "Print an incident report in Markdown: timeline, decisions, approvals and ranges at risk",
+	}
+	period := addParsedFlag(command, "since", "cover the last `DURATION` (default 24h)", parseDuration)
+	return newOperatorCommand(command, func(o operation) error {
+		report, err := buildIncidentReport(o, period.getOrDefault(defaultReportPeriod))
+		if err != nil {
+			return err
+		}
+		return printResult(o.Command, report, report.printMarkdown)
+	})
+}
+
+func buildIncidentReport(o operation, period time.Duration) (*incidentReport, error) {
+	now := time.Now().UTC()
+	state, err := triage.Run(o.Context(), o.client, o.cluster)
+	if err != nil {
+		return nil, err
+	}
+	events, err := o.client.ListEvents(o.Context(), now.Add(-period))
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(events.Approvals, func(a, b admin.Approval) int { return a.Time.Compare(b.Time) })
+	report := &incidentReport{
+		ClusterID: o.cluster.ID, Since: now.Add(-period), Time: now, Status: state.Status, Triage: state.Summary,
+		Timeline: triage.BuildTimeline(events.Groups), Decisions: triage.CountDecisions(events.Groups), Approvals: events.Approvals,
+	}
+	for _, partition := range state.Diagnosis.Partitions {
+		if partition.Loss != nil {
+			report.AtRisk = append(report.AtRisk, rangeAtRisk{partition.ID, partition.Verdict, partition.WaitingFor, partition.Loss})
+		}
+	}
+	return report, nil
+}
+
+// printMarkdown prints keys and operator names inside code fences only, so they cannot add markup.
+func (r *incidentReport) printMarkdown(output io.Writer) {
+	fmt.Fprintf(output, "# Incident report of cluster %s\n\nCovers %s to %s.\n", r.ClusterID, triage.FormatTime(r.Since), triage.FormatTime(r.Time))
+	r.printPresentState(output)
+	r.printTimeline(output)
+	r.printDecisions(output)
+	r.printApprovals(output)
+	printMarkdownSection(output, "Ranges at risk",
+		"Loss reports that nobody has approved. `salvor diagnose --partition N` shows the keys of each.")
+	printMarkdownTable(output, "Partition | Verdict | Decrees | Known committed through | From | To | Lost blocks | Waiting for",
+		r.AtRisk, rangeAtRisk.formatRow)
+}
+
+func (r *incidentReport) printPresentState(output io.Writer) {
+	fmt.Fprint(output, "\n## Present state\n\n```text\n")
+	printStatus(output, r.Status, suggester{})
+	fmt.Fprintln(output)
+	printTriage(output, r.Triage, suggester{})
+	fmt.Fprintln(output, "```")
+	if len(r.Triage.Nodes) > maxListedRows {
+		fmt.Fprintf(output, "\nAll racks to power on, in order: %s\n", formatPlan(r.Triage.Racks))
+		fmt.Fprintf(output, "\nAll nodes to power on, in order: %s\n", formatPlan(r.Triage.Nodes))
+	}
+}
+
+func (r *incidentReport) printTimeline(output io.Writer) {
+	printMarkdownSection(output, "Timeline", "Each row counts similar changes that were close in time, the newest row last.")
+	omittedCount := max(0, len(r.Timeline)-maxReportRows)
+	if omittedCount > 0 {
+		fmt.Fprintf(output, "Omitted: %s (--json lists all).\n\n", formatCount(omittedCount, "earlier row"))
+	}
+	const header = "From | Seconds | Change | Count | Dropped | First of them"
+	printMarkdownTable(output, header, r.Timeline[omittedCount:], func(group admin.EventGroup) string {
+		return fmt.Sprintf("%s | %.1f | %s | %d | %s | partition %d: %s", triage.FormatTime(group.First), group.Last.Sub(group.First).Seconds(),
+			group.Kind, group.Count, formatList(group.Dropped, maxListedNames), group.Partition, group.Reason)
+	})
+}
+
+func (r *incidentReport) printDecisions(output io.Writer) {
+	printMarkdownSection(output, "Decisions",
+		"Recoveries and failovers that a rule proved. `salvor history --partition N` shows the evidence of each.")
+	printMarkdownTable(output, "Rule | Proof | Count | First | Last", r.Decisions, func(group admin.EventGroup) string {
+		return fmt.Sprintf("`%s` | %s | %d | %s | %s",
+			group.Rule, triage.RuleDescriptions[group.Rule], group.Count, triage.FormatTime(group.First), triage.FormatTime(group.Last))
+	})
+}
+
+func (r *incidentReport) printApprovals(output io.Writer) {
+	fmt.Fprintf(output, "\n## Approvals\n\n%s.\n", formatCount(len(r.Approvals), "approval"))
+	for _, approval := range r.Approvals {
+		fmt.Fprintf(output, "\n### Partition %d\n\n```text\n", approval.Partition)
+		fmt.Fprintf(output, "Approved by %s at %s: %s\n", admin.Text(approval.Operator), triage.FormatTime(approval.Time), approval.Reason)
+		printSurvivors(output, approval.Evidence)
+		printLoss(output, approval.Loss)
+		fmt.Fprintln(output, "```")
+	}
+}
+
+func (r rangeAtRisk) formatRow() string {
+	decrees := "- | - | - | -"
+	if r.Loss.LastDecree > 0 {
+		decrees = fmt.Sprintf("%d to %d | %d | %s | %s",
+			r.Loss.FirstDecree, r.Loss.LastDecree, r.Loss.CommittedThrough, triage.FormatTime(r.Loss.FromTime), triage.FormatTime(r.Loss.ToTime))
+	}
+	return fmt.Sprintf("%d | %s | %s | %d | %s", r.Partition, r.Verdict, decrees, len(r.Loss.KeyRanges), formatFullList(r.WaitingFor))
+}
+
+func formatPlan(steps []triage.Step) string {
+	names := make([]string, len(steps))
+	for index, step := range steps {
+		names[index] = step.Name
+	}
+	return formatFullList(names)
+}
+
+func printMarkdownSection(output io.Writer, title, introduction string) {
+	fmt.Fprintf(output, "\n## %s\n\n%s\n\n", title, introduction)
+}
+
+func printMarkdownTable[Row any](output io.Writer, header string, rows []Row, formatRow func(Row) string) {
+	if len(rows) == 0 {
+		fmt.Fprintln(output, "None.")
+		return
+	}
+	fmt.Fprintf(output, "| %s |\n|%s\n", header, strings.Repeat(" --- |", strings.Count(header, "|")+1))
+	printRows(output, rows, maxReportRows, func(row Row) string { return "| " + formatRow(row) + " |" })
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/archives"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+)
+
+const defaultRestoreWait = time.Hour
+
+// restoreResult is the output of a restore.
+type restoreResult struct {
+	Source     string                `json:"source"`
+	Time       *time.Time            `json:"time"`
+	Partitions admin.PartitionCounts `json:"partitions"`
+	// Gaps lists the partitions that were restored to an earlier time.
+	Gaps []archives.Gap `json:"gaps"`
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore --archive URL [--time T]",
+		Short: "Fill a new cluster from the archive of another",
+		Long: `Fill a new cluster from the archive of another, which need not exist any more.
+
+The new cluster may have any number of nodes. It must have the same number of partitions, and no write. Its nodes read the
+store themselves, and go on after --wait. Repeat the command to wait again.`,
+		Example: "  salvor restore --archive s3://backups/salvor --time 2027-01-08T09:30:00Z",
+	}
+	addSourceFlags(command, "the store, as `URL`")
+	maxTime := addParsedFlag(command, "time", "omit the writes after `T`, in RFC 3339 (default: the latest point)", parseRestoreTime)
+	allowsGaps := command.Flags().Bool("allow-gaps", false, "restore a partition that has a gap at that time to its last position before the gap")
+	newWaitContext := addWaitFlag(command, defaultRestoreWait)
+	requireFlags(command, archiveFlag)
+	return newOperatorCommand(command, func(o operation) error {
+		request, gaps, err := planRestore(o, maxTime.value)
+		if err != nil {
+			return err
+		} else if len(gaps) > 0 && !*allowsGaps {
+			return fmt.Errorf("nothing was changed: at that time the archive has a gap in %s, such as %s. `salvor archive status --%s URL` "+
+				"lists the gaps. Choose another --time, or pass --allow-gaps", formatCount(len(gaps), "partition"), formatGap(gaps[0]), archiveFlag)
+		}
+		if _, err := o.client.Bootstrap(o.Context()); err != nil {
+			return err
+		}
+		if err := o.client.Restore(o.Context(), request); err != nil {
+			return err
+		}
+		ctx, cancel := newWaitContext()
+		defer cancel()
+		result := restoreResult{Source: request.Source.Cluster, Time: maxTime.value, Gaps: gaps}
+		if result.Partitions, err = waitForRestore(ctx, o); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(request.Partitions, hasRestoredWrite) {
+			fmt.Fprintf(o.ErrOrStderr(), "Warning: every partition is empty, because the archive has no restorable write up to %s.\n",
+				formatArchiveTime(result.Time, "the latest point"))
+		}
+		return printResult(o.Command, result, func(output io.Writer) {
+			fmt.Fprintf(output, "Restored %s of cluster %s to %s.\n",
+				formatCount(o.cluster.Partitions, "partition"), result.Source, formatArchiveTime(result.Time, "the latest point"))
+			printRows(output, gaps, maxListedRows, func(gap archives.Gap) string { return "  Missing: " + formatGap(gap) })
+			o.printNextCommand(output, "status")
+		})
+	})
+}
+
+func hasRestoredWrite(partition admin.RestoredPartition) bool {
+	return partition.Position.Decree > 0
+}
+
+func parseRestoreTime(text string) (time.Time, error) {
+	instant, err := time.Parse(time.RFC3339Nano, text)
+	if err != nil || instant.Unix() <= 0 || !time.Unix(0, instant.UnixNano()).Equal(instant) {
+		return instant, errors.New("expected a time with its zone, such as 2027-01-08T09:30:00Z or 2027-01-08T10:30:00.25+01:00")
+	}
+	return instant, nil
+}
+
+func planRestore(o operation, maxTime *time.Time) (*admin.RestoreRequest, []archives.Gap, error) {
+	url, err := getArchiveURL(o.Command)
+	if err != nil {
+		return nil, nil, err
+	}
+	selection := archives.Selection{Name: o.Flag(sourceFlag).Value.String()}
+	if own, err := o.client.GetArchive(o.Context()); err == nil { // The new cluster may use the same store.
+		selection.Excluded = own.Cluster
+	} else if errors.Is(err, admin.ErrNoLeader) {
+		return nil, nil, err
+	}
+	source, err := openSource(o.Command, url, selection)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case source.PartitionCount != o.cluster.Partitions:
+		return nil, nil, fmt.Errorf("the archive has %d partitions, and the cluster has %d; create the cluster with --partitions %[1]d",
+			source.PartitionCount, o.cluster.Partitions)
+	case maxTime == nil:
+		return source.PlanRestore(archive.Latest)
+	}
+	return source.PlanRestore(maxTime.UnixNano())
+}
+
+// waitForRestore returns once every partition is writable.
+func waitForRestore(ctx context.Context, o operation) (counts admin.PartitionCounts, err error) {
+	printProgress := newProgressPrinter(o.ErrOrStderr())
+	err = o.client.WaitForStatus(ctx, func(status *admin.Status) bool {
+		advice := ""
+		if counts = status.Partitions; counts.Dead > 0 {
+			// Manual mode needs the request. The next poll repeats one that fails.
+			if recovery, err := o.client.Recover(ctx, nil); err == nil && recovery.InProgress < len(recovery.Unrecovered) {
+				advice = ". If they do not advance, check that the nodes can read the store, and run `salvor diagnose`"
+			}
+		}
+		printProgress("Partitions: %s%s", counts, advice)
+		return counts.Dead+counts.ReadOnly == 0
+	})
+	if err == nil && counts.Damaged > 0 {
+		err = fmt.Errorf("the archive has corrupt blocks of %s; run `salvor diagnose`", formatCount(counts.Damaged, "partition"))
+	}
+	return counts, err
+}

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+var errNoCredentials = errors.New("the cluster file has no credentials field")
+
+// revokeResult is the JSON of `salvor revoke`.
+type revokeResult struct {
+	Revoked     wire.Revocation `json:"revoked"`
+	StoredCount int             `json:"stored_count"`
+	// Unconfirmed lists the processes that have not said that they stored it.
+	Unconfirmed []admin.CredentialReport `json:"unconfirmed"`
+}
+
+func newRevokeCommand() *cobra.Command {
+	var keepsCurrent bool
+	command := newOperatorCommand(&cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Refuse a certificate or a RESP password everywhere, on open connections too",
+		Long: `Refuse every certificate that has been issued to NAME so far, or one RESP password. This cannot be undone, but a
+certificate that is issued later works. It needs no metadata quorum.
+
+NAME is the name in a certificate, a file such as client.password in the credentials directory, or sha256: and a line
+of passwords.sha256. A process that is down learns of the revocation when it connects again.`,
+		Example: "  salvor revoke ada\n  salvor revoke operator --keep-current\n  salvor revoke client.password",
+		Args:    cobra.ExactArgs(1),
+	}, func(o operation) error { return revokeCredential(o, keepsCurrent) })
+	command.Flags().BoolVar(&keepsCurrent, "keep-current", false, "refuse only the certificates that NAME.pem has replaced")
+	return command
+}
+
+func revokeCredential(o operation, keepsCurrent bool) error {
+	if o.cluster.Credentials == "" {
+		return errNoCredentials
+	}
+	revocation, err := credentials.NewRevocation(o.cluster, o.arguments[0], keepsCurrent)
+	if err != nil {
+		return err
+	}
+	if o.client.IsRefusedBy(revocation) {
+		return fmt.Errorf("this command itself uses that certificate. Select another with --%s, or run "+
+			"'salvor issue operator %s --replace' and then pass --keep-current", credentialFlag, revocation.Subject)
+	}
+	reports := o.client.Revoke(o.Context(), revocation)
+	result := revokeResult{Revoked: revocation}
+	result.Unconfirmed = slices.DeleteFunc(slices.Clone(reports), func(report admin.CredentialReport) bool { return report.Error == "" })
+	if result.StoredCount = len(reports) - len(result.Unconfirmed); result.StoredCount == 0 {
+		printRows(o.ErrOrStderr(), reports, maxListedRows, formatReportError)
+		return fmt.Errorf("no process has confirmed the revocation; %s", formatReportError(reports[0]))
+	}
+	return printResult(o.Command, result, func(output io.Writer) {
+		fmt.Fprintf(output, "Revoked %s on %d of %d processes.\n", credentials.DescribeRevocation(revocation), result.StoredCount, len(reports))
+		if len(result.Unconfirmed) > 0 {
+			fmt.Fprintln(output, "The others apply it when they connect to one of those:")
+			printRows(output, result.Unconfirmed, maxListedRows, formatReportError)
+		}
+	})
+}
+
+func formatReportError(report admin.CredentialReport) string {
+	return report.Name + ": " + report.Error
+}

@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/server"
+)
+
+func newNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "node --name NAME --data-dir DIR",
+		Short: "Run one storage node until SIGTERM or SIGINT",
+		Args:  cobra.NoArgs,
+	}
+	flags := addProcessFlags(command)
+	sharedMemoryDirectory := command.Flags().String("shared-memory-dir", "",
+		"`DIR` on tmpfs for the log's high-water mark (default /dev/shm/salvor-CLUSTER_ID/NAME)")
+	trustFsync := command.Flags().Bool("trust-fsync", false,
+		"let this node alone prove a recovery after a power cut; only for drives with power-loss protection")
+	prefersLatency := command.Flags().Bool("prefer-latency", false, "send each message at once, at up to twice the CPU time of batching them")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		cluster, err := loadCluster(command)
+		if err != nil {
+			return err
+		}
+		id, exists := cluster.FindNode(flags.name)
+		if !exists {
+			return newUsageError("the cluster file has no node %q", flags.name)
+		}
+		node := cluster.Nodes[id]
+		directory := cmp.Or(*sharedMemoryDirectory, filepath.Join(config.GetSharedMemoryDirectory(cluster.ID), node.Name))
+		return flags.runProcess(command, cluster, credentials.RoleNode, node.Address, node.ClientAddress,
+			func(ctx context.Context, process server.Process, clientListener net.Listener) error {
+				return server.RunNode(ctx, server.NodeOptions{
+					Process:               process,
+					ClientListener:        clientListener,
+					SharedMemoryDirectory: directory,
+					TrustFsync:            *trustFsync,
+					PrefersLatency:        *prefersLatency,
+				})
+			})
+	}
+	return command
+}
+
+func newMetaCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "meta --name NAME --data-dir DIR",
+		Short: "Run one member of the metadata service until SIGTERM or SIGINT",
+		Args:  cobra.NoArgs,
+	}
+	flags := addProcessFlags(command)
+	restored := command.Flags().Bool("restored", false, "declare that the data directory was restored from an earlier image")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		cluster, err := loadCluster(command)
+		if err != nil {
+			return err
+		}
+		index, exists := cluster.FindMeta(flags.name)
+		if !exists {
+			return newUsageError("the cluster file has no metadata member %q", flags.name)
+		}
+		meta := cluster.Metas[index]
+		return flags.runProcess(command, cluster, credentials.RoleMeta, meta.Address, meta.AdminAddress,
+			func(ctx context.Context, process server.Process, adminListener net.Listener) error {
+				return server.RunMeta(ctx, server.MetaOptions{Process: process, AdminListener: adminListener, Restored: *restored})
+			})
+	}
+	command.AddCommand(newMetaRebuildCommand())
+	return command
+}

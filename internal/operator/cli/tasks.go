@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+)
+
+const defaultTaskWait = 5 * time.Minute
+
+func newCheckpointCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "checkpoint",
+		Short: "Flush every partition to tables, and wait until they are installed",
+	}
+	newTaskContext := addWaitFlag(command, defaultTaskWait)
+	return newOperatorCommand(command, func(o operation) error {
+		ctx, cancel := newTaskContext()
+		defer cancel()
+		state, err := o.client.Checkpoint(ctx, nil)
+		if err != nil {
+			return err
+		}
+		if err := joinMessages(state.Errors); err != nil {
+			return err
+		}
+		return printResult(o.Command, state, func(output io.Writer) {
+			fmt.Fprintln(output, "The checkpoint is installed.")
+			printUnreachable(output, state.Unreachable)
+		})
+	})
+}
+
+func newScrubCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "scrub [--wait 5m]",
+		Short: "Verify every block, and repair the bad ones from other copies",
+		Long: `Verify every block on the live nodes, and repair the bad ones from other copies.
+The exit code is 3 if a block is unrepairable, a node is unreachable or reports an error, or the scrub outlasts --wait.`,
+	}
+	newTaskContext := addWaitFlag(command, defaultTaskWait)
+	return newOperatorCommand(command, func(o operation) error {
+		ctx, cancel := newTaskContext()
+		defer cancel()
+		printProgress, hasStarted := newProgressPrinter(o.ErrOrStderr()), false
+		state, err := o.client.Scrub(ctx, func(state *admin.TaskState) {
+			hasStarted = true
+			printProgress("%s", formatScrubCounts(state))
+		})
+		if hasOutlastedWait := hasStarted && errors.Is(ctx.Err(), context.DeadlineExceeded); err != nil && !hasOutlastedWait {
+			return err
+		}
+		isAllWell := state.Done && state.BlocksUnrepairable == 0 && len(state.Errors) == 0 && len(state.Unreachable) == 0
+		return printAssessment(o.Command, state, isAllWell, func(output io.Writer) { printScrub(output, state, o.suggester) })
+	})
+}
+
+func formatScrubCounts(state *admin.TaskState) string {
+	return fmt.Sprintf("%d of %s checked, %d repaired, %d unrepairable",
+		state.BlocksChecked, formatCount(state.BlocksTotal, "block"), state.BlocksRepaired, state.BlocksUnrepairable)
+}
+
+func printScrub(output io.Writer, state *admin.TaskState, suggest suggester) {
+	fmt.Fprintln(output, formatScrubCounts(state)+".")
+	if !state.Done {
+		fmt.Fprintln(output, "The scrub did not finish within --wait.")
+	}
+	printUnreachable(output, state.Unreachable)
+	printRows(output, state.Errors, maxListedRows, func(message string) string { return "Error: " + message })
+	if state.BlocksUnrepairable > 0 {
+		suggest.printNextCommand(output, "diagnose")
+	}
+}
+
+func printUnreachable(output io.Writer, nodes []string) {
+	if len(nodes) > 0 {
+		fmt.Fprintf(output, "Not included, because they are unreachable: %s\n", formatList(nodes, maxListedNames))
+	}
+}
+
+// joinMessages returns an error with one line for each of messages, or nil if there is none.
+func joinMessages(messages []string) error {
+	if len(messages) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(messages, "\n"))
+}

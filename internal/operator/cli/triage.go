@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+)
+
+// printTriage prints a summary that fits one screen for any number of partitions.
+func printTriage(output io.Writer, summary *triage.Summary, suggest suggester) {
+	printUnresponsive(output, summary.Unresponsive)
+	switch {
+	case summary.Provisional && summary.BlockedCount == 0:
+		fmt.Fprintf(output, "Not serving: %s. The running nodes can prove every partition, so only the quorum is missing.\n",
+			formatCount(summary.ProvenCount, "partition"))
+		return
+	case len(summary.Causes) == 0 && len(summary.Unresponsive) > 0:
+		fmt.Fprintln(output, "No partition is dead, but the reports of lost blocks could not be examined.")
+		suggest.printNextCommand(output, "diagnose")
+		return
+	case len(summary.Causes) == 0:
+		fmt.Fprintln(output, "No partition is dead or damaged.")
+		return
+	case summary.BlockedCount == 0 && !summary.NeedsRecover:
+		fmt.Fprintf(output, "Failing over: %s. Nothing is lost, and no action is needed.\n", formatCount(summary.ProvenCount, "partition"))
+		return
+	case summary.BlockedCount == 0:
+		fmt.Fprintf(output, "Proven, with nothing lost: %s. A failover finishes by itself; the others wait for you.\n",
+			formatCount(summary.ProvenCount, "partition"))
+	default:
+		fmt.Fprintf(output, "Needing attention: %s.\n", formatCount(summary.BlockedCount, "partition"))
+		printTable(output, "COUNT\tVERDICT\tEXAMPLE\tCAUSE", summary.Causes, func(cause triage.CauseCount) string {
+			return fmt.Sprintf("%d\t%s\t%d\t%s", cause.Count, cause.Verdict, cause.Example, cause.Description)
+		})
+		printPowerOnPlans(output, summary)
+	}
+	printNextCommands(output, summary, suggest)
+}
+
+func printPowerOnPlans(output io.Writer, summary *triage.Summary) {
+	if len(summary.Nodes) == 0 {
+		return
+	}
+	fmt.Fprintln(output, "\n"+triage.PlanExplanation)
+	table := newTable(output)
+	fmt.Fprintln(table, "  RACK\tPROVES\tTOTAL\t|\tNODE\tPROVES\tTOTAL")
+	for row := range min(len(summary.Nodes), maxListedRows+1) {
+		fmt.Fprintf(table, "  %s\t|\t%s\n", formatPlanRow(summary.Racks, row), formatPlanRow(summary.Nodes, row))
+	}
+	table.Flush()
+}
+
+// formatPlanRow returns three cells. Row maxListedRows sums the remaining steps.
+func formatPlanRow(steps []triage.Step, row int) string {
+	if row >= len(steps) {
+		return "\t\t"
+	}
+	step := steps[row]
+	if last := steps[len(steps)-1]; row == maxListedRows && step != last {
+		return fmt.Sprintf("%d more\t%d\t%d", len(steps)-row, last.TotalCount-steps[row-1].TotalCount, last.TotalCount)
+	}
+	return fmt.Sprintf("%s\t%d\t%d", step.Name, step.ProvenCount, step.TotalCount)
+}
+
+func printNextCommands(output io.Writer, summary *triage.Summary, suggest suggester) {
+	fmt.Fprintln(output, "\nNext:")
+	printCommand := func(purpose, format string, arguments ...any) {
+		fmt.Fprintf(output, "  %s: %s\n", purpose, suggest.formatCommand(format, arguments...))
+	}
+	switch {
+	case len(summary.Nodes) > 0:
+		printCommand("Power them on, and run", "recover --wait 5m")
+	case summary.NeedsRecover:
+		printCommand("Recover what is proven", "recover")
+	case summary.BlockedCount > summary.UnprovableCount:
+		printCommand("Live nodes have yet to answer; repeat", "diagnose")
+	}
+	if summary.UnprovableCount > 0 {
+		printCommand(fmt.Sprintf("%d may need an approval; read a loss report", summary.UnprovableCount),
+			"diagnose --partition %d", *summary.UnprovableExample)
+	} else if summary.BlockedCount > 0 {
+		purpose := "Look at one partition"
+		if len(summary.Nodes) > 0 {
+			purpose = "If they cannot return, read a loss report"
+		}
+		printCommand(purpose, "diagnose --partition %d", summary.Causes[0].Example)
+	}
+	if summary.UnprovableCount > 1 {
+		printCommand("List all loss reports, worst first", "diagnose --csv")
+	}
+}

@@ -1,0 +1,118 @@
+package observer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/meta/consensus"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
+)
+
+const (
+	// electionDuration is how long running members may lack a leader before they count as unable to elect one.
+	electionDuration = 1500 * time.Millisecond
+	// probeRetryInterval is the pause after a refused connection.
+	probeRetryInterval = 50 * time.Millisecond
+)
+
+// memberProbe holds the answers of the members to admin.PathMember.
+type memberProbe struct {
+	cluster *config.Cluster
+	// reports is indexed like cluster.Metas, and nil for a member that is down.
+	reports []*admin.MemberReport
+}
+
+// probeMembers asks every member until it answers, for at most silenceTimeout.
+func (o Observer) probeMembers(ctx context.Context) memberProbe {
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+	defer cancel()
+	probe := memberProbe{o.Cluster, make([]*admin.MemberReport, len(o.Cluster.Metas))}
+	var group sync.WaitGroup
+	for index, member := range o.Cluster.Metas {
+		group.Go(func() {
+			for probe.reports[index] == nil {
+				switch report, err := o.Client.GetMemberReport(ctx, member, silenceTimeout); {
+				case err == nil:
+					probe.reports[index] = report
+				case errors.Is(err, admin.ErrUnsupported):
+					probe.reports[index] = &admin.MemberReport{Disk: string(consensus.DiskCurrent)}
+				case sleep.ForDuration(ctx, probeRetryInterval) != nil:
+					return
+				}
+			}
+		})
+	}
+	group.Wait()
+	return probe
+}
+
+func (p memberProbe) countReports(matches func(*admin.MemberReport) bool) (count int) {
+	for _, report := range p.reports {
+		if report != nil && matches(report) {
+			count++
+		}
+	}
+	return count
+}
+
+func (p memberProbe) countRunning() int {
+	return p.countReports(func(*admin.MemberReport) bool { return true })
+}
+
+// mayHaveLeader reports whether a member knows a leader, or an election may be about to end.
+func (p memberProbe) mayHaveLeader() bool {
+	knowsLeader := func(report *admin.MemberReport) bool { return report.Leader != "" }
+	isElecting := func(report *admin.MemberReport) bool { return report.LeaderlessSeconds < electionDuration.Seconds() }
+	return p.countReports(knowsLeader) > 0 || p.countRunning() >= p.cluster.GetQuorumSize() && p.countReports(isElecting) > 0
+}
+
+func (p memberProbe) listMembers() []admin.MetaStatus {
+	members := make([]admin.MetaStatus, len(p.reports))
+	for index, report := range p.reports {
+		if members[index] = admin.NewMetaStatus(p.cluster.Metas[index]); report != nil {
+			members[index].Alive, members[index].Software = true, report.Software
+		}
+	}
+	return members
+}
+
+// describeQuorum explains why the members have no leader.
+func (p memberProbe) describeQuorum() admin.MetadataQuorum {
+	quorum := admin.MetadataQuorum{WaitingFor: []string{}}
+	var down, usable, unusable []string
+	for index, member := range p.listMembers() {
+		switch report := p.reports[index]; {
+		case report == nil:
+			quorum.WaitingFor = append(quorum.WaitingFor, member.Name)
+			down = append(down, fmt.Sprintf("%s (%s)", member.Name, member.FormatLocation()))
+		case report.Disk == string(consensus.DiskCurrent) || report.Disk == string(consensus.DiskLoading):
+			usable = append(usable, member.Name)
+		default:
+			unusable = append(unusable, member.Name+" is "+report.Disk)
+		}
+	}
+	quorumSize := p.cluster.GetQuorumSize()
+	switch missingCount := quorumSize - len(usable); {
+	case missingCount <= 0:
+		quorum.Advice = fmt.Sprintf("%s are running and elect no leader; check the network between them, and their logs",
+			strings.Join(usable, ", "))
+	case len(down) > missingCount:
+		quorum.Advice = fmt.Sprintf("power on at least %d of %s", missingCount, strings.Join(down, ", "))
+	case len(down) > 0:
+		quorum.Advice = "power on " + strings.Join(down, " and ")
+	default:
+		quorum.Advice = fmt.Sprintf("every member is running, and fewer than %d have their current disk. Check their mounts. "+
+			"If those disks are lost, start every member on an empty data directory, and run `salvor meta rebuild`", quorumSize)
+	}
+	if len(unusable) > 0 {
+		quorum.Advice += fmt.Sprintf(" (the data directory of %s)", strings.Join(unusable, ", of "))
+	}
+	quorum.Advice = "no metadata quorum: " + quorum.Advice
+	return quorum
+}

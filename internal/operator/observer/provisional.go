@@ -1,0 +1,126 @@
+package observer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// processViews holds the answers of the running processes to admin.PathView.
+type processViews struct {
+	members []*metastate.State
+	nodes   []*wire.NodeView
+	// outdatedNodes names the running nodes whose program has no view.
+	outdatedNodes []string
+}
+
+// collectViews asks the running members and every node at once. A process that fails to answer counts as down.
+func (o Observer) collectViews(ctx context.Context, members memberProbe, partition *model.PartitionID) (views processViews) {
+	views.members, views.nodes = make([]*metastate.State, len(o.Cluster.Metas)), make([]*wire.NodeView, len(o.Cluster.Nodes))
+	views.outdatedNodes = make([]string, len(o.Cluster.Nodes))
+	var group sync.WaitGroup
+	for index, member := range o.Cluster.Metas {
+		if members.reports[index] == nil {
+			continue
+		}
+		group.Go(func() {
+			data, err := o.Client.GetMemberView(ctx, member, partition, silenceTimeout)
+			if state, decodeErr := meta.DecodeView(data); err == nil && decodeErr == nil {
+				views.members[index] = state
+			}
+		})
+	}
+	for index, node := range o.Cluster.Nodes {
+		group.Go(func() {
+			data, err := o.Client.GetNodeView(ctx, node, partition, silenceTimeout)
+			if view := new(wire.NodeView); err == nil && model.Decode(data, view) == nil && view.Dump.Address.Name == node.Name {
+				views.nodes[index] = view
+			} else if errors.Is(err, admin.ErrUnsupported) {
+				views.outdatedNodes[index] = node.Name
+			}
+		})
+	}
+	group.Wait()
+	return processViews{removeZeros(views.members), removeZeros(views.nodes), removeZeros(views.outdatedNodes)}
+}
+
+func removeZeros[Element comparable](elements []Element) []Element {
+	var zero Element
+	return slices.DeleteFunc(elements, func(element Element) bool { return element == zero })
+}
+
+// provisionalSource is the Source of a cluster without a leader.
+type provisionalSource struct {
+	state         *meta.Provisional
+	status        *admin.Status
+	cluster       *config.Cluster
+	outdatedNodes []string
+}
+
+func (o Observer) newProvisionalObservation(members memberProbe, views processViews) (*Observation, error) {
+	state, err := meta.NewProvisional(o.Cluster, views.members, views.nodes, time.Now().UnixNano())
+	if err != nil {
+		return nil, err
+	}
+	status := state.GetStatus()
+	status.Provenance, status.Metas = admin.Provenance{Provisional: true, Metadata: members.describeQuorum()}, members.listMembers()
+	status.Conditions = slices.DeleteFunc(status.Conditions, func(condition admin.Condition) bool {
+		return slices.Contains(views.outdatedNodes, condition.Subject)
+	})
+	status.AddConditions(admin.NewCondition(admin.ConditionNoQuorum, admin.SubjectCluster, status.Metadata.Advice))
+	for index := range status.Nodes {
+		node := &status.Nodes[index]
+		node.Alive = node.Alive || slices.Contains(views.outdatedNodes, node.Name)
+	}
+	return &Observation{&provisionalSource{state, &status, o.Cluster, views.outdatedNodes}, &status}, nil
+}
+
+func (s *provisionalSource) GetPartitions(context.Context) (*admin.PartitionList, error) {
+	return new(s.state.ListPartitions()), nil
+}
+
+func (s *provisionalSource) checkPartition(partition *model.PartitionID) error {
+	if partition != nil && int(*partition) >= s.cluster.Partitions {
+		return fmt.Errorf("partition %d does not exist: the cluster has partitions 0 to %d", *partition, s.cluster.Partitions-1)
+	}
+	return nil
+}
+
+func (s *provisionalSource) GetHistory(_ context.Context, partition model.PartitionID) (*admin.History, error) {
+	if err := s.checkPartition(&partition); err != nil {
+		return nil, err
+	}
+	return new(s.state.GetHistory(partition)), nil
+}
+
+func (s *provisionalSource) Diagnose(_ context.Context, partition *model.PartitionID) (*admin.Diagnosis, error) {
+	if err := s.checkPartition(partition); err != nil {
+		return nil, err
+	}
+	diagnosis := s.state.Diagnose(partition)
+	diagnosis.Provenance, diagnosis.Conditions, diagnosis.Unresponsive = s.status.Provenance, s.status.Conditions, s.outdatedNodes
+	return &diagnosis, nil
+}
+
+func (s *provisionalSource) DiagnoseBriefly(ctx context.Context, _ string) (*admin.Diagnosis, error) {
+	return s.Diagnose(ctx, nil)
+}
+
+func (s *provisionalSource) CopyDiagnosis(ctx context.Context, _ string, output io.Writer) (isAllWell bool, err error) {
+	diagnosis, err := s.Diagnose(ctx, nil)
+	if err != nil {
+		return false, err
+	}
+	return diagnosis.IsAllWell(), admin.EncodeJSON(output, diagnosis)
+}

@@ -1,0 +1,166 @@
+// Package replay puts the writes that approvals have lost back from quarantine.
+//
+// It sends only the newest lost write of each key, with the condition that the key has not changed since. The primary
+// checks that condition and writes in one step, and the write is itself a change, so a repeated replay applies nothing twice.
+package replay
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/router"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// ErrMissingReport ends a replay that has covered every stored approval, and cannot cover an earlier one.
+var ErrMissingReport = errors.New("the quarantine may have lost writes of an approval whose report is no longer stored, " +
+	"as after 'salvor meta rebuild'; they are not replayed, so review them with 'salvor quarantine export'")
+
+// Outcome is what a replay did with one lost write.
+type Outcome string
+
+// Outcomes.
+const (
+	// OutcomeApplied is also the outcome of a write that a dry run would apply.
+	OutcomeApplied Outcome = "applied"
+	// OutcomePresent: the key has changed since, and has the write's value, as after an earlier replay.
+	OutcomePresent Outcome = "already_present"
+	// OutcomeChanged: the key has been written or deleted since.
+	OutcomeChanged Outcome = "changed_since"
+	// OutcomeSuperseded: the quarantine has a later lost write of the key.
+	OutcomeSuperseded Outcome = "superseded"
+	// OutcomeExcluded: the write was in flight, and Options.CommittedOnly is set.
+	OutcomeExcluded Outcome = "excluded"
+	// OutcomeUnproven: the write is uncommitted under an earlier primary, so its client may have been told that it failed.
+	OutcomeUnproven Outcome = "unproven"
+	// OutcomeUndecidable: the partition no longer shows whether the key has been deleted since, or whether its last
+	// change is only the replay of an older lost write.
+	OutcomeUndecidable Outcome = "undecidable"
+	// OutcomeDamaged: no node has the write's value, or the key is in a lost block.
+	OutcomeDamaged Outcome = "damaged"
+)
+
+// Outcomes lists every Outcome, in the order of a report.
+var Outcomes = []Outcome{
+	OutcomeApplied, OutcomePresent, OutcomeChanged, OutcomeSuperseded, OutcomeExcluded, OutcomeUnproven, OutcomeUndecidable, OutcomeDamaged,
+}
+
+// NeedsReview reports whether the write may still be missing, although no replay can apply it.
+func (o Outcome) NeedsReview() bool {
+	return o == OutcomeUnproven || o == OutcomeUndecidable || o == OutcomeDamaged
+}
+
+// Result describes one lost write.
+type Result struct {
+	Key       admin.Text `json:"key"`
+	Operation string     `json:"operation"`
+	// Decree is 0 where a checkpoint does not tell it.
+	Decree model.Decree `json:"decree"`
+	// Committed is false for a write in flight, which may or may not have been acknowledged.
+	Committed bool    `json:"committed"`
+	Outcome   Outcome `json:"outcome"`
+}
+
+// Quarantine reads quarantine items. *admin.Client is one.
+type Quarantine interface {
+	GetQuarantinePage(ctx context.Context, node, name string, cursor []byte) (*admin.QuarantinePage, error)
+}
+
+// Store is the cluster's keys. *router.Router is one.
+type Store interface {
+	Execute(ctx context.Context, request router.Request) (*wire.Response, error)
+	ScanPartition(ctx context.Context, cursor router.Cursor, limit int) (*wire.Response, error)
+}
+
+// Options describes the replay of one partition.
+type Options struct {
+	Quarantine Quarantine
+	Store      Store
+	Partition  model.PartitionID
+	// Approvals, MissingReports and Items are those of Partition.
+	Approvals             []admin.Event
+	MissingReports        *admin.MissingReports
+	Items                 []admin.QuarantineItem
+	DryRun, CommittedOnly bool
+	// Report receives each result. Its error ends the replay.
+	Report func(Result) error
+}
+
+// lossReplay replays the writes that the approvals of one partition have lost.
+type lossReplay struct {
+	*Options
+	// hasEntry holds the keys whose newest lost write is a log entry.
+	hasEntry map[string]bool
+	// lostValues holds the values of the lost log entries of each key.
+	lostValues map[string][][]byte
+	// pending holds the writes that have yet to be sent. Their keys are distinct.
+	pending []candidate
+}
+
+// Run replays the lost writes, newest first, so that the later of two wins. That is not the order of the approvals: a
+// later one may lose earlier decrees.
+func Run(ctx context.Context, options *Options) error {
+	r := &lossReplay{Options: options, hasEntry: make(map[string]bool), lostValues: make(map[string][][]byte)}
+	entries, err := r.readEntries(ctx)
+	if err != nil {
+		return err
+	}
+	for _, checkpoint := range r.listCheckpoints() {
+		if err := r.replayEntries(ctx, slices.DeleteFunc(slices.Clone(entries), checkpoint.isAfter)); err != nil {
+			return err
+		}
+		if err := r.replayCheckpoint(ctx, checkpoint); err != nil {
+			return err
+		}
+		entries = slices.DeleteFunc(entries, func(entry candidate) bool { return !checkpoint.isAfter(entry) })
+		r.supersedeEntries(checkpoint, entries)
+	}
+	if err := r.replayEntries(ctx, entries); err != nil {
+		return err
+	}
+	if missing := options.MissingReports; missing != nil && slices.ContainsFunc(options.Items, func(item admin.QuarantineItem) bool {
+		return missing.HasBlocks || missing.LastDecree != 0 && min(item.FirstDecree, item.LastDecree) <= missing.LastDecree
+	}) {
+		return ErrMissingReport
+	}
+	return r.reportApprovedBlocks()
+}
+
+// findLoss returns the oldest approved loss that matches, or nil. Later ones may cover its decrees again.
+func (r *lossReplay) findLoss(matches func(*admin.Loss) bool) *admin.Loss {
+	for _, approval := range r.Approvals {
+		if approval.Loss != nil && matches(approval.Loss) {
+			return approval.Loss
+		}
+	}
+	return nil
+}
+
+func (r *lossReplay) findLossOfWrite(ballot model.Ballot, decree model.Decree) *admin.Loss {
+	return r.findLoss(func(loss *admin.Loss) bool { return loss.HasReceipt(ballot, decree) })
+}
+
+// reportApprovedBlocks reports each approved lost block whose keys an item may have, in some version.
+func (r *lossReplay) reportApprovedBlocks() error {
+	var ranges []admin.KeyRange
+	for _, approval := range r.Approvals {
+		if approval.Loss != nil && slices.ContainsFunc(r.Items, func(item admin.QuarantineItem) bool {
+			return item.FirstDecree <= approval.Loss.BestCopy.Decree
+		}) {
+			ranges = append(ranges, approval.Loss.KeyRanges...)
+		}
+	}
+	return r.reportBlocks(ranges)
+}
+
+func (r *lossReplay) reportBlocks(ranges []admin.KeyRange) error {
+	for _, keys := range ranges {
+		if err := r.Report(Result{Key: keys.Start, Operation: admin.OperationDamaged, Committed: true, Outcome: OutcomeDamaged}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

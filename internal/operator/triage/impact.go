@@ -1,0 +1,78 @@
+package triage
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+)
+
+// Impact classifies what the approval of a loss report costs, worst first.
+type Impact uint8
+
+// Impacts.
+const (
+	ImpactRestartsEmpty Impact = iota
+	// ImpactLosesBlocks deletes the keys of table blocks, however old.
+	ImpactLosesBlocks
+	// ImpactLosesHours and the next two go by the likely time window.
+	ImpactLosesHours
+	ImpactLosesMinutes
+	ImpactLosesSeconds
+	// ImpactLosesKnownKeys loses single writes whose keys the report lists.
+	ImpactLosesKnownKeys
+	// ImpactLikelyNone keeps the whole log of a lone witness.
+	ImpactLikelyNone
+	// ImpactAlreadyLost is a contradiction: its approval changes no data.
+	ImpactAlreadyLost
+)
+
+// String returns the impact as reports show it.
+func (i Impact) String() string {
+	return [...]string{
+		"restarts empty", "loses blocks", "loses hours", "loses minutes", "loses seconds", "loses known keys", "likely loses nothing", "already lost",
+	}[i]
+}
+
+// GetLikelyDuration returns the likely time window of loss, and whether both of its ends are known.
+func GetLikelyDuration(loss *admin.Loss) (time.Duration, bool) {
+	return loss.LikelyToTime.Sub(loss.FromTime), loss.LastDecree != 0 && loss.FromTime.Unix() > 0 && loss.LikelyToTime.Unix() > 0
+}
+
+// ClassifyLoss returns the impact of an approval of loss.
+func ClassifyLoss(loss *admin.Loss, survivors []admin.Survivor) Impact {
+	isLikelyEmpty := loss.Ballot != 0 && loss.CountDecrees(loss.LikelyLastDecree) == 0
+	switch duration, isKnown := GetLikelyDuration(loss); {
+	case loss.LastBallot != 0:
+		return ImpactAlreadyLost
+	case loss.BestCopy.Decree == 0 && loss.LastDecreeSource != recovery.SourceBlock:
+		return ImpactRestartsEmpty
+	case len(loss.KeyRanges) > 0:
+		return ImpactLosesBlocks
+	case isLikelyEmpty && slices.ContainsFunc(survivors, func(survivor admin.Survivor) bool { return survivor.Witness }):
+		return ImpactLikelyNone
+	case isLikelyEmpty:
+		return ImpactLosesSeconds // Nothing tells of the writes since the last saved committed point.
+	case loss.HasAllKeys:
+		return ImpactLosesKnownKeys
+	case !isKnown || duration >= time.Hour:
+		return ImpactLosesHours
+	case duration >= time.Minute:
+		return ImpactLosesMinutes
+	default:
+		return ImpactLosesSeconds
+	}
+}
+
+// RankReports returns the partitions of diagnosis that have a loss report: by impact, and then by their likely losses.
+func RankReports(diagnosis *admin.Diagnosis) []admin.PartitionDiagnosis {
+	ranked := slices.DeleteFunc(slices.Clone(diagnosis.Partitions), func(partition admin.PartitionDiagnosis) bool { return partition.Loss == nil })
+	slices.SortFunc(ranked, func(a, b admin.PartitionDiagnosis) int {
+		return cmp.Or(cmp.Compare(ClassifyLoss(a.Loss, a.Survivors), ClassifyLoss(b.Loss, b.Survivors)),
+			len(b.Loss.KeyRanges)-len(a.Loss.KeyRanges),
+			cmp.Compare(b.Loss.CountDecrees(b.Loss.LikelyLastDecree), a.Loss.CountDecrees(a.Loss.LikelyLastDecree)), cmp.Compare(a.ID, b.ID))
+	})
+	return ranked
+}

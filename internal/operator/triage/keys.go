@@ -1,0 +1,130 @@
+package triage
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+)
+
+// Match is the part of a loss report that covers a key. A higher one is more specific.
+type Match uint8
+
+// Matches.
+const (
+	MatchNone Match = iota
+	// MatchPartition: any write of the key within the time window may be lost.
+	MatchPartition
+	// MatchKeyRange: the key needs a lost block, whenever it was written.
+	MatchKeyRange
+	// MatchKey: the report names the key.
+	MatchKey
+	// MatchReceipt: the approval loses exactly this write.
+	MatchReceipt
+)
+
+// String returns the match's name in operator output.
+func (m Match) String() string { return [...]string{"", "partition", "key_range", "key", "receipt"}[m] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (m Match) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
+
+// KeyRisk answers a KeyQuery.
+type KeyRisk struct {
+	KeyQuery
+	AtRisk bool  `json:"at_risk"`
+	Match  Match `json:"match,omitzero"`
+	// FromTime and ToTime span the time windows of the matching reports. A zero time is unknown.
+	FromTime time.Time `json:"from_time,omitzero"`
+	ToTime   time.Time `json:"to_time,omitzero"`
+	// Approved is set once one of those reports has been approved. Until then the missing nodes can avert the loss.
+	Approved bool `json:"approved,omitempty"`
+}
+
+// indexedLoss is a loss report with sorted Keys.
+type indexedLoss struct {
+	admin.Loss
+	isApproved bool
+	// missing, if it is set, replaces the report's decrees, keys and key ranges.
+	missing *admin.MissingReports
+}
+
+// LossIndex holds the pending and the approved loss reports of each partition.
+type LossIndex map[model.PartitionID][]indexedLoss
+
+// NewLossIndex indexes the reports of diagnosis and of approvals.
+func NewLossIndex(diagnosis *admin.Diagnosis, approvals []admin.Approval) LossIndex {
+	index := LossIndex{}
+	for _, partition := range diagnosis.Partitions {
+		if partition.Loss == nil {
+			continue
+		}
+		loss := *partition.Loss
+		if diagnosis.Provisional && loss.LastDecreeSource == recovery.SourceDecreeLimit {
+			loss.LastDecree, loss.HasAllKeys = math.MaxUint64, false // A member that is down may have a higher limit.
+		}
+		index[partition.ID] = append(index[partition.ID], indexedLoss{Loss: loss})
+	}
+	for _, approval := range approvals {
+		index[approval.Partition] = append(index[approval.Partition], indexedLoss{Loss: *approval.Loss, isApproved: true})
+	}
+	return index
+}
+
+// AddMissingReports puts every write at risk that the reports may have covered.
+func (x LossIndex) AddMissingReports(missing admin.MissingReports) {
+	loss := indexedLoss{Loss: admin.Loss{ToTime: missing.Before}, isApproved: true, missing: &missing}
+	x[missing.Partition] = append(x[missing.Partition], loss)
+}
+
+// AssessKey tells whether, and when, a write of the key may be lost.
+func (x LossIndex) AssessKey(query KeyQuery) KeyRisk {
+	risk, losses := KeyRisk{KeyQuery: query}, x[query.Partition]
+	for index := range losses {
+		loss := &losses[index]
+		match, fromTime := loss.matchDecrees(&query), loss.FromTime
+		isInLostBlock := loss.IsInLostBlock(query.Key)
+		if isInLostBlock {
+			match = max(match, MatchKeyRange)
+		}
+		if match == MatchNone {
+			continue
+		}
+		if isInLostBlock || fromTime.Unix() <= 0 {
+			fromTime = time.Time{}
+		}
+		if !risk.AtRisk || fromTime.Before(risk.FromTime) {
+			risk.FromTime = fromTime
+		}
+		if loss.ToTime.After(risk.ToTime) {
+			risk.ToTime = loss.ToTime
+		}
+		risk.AtRisk, risk.Match, risk.Approved = true, max(risk.Match, match), risk.Approved || loss.isApproved
+	}
+	return risk
+}
+
+// matchDecrees tells how the decrees at risk cover query.
+func (l *indexedLoss) matchDecrees(query *KeyQuery) Match {
+	if l.missing != nil && (query.Receipt == nil || l.missing.HasBlocks || query.Receipt.Decree <= l.missing.LastDecree) {
+		return MatchPartition
+	}
+	if query.Receipt != nil {
+		if l.HasReceipt(query.Receipt.Ballot, query.Receipt.Decree) {
+			return MatchReceipt
+		}
+		return MatchNone
+	}
+	switch _, isListed := slices.BinarySearchFunc(l.Keys, query.Key, func(a, b admin.Text) int { return bytes.Compare(a, b) }); {
+	case isListed:
+		return MatchKey
+	case l.HasAllKeys || l.LastDecree == 0:
+		return MatchNone
+	default:
+		return MatchPartition
+	}
+}

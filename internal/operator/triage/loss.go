@@ -1,0 +1,106 @@
+package triage
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+)
+
+// maxListedRangeCount bounds the decree ranges in one line of a report.
+const maxListedRangeCount = 8
+
+var boundDescriptions = map[string]string{
+	recovery.SourceSeal:        "the sealed position",
+	recovery.SourceWitness:     "the witnesses' recovery point",
+	recovery.SourceDecreeLimit: "the decree limit; the primary may have used few or none of these decrees",
+}
+
+// ExplainLoss returns what loss keeps and risks, without its keys.
+func ExplainLoss(loss *admin.Loss) (facts []Fact) {
+	addFact := func(label, format string, arguments ...any) {
+		facts = append(facts, Fact{label, fmt.Sprintf(format, arguments...)})
+	}
+	switch {
+	case loss.LastDecreeSource == recovery.SourceBlock:
+	case loss.LastBallot != 0:
+		addFact("Kept", "everything that the partition holds now; an approval changes no data")
+		addFact("Missing", "decrees %d to %d of the ballots up to %d; they are in quarantine", loss.FirstDecree, loss.LastDecree, loss.LastBallot)
+		addFact("Known committed", "decrees %d to %d", loss.FirstDecree, loss.CommittedThrough)
+	default:
+		facts = []Fact{
+			{"Kept", explainKept(loss)}, {"At risk", formatDecrees(loss, loss.LastDecree)},
+			{"Certainly lost", explainCertainLoss(loss)}, {"Likely end", explainLikelyEnd(loss)}, {"Proven bound", explainBound(loss)},
+		}
+	}
+	if len(facts) > 0 {
+		addFact("Written between", "%s and %s", FormatTime(loss.FromTime), FormatTime(loss.ToTime))
+	}
+	if len(loss.KeyRanges) > 0 {
+		addFact("Lost blocks", "%d; keys in these ranges may be lost:", len(loss.KeyRanges))
+	}
+	return facts
+}
+
+func explainKept(loss *admin.Loss) string {
+	switch {
+	case loss.BestCopy.Decree == 0:
+		return "NOTHING: no copy holds a usable write, and an approval restarts the partition EMPTY"
+	case len(loss.DamagedDecrees) > 0:
+		return fmt.Sprintf("everything through %s, except the damaged %s", FormatPoint(loss.BestCopy), formatDecrees(loss, loss.BestCopy.Decree))
+	default:
+		return "everything through " + FormatPoint(loss.BestCopy)
+	}
+}
+
+func explainCertainLoss(loss *admin.Loss) string {
+	if loss.CountDecrees(loss.CommittedThrough) == 0 {
+		return "none, but any of them may have been acknowledged"
+	}
+	return formatDecrees(loss, loss.CommittedThrough) + ", which are known to be committed"
+}
+
+func explainLikelyEnd(loss *admin.Loss) string {
+	text := fmt.Sprintf("decree %d, which loses %d", loss.LikelyLastDecree, loss.CountDecrees(loss.LikelyLastDecree))
+	if loss.LastDecreeSource != recovery.SourceDecreeLimit {
+		return text
+	} else if loss.LikelyToTime.Unix() <= 0 {
+		return text + "; an estimate"
+	}
+	return text + "; an estimate, for a write set that fell silent by " + FormatTime(loss.LikelyToTime)
+}
+
+func explainBound(loss *admin.Loss) string {
+	description := boundDescriptions[loss.LastDecreeSource]
+	if loss.LastDecree < loss.BestCopy.Decree {
+		description = "the last damaged entry before " + description
+	}
+	return fmt.Sprintf("decree %d, %s", loss.LastDecree, description)
+}
+
+// formatDecrees lists the decrees at risk up to through.
+func formatDecrees(loss *admin.Loss, through model.Decree) string {
+	var texts []string
+	for _, decrees := range loss.ListDecreeRanges() {
+		if decrees.First <= through {
+			texts = append(texts, fmt.Sprintf("%d to %d", decrees.First, min(decrees.Last, through)))
+		}
+	}
+	if len(texts) == 0 {
+		return "no decree"
+	} else if omittedCount := len(texts) - maxListedRangeCount; omittedCount > 0 {
+		texts = append(texts[:maxListedRangeCount], fmt.Sprintf("and %d more ranges", omittedCount))
+	}
+	return "decrees " + strings.Join(texts, ", ")
+}
+
+// ExplainDonations returns which copy supplied what.
+func ExplainDonations(donations []admin.Donation) (facts []Fact) {
+	for _, donation := range donations {
+		text := fmt.Sprintf("%s to %s at %s", donation.Data, donation.Receiver, FormatTime(donation.Time))
+		facts = append(facts, Fact{donation.Donor + " supplied", text})
+	}
+	return facts
+}

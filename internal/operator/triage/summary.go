@@ -1,0 +1,81 @@
+// Package triage condenses the metadata leader's answers for an operator: partitions by cause, the order in
+// which to power on nodes and racks, and an incident's timeline.
+package triage
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+)
+
+// Summary is a diagnosis of the whole cluster, condensed.
+type Summary struct {
+	// Causes is ordered by severity.
+	Causes []CauseCount `json:"causes"`
+	// ProvenCount counts the listed partitions that risk no loss, and BlockedCount the others.
+	ProvenCount  int `json:"proven"`
+	BlockedCount int `json:"blocked"`
+	// NeedsRecover is set if the proven partitions wait for `salvor recover`.
+	NeedsRecover bool `json:"needs_recover"`
+	// Nodes and Racks are alternative plans. Both assume that every node that is down lost power.
+	Nodes []Step `json:"power_on_nodes"`
+	Racks []Step `json:"power_on_racks"`
+	// UnprovableCount counts the blocked partitions that remain after either plan, and UnprovableExample is one.
+	UnprovableCount   int                `json:"unprovable"`
+	UnprovableExample *model.PartitionID `json:"unprovable_example"`
+	// Unresponsive names the live nodes that sent no evidence in time.
+	Unresponsive []string `json:"unresponsive"`
+	// Provisional is that of the diagnosis.
+	Provisional bool `json:"provisional"`
+}
+
+// CauseCount counts the partitions of one cause.
+type CauseCount struct {
+	Cause
+	Count   int               `json:"count"`
+	Example model.PartitionID `json:"example"`
+}
+
+// Summarize condenses diagnosis. nodes supplies the racks, and the live nodes, which no plan names.
+func Summarize(diagnosis *admin.Diagnosis, nodes []admin.NodeStatus, isRecoveryManual bool) *Summary {
+	racks, isAlive := map[string]string{}, map[string]bool{}
+	for _, node := range nodes {
+		racks[node.Name], isAlive[node.Name] = node.Rack, node.Alive
+	}
+	summary := &Summary{Unresponsive: diagnosis.Unresponsive, Provisional: diagnosis.Provisional}
+	for _, cause := range causesBySeverity {
+		summary.Causes = append(summary.Causes, CauseCount{Cause: cause})
+	}
+	var requirements []requirement
+	for index := range diagnosis.Partitions {
+		partition := &diagnosis.Partitions[index]
+		cause, requiredCount := classifyPartition(partition, isRecoveryManual)
+		if diagnosis.Provisional && requiredCount == 0 {
+			cause = causeAwaitsQuorum
+		}
+		counted := &summary.Causes[slices.Index(causesBySeverity, cause)]
+		counted.Count++
+		if counted.Count == 1 {
+			counted.Example = partition.ID
+		}
+		if requiredCount == 0 {
+			summary.ProvenCount++
+			continue
+		}
+		summary.BlockedCount++
+		if len(partition.WaitingFor) < requiredCount && len(partition.MarkProofs) == 0 {
+			summary.UnprovableCount++
+			if summary.UnprovableCount == 1 {
+				summary.UnprovableExample = &partition.ID
+			}
+		}
+		down := slices.DeleteFunc(slices.Clone(partition.WaitingFor), func(name string) bool { return isAlive[name] })
+		requirements = append(requirements, requirement{down, requiredCount - (len(partition.WaitingFor) - len(down)), partition.MarkProofs})
+	}
+	summary.Causes = slices.DeleteFunc(summary.Causes, func(counted CauseCount) bool { return counted.Count == 0 })
+	summary.NeedsRecover = isRecoveryManual && summary.ProvenCount > 0
+	summary.Nodes = planPowerOn(requirements, func(node string) string { return node })
+	summary.Racks = planPowerOn(requirements, func(node string) string { return racks[node] })
+	return summary
+}

@@ -1,0 +1,60 @@
+package web
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/observer"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+)
+
+// partitionDetail is one partition's report, with the texts that `salvor diagnose --partition` prints.
+type partitionDetail struct {
+	Partition   *admin.PartitionDiagnosis `json:"partition"`
+	Provisional bool                      `json:"provisional"`
+	Facts       []triage.Fact             `json:"facts"`
+	Timeline    []triage.WriteSetRow      `json:"timeline"`
+	// Losses lists the approved losses, and then the present report, if any.
+	Losses []lossReport `json:"losses"`
+}
+
+type lossReport struct {
+	*admin.Loss
+	Title string        `json:"title"`
+	Facts []triage.Fact `json:"facts"`
+}
+
+func getPartitionDetail(ctx context.Context, watcher observer.Observer, id model.PartitionID) (*partitionDetail, error) {
+	observation, err := observeCluster(ctx, watcher, &id)
+	if err != nil {
+		return nil, err
+	}
+	diagnosis, err := observation.Diagnose(ctx, &id)
+	if err != nil {
+		return nil, err
+	} else if len(diagnosis.Partitions) != 1 {
+		return nil, fmt.Errorf("the diagnosis of partition %d lists %d partitions, expected 1", id, len(diagnosis.Partitions))
+	}
+	history, err := observation.GetHistory(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	partition := &diagnosis.Partitions[0]
+	detail := &partitionDetail{
+		Partition: partition, Provisional: diagnosis.Provisional,
+		Facts: triage.ExplainVerdict(partition), Timeline: triage.ExplainWriteSet(history.DropHistory, partition.Survivors),
+	}
+	detail.Facts = append(detail.Facts, triage.ExplainDonations(history.Donations)...)
+	addLoss := func(title string, loss *admin.Loss) {
+		if loss != nil {
+			detail.Losses = append(detail.Losses, lossReport{loss, title, triage.ExplainLoss(loss)})
+		}
+	}
+	for _, approval := range history.Approvals {
+		addLoss(fmt.Sprintf("Loss approved by %s at %s", approval.Operator, triage.FormatTime(approval.Time)), approval.Loss)
+	}
+	addLoss("Loss report", partition.Loss)
+	return detail, nil
+}

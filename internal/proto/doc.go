@@ -1,9 +1,0 @@
-// Package proto defines the identifiers, records and messages that Salvor's processes exchange and store.
-//
-// Every struct is encoded as a MessagePack array in field order. Stored formats depend on that order:
-// append new fields at the end of a struct, and never reorder or remove one. A decoder refuses a field that it
-// does not know unless that is zero, so a new field stays zero until the ClusterVersion permits it.
-package proto
-
-//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
-//go:generate gofmt -w -r "msgp.Skip(a) -> SkipZeroField(a)" codec_gen.go

@@ -1,0 +1,64 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// maxRevocationLead bounds how long a revocation from a machine with a wrong clock refuses certificates yet to be issued.
+const maxRevocationLead = 5 * time.Minute
+
+func (s *nodeServer) getDefinition() *model.Definition { return s.node.GetDefinition() }
+
+func (s *metaServer) getDefinition() *model.Definition { return s.service.GetState().Definition }
+
+func (m *monitor) serveCredentialReport(writer http.ResponseWriter, _ *http.Request) {
+	policy := m.credential.GetPolicy()
+	admin.WriteJSON(writer, http.StatusOK, admin.CredentialReport{
+		Issuer: policy.GetIssuer(), Authorities: policy.ListAuthorities(), Expires: m.credential.GetExpiryTime(),
+		Revocations: policy.ListRevocations(), Failure: m.credential.GetFailure(),
+	})
+}
+
+func (m *monitor) serveRevoke(writer http.ResponseWriter, httpRequest *http.Request) {
+	request, err := decodeAdminRequest(writer, httpRequest)
+	if err != nil || request.Revocation.Subject == "" {
+		admin.WriteJSON(writer, http.StatusBadRequest, admin.Error{Message: "malformed request: expected a revocation with a subject"})
+		return
+	}
+	if err = m.checkRevocation(request.Revocation); err == nil {
+		m.credential.AddRevocations(request.Revocation)
+		m.keeper.process.Logger.Info("revoked", "subject", request.Revocation.Subject, "operator", request.Operator)
+		err = m.keeper.storeRevocations()
+	}
+	if err != nil {
+		admin.WriteJSON(writer, http.StatusConflict, admin.Error{Message: err.Error()})
+		return
+	}
+	m.serveCredentialReport(writer, httpRequest)
+}
+
+func (m *monitor) checkRevocation(revocation wire.Revocation) error {
+	if m.credential.GetPolicy().HasRevocation(revocation) {
+		return nil
+	}
+	var definition *model.Definition
+	if m.replayed.Load() {
+		m.loop.run(func() { definition = m.server.getDefinition() })
+	}
+	switch lead := time.Until(time.Unix(0, revocation.IssuedThrough)); {
+	case definition == nil:
+		return errors.New("the process does not know the cluster version yet")
+	case !definition.HasVersion(3):
+		return errors.New("revocation needs cluster version 3; run `salvor upgrade finalize` first")
+	case lead > maxRevocationLead:
+		return fmt.Errorf("the revocation's time is %v ahead of the process's clock, limit is %v", lead.Round(time.Second), maxRevocationLead)
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// credentialKeeper reloads the credential of a process, and stores its revocations. It never uses the event loop or
+// the metadata service's log, so it works during a replay and without a quorum.
+type credentialKeeper struct {
+	process *Process
+
+	storeMutex sync.Mutex
+	// stored is what both copies in revocationFile hold.
+	stored []wire.Revocation
+}
+
+// newCredentialKeeper applies the stored revocations. If they are unreadable, the other processes supply them again.
+func newCredentialKeeper(process *Process) *credentialKeeper {
+	k := &credentialKeeper{process: process}
+	revocations, isDegraded, err := readRevocations(process.FS)
+	if err != nil {
+		process.Logger.Error("the stored revocations are unreadable, and apply once another process has sent them", "error", err)
+	}
+	if process.Credential.AddRevocations(revocations...); !isDegraded {
+		k.stored = revocations
+	}
+	return k
+}
+
+func (k *credentialKeeper) maintainCredential(ctx context.Context) {
+	for sleep.ForDuration(ctx, credentials.ReloadInterval) == nil {
+		failure := ""
+		if err := errors.Join(k.reloadFiles(ctx), k.storeRevocations(), k.process.Credential.CheckOwnCertificate()); err != nil {
+			failure = err.Error()
+		}
+		if k.process.Credential.SetFailure(failure) && failure != "" {
+			k.process.Logger.Error("the credentials need an operator", "error", failure)
+		}
+	}
+}
+
+func (k *credentialKeeper) reloadFiles(ctx context.Context) error {
+	credential := k.process.Credential
+	previousExpiry := credential.GetExpiryTime()
+	hasChanged, err := credential.Reload()
+	if policy := credential.GetPolicy(); hasChanged {
+		k.process.Logger.Info("reloaded the credentials",
+			"expires", credential.GetExpiryTime(), "issuer", policy.GetIssuer(), "authorities", policy.ListAuthorities())
+	}
+	if !credential.GetExpiryTime().Equal(previousExpiry) {
+		k.presentCertificate(ctx)
+	}
+	return err
+}
+
+// presentCertificate makes one handshake with each member, which learns of a renewal in no other way.
+func (k *credentialKeeper) presentCertificate(ctx context.Context) {
+	channel := transport.ChannelMeta
+	if k.process.Credential.Role == credentials.RoleMeta {
+		channel = transport.ChannelRaft
+	}
+	for _, member := range k.process.Cluster.Metas {
+		go func() {
+			if conn, err := k.process.newEndpoint().Dial(ctx, member.Name, member.Address, channel); err == nil {
+				_ = conn.Close()
+			}
+		}()
+	}
+}
+
+func (k *credentialKeeper) storeRevocations() error {
+	k.storeMutex.Lock()
+	defer k.storeMutex.Unlock()
+	current := k.process.Credential.GetPolicy().ListRevocations()
+	if slices.Equal(current, k.stored) {
+		return nil
+	}
+	if err := writeRevocations(k.process.FS, current); err != nil {
+		return fmt.Errorf("store the revocations: %w", err)
+	}
+	k.stored = current
+	return nil
+}
+
+// exchangeRevocations returns conn.Receive for a connection between a node and a member. Until the connection fails,
+// both sides send and apply each other's revocations.
+func exchangeRevocations(credential *credentials.Credential, conn *transport.Conn) (receive func() (wire.Message, error)) {
+	if credential == nil {
+		return conn.Receive
+	}
+	stopSending := credential.FollowRevocations(func(all []wire.Revocation) { conn.Send(&wire.Revocations{Revocations: all}) })
+	return func() (wire.Message, error) {
+		for {
+			message, err := conn.Receive()
+			if err != nil {
+				stopSending()
+			}
+			received, isRevocations := message.(*wire.Revocations)
+			if !isRevocations {
+				return message, err
+			}
+			credential.AddRevocations(received.Revocations...)
+		}
+	}
+}

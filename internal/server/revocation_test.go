@@ -1,0 +1,123 @@
+package server
+
+import (
+	"log/slog"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/client"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+func (c *testCluster) revokeCredential(name string) {
+	revocation, err := credentials.NewRevocation(c.Cluster, name, false)
+	require.NoError(c.t, err)
+	for _, report := range c.openAdminClient("operator").Revoke(c.t.Context(), revocation) {
+		require.Empty(c.t, report.Error, report.Name)
+	}
+}
+
+func TestRevocationEndsOpenConnections(t *testing.T) {
+	c, ctx := startTestCluster(t, true), t.Context()
+	endpoint := transport.Endpoint{ClusterID: c.ID, Credential: credentialstest.Load(t, c.Cluster, "client"), Logger: slog.New(slog.DiscardHandler)}
+	dialNode := func() (net.Conn, error) { return endpoint.Dial(ctx, "n0", c.Nodes[0].Address, transport.ChannelClient) }
+	conn, err := dialNode()
+	require.NoError(t, err)
+	defer conn.Close()
+	tlsConfig, password, err := credentials.LoadRESPClient(c.Cluster)
+	require.NoError(t, err)
+	respClient := redis.NewClient(&redis.Options{Addr: c.Nodes[0].ClientAddress, TLSConfig: tlsConfig, Password: password})
+	defer respClient.Close()
+	reader := c.openAdminClient("reader")
+	require.NoError(t, reader.WaitUntilHealthy(ctx))
+	require.NotEmpty(t, reader.Revoke(ctx, wire.Revocation{Subject: "operator", IssuedThrough: time.Now().UnixNano()})[0].Error)
+
+	c.revokeCredential("client")
+	_ = conn.SetReadDeadline(time.Now().Add(testTimeout / 5))
+	_, err = conn.Read(make([]byte, 1))
+	require.Error(t, err)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+	_, err = dialNode()
+	require.Error(t, err)
+
+	require.NoError(t, respClient.Ping(ctx).Err())
+	c.revokeCredential("client.password")
+	require.ErrorContains(t, respClient.Set(ctx, "key", "value", 0).Err(), "has been revoked")
+
+	c.revokeCredential("reader")
+	_, err = reader.GetStatus(ctx)
+	require.ErrorContains(t, err, `the certificate of reader "reader" is revoked`)
+}
+
+func TestStoredRevocationsApplyFromTheStart(t *testing.T) {
+	cluster := credentialstest.NewCluster(t)
+	fileSystem, err := vfs.NewOS(t.TempDir())
+	require.NoError(t, err)
+	startKeeper := func() *credentialKeeper {
+		return newCredentialKeeper(&Process{FS: fileSystem, Credential: credentialstest.Load(t, cluster, "n0"), Logger: slog.Default()})
+	}
+	first, revocation := startKeeper(), wire.Revocation{Subject: "ada", IssuedThrough: 7}
+	require.NoError(t, first.storeRevocations())
+	names, err := fileSystem.List(".")
+	require.NoError(t, err)
+	require.Empty(t, names)
+	first.process.Credential.AddRevocations(revocation)
+	require.NoError(t, first.storeRevocations())
+	require.True(t, startKeeper().process.Credential.GetPolicy().HasRevocation(revocation))
+}
+
+// definitionServer is a monitoredServer that has only a definition.
+type definitionServer struct {
+	monitoredServer
+	definition *model.Definition
+}
+
+func (s definitionServer) getDefinition() *model.Definition { return s.definition }
+
+func TestRevocationNeedsVersion3AndAPlausibleTime(t *testing.T) {
+	definition := &model.Definition{Version: 2}
+	m := &monitor{
+		server: definitionServer{definition: definition}, loop: &eventLoop{flush: func() {}},
+		credential: credentialstest.Load(t, credentialstest.NewCluster(t), "n0"),
+	}
+	m.replayed.Store(true)
+	require.ErrorContains(t, m.checkRevocation(wire.Revocation{Subject: "ada"}), "upgrade finalize")
+	definition.Version = 3
+	require.NoError(t, m.checkRevocation(wire.Revocation{Subject: "ada"}))
+	require.ErrorContains(t, m.checkRevocation(wire.Revocation{Subject: "ada", IssuedThrough: time.Now().Add(time.Hour).UnixNano()}), "ahead")
+}
+
+func TestRenewalEndsTheExpiryConditionWithoutARestart(t *testing.T) {
+	c := startTestCluster(t, true)
+	identities := []credentials.Identity{{Role: credentials.RoleMeta, Name: "m0"}, {Role: credentials.RoleNode, Name: "n1"}}
+	waitForExpiryCount := func(expected int) {
+		require.Eventually(t, func() bool {
+			status, err := c.openAdminClient("reader").GetStatus(t.Context())
+			count := 0
+			for index := 0; err == nil && index < len(status.Conditions); index++ {
+				if status.Conditions[index].Kind == admin.ConditionCertificateExpires {
+					count++
+				}
+			}
+			return err == nil && count == expected
+		}, testTimeout, 50*time.Millisecond)
+	}
+	require.NoError(t, credentials.Renew(c.Cluster, time.Hour, append(identities, credentials.Identity{Role: credentials.RoleClient, Name: "client"})...))
+	store, err := client.Open(t.Context(), c.file)
+	require.NoError(t, err)
+	waitForExpiryCount(3)
+	require.NoError(t, store.Close())
+	require.NoError(t, credentials.Renew(c.Cluster, credentials.DefaultValidity, identities...))
+	waitForExpiryCount(0)
+}

@@ -1,0 +1,64 @@
+package server
+
+import (
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+)
+
+// viewEncoder encodes what a process captured on its event loop for admin.PathView.
+type viewEncoder func() ([]byte, error)
+
+// newViewHandler serves admin.PathView. It sends the header first, so a caller can tell a busy process from a silent one.
+func newViewHandler(loop *eventLoop, captureView func(*model.PartitionID) viewEncoder) http.HandlerFunc {
+	return func(writer http.ResponseWriter, httpRequest *http.Request) {
+		request, err := decodeAdminRequest(writer, httpRequest)
+		if err != nil {
+			admin.WriteJSON(writer, http.StatusBadRequest, admin.Error{Message: "malformed request: " + err.Error()})
+			return
+		}
+		_ = http.NewResponseController(writer).Flush() // A failure means that the caller has gone.
+		encodeView := func() ([]byte, error) { return nil, net.ErrClosed }
+		loop.run(func() { encodeView = captureView(request.Partition) })
+		encoded, err := encodeView()
+		if err != nil {
+			panic(http.ErrAbortHandler) // The caller sees an incomplete body.
+		}
+		_, _ = writer.Write(encoded)
+	}
+}
+
+func (s *nodeServer) captureView(partition *model.PartitionID) viewEncoder {
+	view := s.node.GetView(partition)
+	return func() ([]byte, error) { return model.Append(nil, view), nil }
+}
+
+func (s *metaServer) captureView(partition *model.PartitionID) viewEncoder {
+	return s.service.CaptureView(partition, s.member.ReplayLog)
+}
+
+func (s *metaServer) serveMemberReport(writer http.ResponseWriter, _ *http.Request) {
+	admin.WriteJSON(writer, http.StatusOK, admin.MemberReport{
+		Leader: s.member.GetLeader(), LeaderlessSeconds: (s.Now() - time.Duration(s.leaderlessSince.Load())).Seconds(),
+		Disk: string(s.member.GetDisk()), Software: admin.Software(model.GetSoftware()),
+	})
+}
+
+// observeMembers passes what the consensus layer knows of the group to the service and to serveMemberReport.
+func (s *metaServer) observeMembers() {
+	now := s.Now()
+	if s.member.GetLeader() != "" || !s.member.IsLoaded() {
+		s.leaderlessSince.Store(int64(now))
+	}
+	for _, member := range s.cluster.Metas {
+		contact := meta.MemberContact{HeardAt: now, CurrentAt: now}
+		if peer := s.member.GetPeerContact(member.Name); member.Name != s.name {
+			contact = meta.MemberContact{HeardAt: now - time.Since(peer.HeardAt), CurrentAt: now - time.Since(peer.CurrentAt)}
+		}
+		s.service.SetMemberContact(member.Name, contact)
+	}
+}

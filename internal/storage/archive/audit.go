@@ -1,0 +1,129 @@
+package archive
+
+import (
+	"math"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// Audit is what a partition's server learns from the store about its own uploads.
+type Audit struct {
+	// HasRecord is set if every copy of the server's record is listed.
+	HasRecord bool
+	// Checkpoint is the newest complete one that leads to the decree Head. It is nil if nothing can be restored.
+	Checkpoint *model.Manifest
+	Head       model.Decree
+	// SegmentSize is the size of the segments after Checkpoint.
+	SegmentSize int64
+	Tables      TableSet
+}
+
+// TableSet maps the tables that the store has to their sizes.
+type TableSet map[tableKey]int64
+
+// Contains reports whether the set has file.
+func (s TableSet) Contains(file *model.TableFile) bool {
+	return s[getTableKey(file)] == getTableSize(file)
+}
+
+// Add inserts file.
+func (s TableSet) Add(file *model.TableFile) { s[getTableKey(file)] = getTableSize(file) }
+
+// Intersect returns those of the tables that manifest names.
+func (s TableSet) Intersect(manifest *model.Manifest) TableSet {
+	common := TableSet{}
+	for index := range manifest.Files {
+		if file := &manifest.Files[index]; s.Contains(file) {
+			common.Add(file)
+		}
+	}
+	return common
+}
+
+// SelectReusable returns those of the listed tables s that a new checkpoint may name without an upload: the tables of checkpoint,
+// and those that uploaded has gained since the checkpoint previous. No verification reads a table that has lost its checkpoint.
+func (s TableSet) SelectReusable(checkpoint *model.Manifest, uploaded TableSet, previous *model.Manifest) TableSet {
+	reusable, earlier := s.Intersect(checkpoint), uploaded.Intersect(previous)
+	for key, size := range uploaded {
+		if s[key] == size && earlier[key] == 0 {
+			reusable[key] = size
+		}
+	}
+	return reusable
+}
+
+// AuditPartition copies the entries up to the decree through that only batches hold into segments, and describes the
+// partition. writer has stored record.
+func (a *Archive) AuditPartition(writer Writer, record *model.Record, through model.Decree) (*Audit, error) {
+	index, err := a.ReadIndex(record.Partition, record)
+	if err == nil {
+		err = index.consolidateBatches(writer, through)
+	}
+	if err != nil {
+		return nil, err
+	}
+	h := index.current.Load()
+	audit := &Audit{HasRecord: true, Tables: TableSet{}}
+	for copyIndex := range uint64(recordCopyCount) {
+		audit.HasRecord = audit.HasRecord && h.hasObject(formatName(a.getPartitionDirectory(record.Partition), recordKey{writer, record.Epoch, copyIndex}))
+	}
+	for _, object := range selectObjects[tableKey](h.objects) {
+		audit.Tables[object.key] = object.Size
+	}
+	if head, found := index.GetHead(); found {
+		audit.Head = head.Position.Decree
+		if audit.Checkpoint, err = h.readCheckpoint(audit.Head, math.MaxInt64); err != nil {
+			return nil, err
+		}
+	}
+	for _, used := range h.extents {
+		if used.segment != nil && audit.Checkpoint != nil && used.after >= audit.Checkpoint.Position.Decree {
+			audit.SegmentSize += used.object.Size
+		}
+	}
+	return audit, nil
+}
+
+// consolidateBatches lets the batches of a former server be deleted. It drops the damaged ones from the index.
+func (x *Index) consolidateBatches(writer Writer, through model.Decree) error {
+	for after := model.Decree(0); ; {
+		h := x.current.Load()
+		extents := h.selectBatchExtents(after, through)
+		if len(extents) == 0 {
+			return nil
+		}
+		chunks := make([]Chunk, len(extents))
+		err := h.archive.RunEach(len(extents), func(index int) error {
+			stored, entries, err := h.readExtent(&extents[index])
+			if err == nil { // A seal may have clipped the stored chunk.
+				chunks[index] = new(ChunkEncoder).EncodeChunk(h.partition, stored[0].After, entries)
+			}
+			return ignoreDamage(err)
+		})
+		damaged := map[location]bool{}
+		for index := range chunks {
+			if chunks[index].Data == nil {
+				damaged[extents[index].getLocation()] = true
+			}
+		}
+		if err == nil && len(damaged) > 0 {
+			err = x.reloadWithout(h, damaged)
+		} else if err == nil {
+			after, err = extents[len(extents)-1].last.Decree, h.archive.PutSegments(writer, writer.FirstSequence, chunks)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// selectBatchExtents returns one segment's worth of the chunks between the decrees after and through.
+func (h *history) selectBatchExtents(after, through model.Decree) (extents []extent) {
+	var size int64
+	for _, used := range h.extents {
+		if used.chunk != nil && used.last.Decree > after && used.after < through && size < MaxSegmentSize {
+			extents, size = append(extents, used), size+used.chunk.EntrySize
+		}
+	}
+	return extents
+}

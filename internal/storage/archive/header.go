@@ -1,0 +1,26 @@
+package archive
+
+import "github.com/pinecrest-freight/salvor/internal/model"
+
+//msgp:vartuple ChunkHeader LogHeader
+
+// ChunkHeader describes consecutive committed entries of one partition.
+type ChunkHeader struct {
+	Partition model.PartitionID
+	// After is the position before the first entry, and Last that of the last entry.
+	After, Last model.Position
+	// Time is the highest Time of the entries.
+	Time int64
+	// EntrySize is the size of the encoded entries.
+	EntrySize int64
+	// Size and Digest are those of the compressed entries.
+	Size   int64
+	Digest model.Digest
+}
+
+// LogHeader is the envelope of a batch or a segment. The chunks follow it, in order.
+type LogHeader struct {
+	Chunks []ChunkHeader
+	// ClusterTime is the highest committed time that the writer of a batch has seen.
+	ClusterTime model.ClusterTime
+}

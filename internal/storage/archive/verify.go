@@ -1,0 +1,119 @@
+package archive
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// Problem is an object that is corrupt, or that a checkpoint lacks.
+type Problem struct {
+	Name string
+	Err  error
+	// Owners lists the checkpoints that name a table. Any other object is its own owner.
+	Owners []string
+}
+
+// Verification accumulates the results of any number of concurrent calls.
+type Verification struct {
+	mutex                  sync.Mutex
+	ObjectCount, ByteCount int64
+	Problems               []Problem
+}
+
+// objectCheck reads one whole object.
+type objectCheck struct {
+	object Object
+	// A failure is a problem only while one of owners exists. Garbage collection may delete them meanwhile.
+	owners []string
+	run    func() error
+}
+
+func (a *Archive) runChecks(directory string, checks []objectCheck, result *Verification) error {
+	failures := make([]error, len(checks))
+	err := a.RunEach(len(checks), func(index int) error {
+		failures[index] = checks[index].run()
+		return ignoreDamage(failures[index])
+	})
+	remaining := &listing{}
+	if err == nil && slices.ContainsFunc(failures, IsDamage) {
+		remaining.objects, err = listObjects(a.store, directory)
+	}
+	if err != nil {
+		return err
+	}
+	result.mutex.Lock()
+	defer result.mutex.Unlock()
+	for index, check := range checks {
+		result.ObjectCount, result.ByteCount = result.ObjectCount+1, result.ByteCount+check.object.Size
+		if failures[index] != nil && slices.ContainsFunc(check.owners, remaining.hasObject) {
+			result.Problems = append(result.Problems, Problem{check.object.Name, failures[index], check.owners})
+		}
+	}
+	return nil
+}
+
+// VerifyPartition checks every digest of the partition's records, segments, checkpoints, and the tables that those name.
+func (a *Archive) VerifyPartition(partition model.PartitionID, result *Verification) error {
+	directory := a.getPartitionDirectory(partition)
+	objects, err := listObjects(a.store, directory)
+	if err != nil {
+		return err
+	}
+	l := &listing{archive: a, partition: partition, objects: objects}
+	var checks []objectCheck
+	for _, record := range selectObjects[recordKey](objects) {
+		checks = append(checks, objectCheck{record.Object, []string{record.Name}, func() error {
+			_, err := a.readRecord(partition, record)
+			return err
+		}})
+	}
+	for _, segment := range selectObjects[segmentKey](objects) {
+		checks = append(checks, objectCheck{segment.Object, []string{segment.Name}, func() error {
+			_, _, err := l.readExtent(&extent{after: segment.key.After, last: segment.key.Last, object: segment.Object, segment: &segment.key})
+			return err
+		}})
+	}
+	checkIndexes := map[string]int{}
+	for _, checkpoint := range selectObjects[checkpointKey](objects) {
+		manifest, err := a.readManifest(checkpoint)
+		checks = append(checks, objectCheck{checkpoint.Object, []string{checkpoint.Name}, func() error { return err }})
+		for _, file := range manifest.Files {
+			if name := a.getTableName(partition, &file); err == nil && checkIndexes[name] > 0 {
+				check := &checks[checkIndexes[name]]
+				check.owners = append(check.owners, checkpoint.Name)
+			} else if err == nil {
+				object, isListed := l.findObject(name)
+				object.Name, checkIndexes[name] = name, len(checks)
+				checks = append(checks, objectCheck{object, []string{checkpoint.Name}, func() error {
+					if isListed && !l.hasTable(&file) {
+						return fmt.Errorf("read %s: %w: it has %d bytes, expected %d", name, ErrCorrupt, object.Size, getTableSize(&file))
+					}
+					return a.verifyTable(partition, &file)
+				}})
+			}
+		}
+	}
+	return a.runChecks(directory, checks, result)
+}
+
+// VerifyBatches checks every digest of the node's batches.
+func (a *Archive) VerifyBatches(node model.NodeID, result *Verification) error {
+	batches, err := a.listBatches(node)
+	if err != nil {
+		return err
+	}
+	var checks []objectCheck
+	for _, batch := range batches {
+		checks = append(checks, objectCheck{batch.Object, []string{batch.Name}, func() error {
+			chunks, err := readLog(a.store, batch.Object, batch.key.HeaderSize)
+			for index := 0; err == nil && index < len(chunks); index++ {
+				_, err = chunks[index].decodeEntries()
+			}
+			return wrapError("read", batch.Name, err)
+		}})
+	}
+	return a.runChecks(a.getBatchDirectory(node), checks, result)
+}

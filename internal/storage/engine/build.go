@@ -1,0 +1,169 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
+)
+
+// BuildRequest describes a partition's next checkpoint.
+type BuildRequest struct {
+	Base *model.Manifest
+	// Entries holds the committed entries after Base, in decree order. They must not change.
+	Entries []model.Entry
+	// Position, Time and Receipts become those of the new manifest.
+	Position model.Position
+	Time     int64
+	Receipts *model.ReceiptTable
+	// ID starts transfer.ReservedSequenceCount sequences that no other request uses.
+	ID model.FileID
+	// Accepted lists the blocks of Base whose keys become absent, even if they can be read. A block of a file may
+	// lack its Keys.
+	Accepted []model.LostBlock
+	// Protected is as in CompactionRequest.
+	Protected map[model.FileID]bool
+	// ClusterTime is a committed time. The records that have expired by then are not written.
+	ClusterTime model.ClusterTime
+	// KeepsDeletes becomes that of the new manifest.
+	KeepsDeletes bool
+}
+
+// GetUnusedID returns a reserved identifier that the Build gives to no file.
+func (r *BuildRequest) GetUnusedID() model.FileID {
+	return model.FileID{Ballot: r.ID.Ballot, Sequence: r.ID.Sequence + transfer.ReservedSequenceCount - 1}
+}
+
+// build is one running Build or Salvage. It rewrites files that have lost blocks, and then flushes or fills the gaps.
+type build struct {
+	engine    *Engine
+	partition *partitionState
+	request   BuildRequest
+	manifest  *model.Manifest
+	// rewriteID is the identifier of the next rewritten file.
+	rewriteID model.FileID
+	// mustNotMerge is set once an input of the flush has proved unreadable.
+	mustNotMerge bool
+	done         func(error)
+}
+
+// Build writes the request's entries on top of its base, and returns the next manifest with its files
+// durable. It merges existing files only while they are small. In the result, the keys of accepted blocks
+// read as absent.
+func (e *Engine) Build(partition model.PartitionID, request BuildRequest, done func(*model.Manifest, error)) {
+	b := e.newBuild(partition, request, func(manifest *model.Manifest, err error) {
+		e.getPartition(partition).flushInputs = nil
+		done(manifest, err)
+	})
+	b.manifest = table.AcceptGaps(b.request.Base, request.Accepted)
+	e.Store.TrackDeletes(b.manifest, request.KeepsDeletes)
+	b.manifest.Position, b.manifest.Time, b.manifest.Receipts = request.Position, request.Time, request.Receipts
+	b.rewriteFiles(slices.DeleteFunc(slices.Clone(b.request.Base.Files), func(file model.TableFile) bool {
+		return !slices.ContainsFunc(request.Accepted, func(lost model.LostBlock) bool { return lost.File == file.ID })
+	}), b.flushEntries)
+}
+
+// newBuild protects the files of request.Base, and those that the build writes, until it is done.
+func (e *Engine) newBuild(partition model.PartitionID, request BuildRequest, done func(*model.Manifest, error)) *build {
+	request.Base = transfer.ReplaceNil(request.Base)
+	p := e.getPartition(partition)
+	unpin, releaseIDs := e.PinManifest(partition, request.Base), e.ReserveIDs(partition, request.ID)
+	b := &build{
+		engine: e, partition: p, request: request,
+		rewriteID: model.FileID{Ballot: request.ID.Ballot, Sequence: request.ID.Sequence + 1},
+	}
+	b.done = func(err error) {
+		if err != nil {
+			b.manifest = nil
+		}
+		releaseIDs(b.manifest)
+		unpin()
+		done(b.manifest, err)
+	}
+	return b
+}
+
+// rewriteFiles replaces the accepted and the lost blocks of files by gaps, and then calls next.
+func (b *build) rewriteFiles(files []model.TableFile, next func()) {
+	if len(files) == 0 {
+		next()
+		return
+	}
+	e := b.engine
+	job := &mergeJob{
+		merge: e.Store.NewMerge(b.partition.id, b.manifest, files[:1], b.rewriteID),
+		pool:  &e.buildPool, gapPolicy: allowAllGaps,
+		done: func(result table.Compaction, err error) {
+			if err != nil {
+				b.done(err)
+				return
+			}
+			b.manifest, _ = result.Apply(b.manifest)
+			b.rewriteID.Part += uint32(len(result.Output))
+			b.rewriteFiles(files[1:], next)
+		},
+	}
+	b.locateAcceptedBlocks(files[0], func(accepted []model.LostBlock, err error) {
+		if err != nil {
+			b.done(err)
+			return
+		}
+		for _, block := range accepted {
+			job.merge.AddGap(block, true)
+		}
+		e.runMerge(job)
+	})
+}
+
+// locateAcceptedBlocks calls done with the accepted blocks of file, each with its keys. If the file's index is lost, it
+// omits those that lack their keys: the rewrite then makes the whole file a gap.
+func (b *build) locateAcceptedBlocks(file model.TableFile, done func([]model.LostBlock, error)) {
+	var located []model.LostBlock
+	var unlocated []int64
+	for _, block := range b.request.Accepted {
+		if block.File == file.ID && len(block.Keys.End) > 0 {
+			located = append(located, block)
+		} else if block.File == file.ID {
+			unlocated = append(unlocated, block.Block)
+		}
+	}
+	if len(unlocated) == 0 {
+		done(located, nil)
+		return
+	}
+	b.engine.FindKeyRanges(b.partition.id, file, unlocated, func(ranges []model.KeyRange, err error) {
+		if errors.Is(err, table.ErrDamaged) {
+			ranges, err = nil, nil
+		}
+		for index, keys := range ranges {
+			located = append(located, model.LostBlock{File: file.ID, Block: unlocated[index], Keys: keys})
+		}
+		done(located, err)
+	})
+}
+
+func (b *build) flushEntries() {
+	e, p := b.engine, b.partition
+	p.flushInputs = e.Store.PickFlushInputs(b.manifest, b.request.Entries, b.request.Protected, func(file *model.TableFile) bool {
+		return b.mustNotMerge || slices.Contains(p.compactionInputs, *file) || e.FindLostFile(p.id, file) != nil
+	})
+	if !e.HasSpaceForMerge((&model.Manifest{Files: p.flushInputs}).GetSize()) {
+		p.flushInputs = nil
+	}
+	merge := e.Store.NewFlush(p.id, b.manifest, b.request.Entries, p.flushInputs, b.request.ID)
+	merge.Time = b.request.ClusterTime
+	e.runMerge(&mergeJob{
+		merge: merge, pool: &e.buildPool, gapPolicy: allowNoGaps,
+		done: func(result table.Compaction, err error) {
+			if errors.Is(err, table.ErrDamaged) {
+				b.mustNotMerge = true
+				b.flushEntries()
+				return
+			}
+			b.manifest, _ = result.Apply(b.manifest)
+			b.done(err)
+		},
+	})
+}

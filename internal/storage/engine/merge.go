@@ -1,0 +1,87 @@
+package engine
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
+)
+
+// gapPolicy tells which lost blocks a merge may turn into gaps. A gap is permanent: the block's file is
+// deleted, so a holder that returns can no longer repair it.
+type gapPolicy uint8
+
+const (
+	allowNoGaps gapPolicy = iota
+	// allowConfirmedGaps requires that each lost block is accepted, or that every holder has answered.
+	allowConfirmedGaps
+	allowAllGaps
+)
+
+type mergeJob struct {
+	merge     *table.Merge
+	pool      *transfer.WorkerPool
+	accepted  []model.LostBlock
+	gapPolicy gapPolicy
+	// done receives table.ErrDamaged if gapPolicy forbids a gap that the merge needs.
+	done func(table.Compaction, error)
+}
+
+func (e *Engine) runMerge(job *mergeJob) {
+	var finished bool
+	e.RunWithRepair(job.pool, func() (err error) {
+		finished, err = job.merge.Advance()
+		return err
+	}, func(err error) {
+		// A merge never waits for the budget, since writes depend on it. The rebuild yields instead, down to its floor.
+		readBytes, writtenBytes := job.merge.TakeByteCounts()
+		e.ChargeDisk(writtenBytes, readBytes)
+		switch {
+		case finished:
+			job.done(job.merge.GetResult(), nil)
+		case err == nil:
+			e.runMerge(job)
+		case errors.Is(err, table.ErrDamaged) && job.gapPolicy != allowNoGaps:
+			e.skipLostBlocks(job, err)
+		default:
+			e.abortMerge(job, err)
+		}
+	})
+}
+
+// skipLostBlocks tries a last repair of the lost blocks in the file that cause names, and then turns those
+// that remain into gaps.
+func (e *Engine) skipLostBlocks(job *mergeJob, cause error) {
+	corruption := table.AsCorruption(cause)
+	partition, file := corruption.Partition, &corruption.File
+	e.VerifyAndRepair(job.pool, partition, *file, e.FindLostFile(partition, file).GetSpans(), func(_ transfer.Verification, err error) {
+		lost := e.FindLostFile(partition, file)
+		if err == nil && job.gapPolicy == allowConfirmedGaps && lost.MayReturn(job.accepted) {
+			err = cause
+		}
+		if err != nil {
+			e.abortMerge(job, err)
+			return
+		}
+		mayAdvance := !lost.HasBlock(corruption.Block)
+		for _, block := range lost.GetLocatedBlocks() {
+			mayAdvance = job.merge.AddGap(block, false) || mayAdvance
+		}
+		if !mayAdvance {
+			e.abortMerge(job, corruption)
+			return
+		}
+		e.runMerge(job)
+	})
+}
+
+func (e *Engine) abortMerge(job *mergeJob, cause error) {
+	job.pool.Submit(job.merge.Abort, func(err error) {
+		if err != nil {
+			slog.Warn("cannot delete the output of a failed merge", "error", err)
+		}
+		job.done(table.Compaction{}, cause)
+	})
+}

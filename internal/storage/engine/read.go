@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"errors"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
+)
+
+// maxRunningScanCount keeps scans from taking the cores and the workers of lookups.
+const maxRunningScanCount = 4
+
+// ErrOverloaded means that too many reads are waiting for the disk.
+var ErrOverloaded = errors.New("too many table reads are queued")
+
+// Lookup finds key in manifest, and repairs the bad blocks that it meets. It fails with table.ErrDamaged if the
+// answer depends on a lost block.
+func (e *Engine) Lookup(partition model.PartitionID, manifest *model.Manifest, key []byte, done func(table.Version, error)) {
+	manifest = transfer.ReplaceNil(manifest)
+	var version table.Version
+	e.runRead(&e.readPool, partition, manifest, func() (err error) {
+		version, err = e.Store.Lookup(partition, manifest, key)
+		return err
+	}, func(err error) { done(version, err) })
+}
+
+// Scan returns the live keys from start on, in order. It returns fewer than limit only at the end, and
+// fails like Lookup.
+func (e *Engine) Scan(
+	partition model.PartitionID, manifest *model.Manifest, start []byte,
+	limit int, withValues bool, done func(pairs []table.Pair, err error),
+) {
+	manifest = transfer.ReplaceNil(manifest)
+	var pairs []table.Pair
+	e.runRead(&e.scanPool, partition, manifest, func() (err error) {
+		pairs, err = e.Store.Scan(partition, manifest, start, limit, withValues)
+		return err
+	}, func(err error) { done(pairs, err) })
+}
+
+// ExportKeys is table.Store.ExportKeys. It fails like Lookup.
+func (e *Engine) ExportKeys(partition model.PartitionID, manifest *model.Manifest, start []byte, done func([]model.Entry, []byte, error)) {
+	var entries []model.Entry
+	var next []byte
+	e.runRead(&e.scanPool, partition, manifest, func() (err error) {
+		entries, next, err = e.Store.ExportKeys(partition, manifest, start)
+		return err
+	}, func(err error) { done(entries, next, err) })
+}
+
+// ListKeys returns one page of the live keys of manifest and the later entries, which must not change. It fails like Lookup.
+func (e *Engine) ListKeys(
+	partition model.PartitionID, manifest *model.Manifest, entries []model.Entry, start []byte, limit int, now model.ClusterTime,
+	done func(table.KeyPage, error),
+) {
+	var page table.KeyPage
+	e.runRead(&e.scanPool, partition, manifest, func() (err error) {
+		page, err = e.Store.ListKeys(partition, manifest, entries, start, limit, now)
+		return err
+	}, func(err error) { done(page, err) })
+}
+
+func (e *Engine) runRead(pool *transfer.WorkerPool, partition model.PartitionID, manifest *model.Manifest, work func() error, done func(error)) {
+	if pool.IsFull() {
+		e.RunLater(func() { done(ErrOverloaded) })
+		return
+	}
+	unpin := e.PinManifest(partition, manifest)
+	e.RunWithRepair(pool, work, func(err error) {
+		done(err)
+		unpin()
+	})
+}

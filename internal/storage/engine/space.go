@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+)
+
+const (
+	freeSpaceInterval = 100 * time.Millisecond
+	// maxMergeMargin bounds the space that a merge leaves for the log and for flushes, which is as large as its output.
+	maxMergeMargin = 64 << 20
+	// Space is low once less than 1/lowSpaceDivisor of the tables' size would be free during a full merge.
+	lowSpaceDivisor = 4
+	// Concurrent catch-ups leave 1/catchUpMarginDivisor of the tables' size free.
+	catchUpMarginDivisor = 3
+)
+
+// spaceState accounts for the free space of the disk.
+type spaceState struct {
+	// mergeSize is the space that the running merges have reserved.
+	mergeSize int64
+	// freeSize is valid until expiresAt.
+	freeSize  int64
+	expiresAt time.Duration
+}
+
+func (e *Engine) getFreeSize() int64 {
+	if now := e.Host.Now(); now >= e.space.expiresAt {
+		e.space.freeSize, e.space.expiresAt = e.Store.GetFreeBytes(), now+freeSpaceInterval
+	}
+	return e.space.freeSize
+}
+
+// HasSpaceForMerge reports whether the disk can take size bytes of a merge's output, besides the running merges and the
+// checkpoints that it is fetching. A merge that filled the disk would take the node out of its write sets.
+func (e *Engine) HasSpaceForMerge(size int64) bool {
+	if size == 0 {
+		return true
+	}
+	available := e.getFreeSize() - e.space.mergeSize - e.GetStats().BytesUnshipped
+	return size+min(size, maxMergeMargin) <= available
+}
+
+// HasSpaceForCatchUp reports whether the disk can take size bytes of tables beside those that they replace. While other
+// copies are being fetched, it also leaves the space that their writes will need.
+func (e *Engine) HasSpaceForCatchUp(size int64) bool {
+	stats := e.GetStats()
+	reserved, margin := stats.FetchedFileBytes, int64(0)
+	if stats.IsCopying {
+		margin = stats.TableBytes / catchUpMarginDivisor
+	}
+	return size == 0 || size+reserved+margin <= e.getFreeSize()-e.space.mergeSize
+}
+
+// IsSpaceLow reports whether no merge of manifest that is due should be delayed.
+func (e *Engine) IsSpaceLow(manifest *model.Manifest) bool {
+	return e.getFreeSize()-table.GetNewerSize(manifest) < e.Store.GetCompleteBytes()/lowSpaceDivisor
+}

@@ -1,0 +1,52 @@
+package quarantine
+
+import (
+	"fmt"
+	"path"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+)
+
+const (
+	noticeSuffix        = ".notice"
+	noticeFormatVersion = 1
+)
+
+// GetNoticePath returns the file of notice, relative to the data directory. Equal notices have the same file.
+func GetNoticePath(notice *model.Notice) string {
+	return path.Join(directory, fmt.Sprintf("p%d-%016x%s", notice.Partition, xxh3.Hash(model.Append(nil, notice)), noticeSuffix))
+}
+
+// WriteNotice durably stores notice.
+func WriteNotice(fileSystem vfs.FS, notice *model.Notice) error {
+	if err := fileSystem.MakeDirectory(directory); err != nil {
+		return err
+	}
+	return vfs.WriteMirrored(fileSystem, GetNoticePath(notice), model.Append([]byte{noticeFormatVersion}, notice))
+}
+
+// ListNotices returns the sorted paths of all notices.
+func ListNotices(fileSystem vfs.FS) (paths []string, err error) {
+	names, err := listFiles(fileSystem, func(name string) bool { return strings.HasSuffix(name, noticeSuffix) })
+	for _, name := range names {
+		paths = append(paths, path.Join(directory, name))
+	}
+	return paths, err
+}
+
+// ReadNotice returns the notice at filePath.
+func ReadNotice(fileSystem vfs.FS, filePath string) (*model.Notice, error) {
+	content, _, err := vfs.ReadMirrored(fileSystem, filePath)
+	if err != nil {
+		return nil, err
+	}
+	if len(content) == 0 || content[0] != noticeFormatVersion {
+		return nil, fmt.Errorf("%s does not have format version %d", filePath, noticeFormatVersion)
+	}
+	notice := &model.Notice{}
+	return notice, model.Decode(content[1:], notice)
+}

@@ -1,0 +1,71 @@
+package table
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+)
+
+// buildOverwrittenRuns returns three runs of many files, and their live keys. The second overwrites every other key of
+// the first, and the third deletes every third key.
+func buildOverwrittenRuns(t *testing.T, store *Store, keyCount int) (*model.Manifest, []model.Entry) {
+	live, newer := generateEntries(0, keyCount, 256, 1), generateEntries(0, keyCount, 256, 2)
+	manifest := flushEntries(t, store, &model.Manifest{}, live, 1)
+	var overwrites, deletes []model.Entry
+	for index := range live {
+		if index%2 == 0 {
+			overwrites, live[index] = append(overwrites, newer[index]), newer[index]
+		}
+		if index%3 == 0 {
+			live[index] = model.Entry{Kind: model.EntryDelete, Key: live[index].Key}
+			deletes = append(deletes, live[index])
+		}
+	}
+	manifest = flushEntries(t, store, flushEntries(t, store, manifest, overwrites, 2), deletes, 3)
+	return manifest, slices.DeleteFunc(live, func(entry model.Entry) bool { return entry.Kind == model.EntryDelete })
+}
+
+// A new primary knows nothing of an unfinished merge, and starts another.
+func TestEveryStepOfAFullMergeLeavesAValidManifest(t *testing.T) {
+	store := openStore(t, vfs.NewMemory(), Options{MinStepSize: 32 << 10})
+	store.targetFileSize = 32 << 10
+	manifest, live := buildOverwrittenRuns(t, store, 1200)
+	const interruptedStep = 4
+	full, step := store.StartFullMerge(manifest), uint64(0)
+	for ; full != nil; step++ {
+		merge := store.NewStep(testPartition, manifest, full, model.FileID{Ballot: 1, Sequence: step})
+		manifest = runMerge(t, merge, manifest)
+		require.Less(t, sumSizes(merge.GetResult().Output), int64(96<<10))
+		requireEntries(t, store, manifest, live)
+		if full = merge.GetResult().GetUnfinishedMerge(); step == interruptedStep {
+			require.Equal(t, 3, CountRuns(manifest))
+			full = store.StartFullMerge(manifest)
+		}
+	}
+	require.Greater(t, step, uint64(2*interruptedStep))
+	require.Equal(t, 1, CountRuns(manifest))
+}
+
+func TestStepDoesNotApplyAcrossAGap(t *testing.T) {
+	store := openStore(t, vfs.NewMemory(), Options{MinStepSize: 32 << 10})
+	store.targetFileSize = 32 << 10
+	manifest, _ := buildOverwrittenRuns(t, store, 1200)
+	merge := store.NewStep(testPartition, manifest, store.StartFullMerge(manifest), model.FileID{Ballot: 1})
+	runMerge(t, merge, manifest)
+	file := &manifest.Files[1]
+	_, applies := merge.GetResult().Apply(HideLostBlocks(manifest, []model.LostBlock{{File: file.ID, Keys: GetFileKeys(file)}}))
+	require.False(t, applies)
+}
+
+func TestGarbageEstimateIsCloseToWhatAFullMergeFrees(t *testing.T) {
+	store := openStore(t, vfs.NewMemory(), Options{})
+	manifest, _ := buildOverwrittenRuns(t, store, 100_000)
+	estimate := store.EstimateGarbageSize(testPartition, manifest)
+	merged := runMerge(t, store.NewMerge(testPartition, manifest, manifest.Files, model.FileID{Ballot: 1}), manifest)
+	require.InDelta(t, manifest.GetSize()-merged.GetSize(), estimate, float64(manifest.GetSize())/10)
+	require.Zero(t, store.EstimateGarbageSize(testPartition, merged))
+}

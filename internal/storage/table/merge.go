@@ -1,0 +1,242 @@
+package table
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// mergeStepSize is the number of bytes of keys and values after which Advance returns.
+const mergeStepSize = 32 << 20
+
+// Merge writes the newest record of each key in log entries and consecutive files to new files. It runs in
+// steps, so that it can wait for a repair without losing its progress. It is not safe for concurrent use.
+type Merge struct {
+	// Time is a committed cluster time, or 0. A record that has expired by then counts as a delete.
+	Time model.ClusterTime
+
+	store     *Store
+	partition model.PartitionID
+	format    uint8
+	// fileSize is the payload size at which the merge starts another file.
+	fileSize uint64
+	// unsorted holds the log entries until the first step moves them to entries.
+	unsorted []model.Entry
+	entries  []*model.Entry
+	layers   []layer
+	// isOldest is set when no layer is older than the inputs.
+	isOldest bool
+	// keepsDeletesFrom, if nonzero, is the lowest decree of the deletes that stay even then.
+	keepsDeletesFrom model.Decree
+	// failsAtGaps is set when a gap that is not accepted is an error, and is not carried forward.
+	failsAtGaps bool
+	// through becomes the Through of the output.
+	through model.Position
+
+	// keys holds the keys that are not yet merged.
+	keys   interval
+	nextID model.FileID
+	writer *writer
+	result Compaction
+	// mergedBytes counts the keys and values written since the last TakeByteCounts.
+	mergedBytes int64
+}
+
+// NewMerge prepares a merge of inputs, which are consecutive files of manifest. The output files take id
+// with increasing Part. It performs no I/O.
+func (s *Store) NewMerge(partition model.PartitionID, manifest *model.Manifest, inputs []model.TableFile, id model.FileID) *Merge {
+	merge := s.newMerge(partition, manifest, Compaction{inputs: inputs}, id)
+	merge.through = inputs[0].Through
+	return merge
+}
+
+// NewFlush is like NewMerge for log entries in decree order and inputs, the newest files of manifest. The
+// Position of manifest is that of the last entry.
+func (s *Store) NewFlush(
+	partition model.PartitionID, manifest *model.Manifest, entries []model.Entry, inputs []model.TableFile, id model.FileID,
+) *Merge {
+	merge := s.newMerge(partition, manifest, Compaction{inputs: inputs, isFlush: true}, id)
+	merge.unsorted, merge.through = entries, manifest.Position
+	return merge
+}
+
+// NewExtraction prepares a copy of the keys of gap, with their values in manifest and entries, for the checkpoint at
+// through. Only the Output of its result is meaningful.
+// It fails with ErrDamaged if those keys are in a gap of manifest too.
+func (s *Store) NewExtraction(
+	partition model.PartitionID, manifest *model.Manifest, entries []model.Entry, gap *model.Gap, through model.Position, id model.FileID,
+) *Merge {
+	keys := layer{gap: gap}
+	merge := &Merge{
+		store: s, partition: partition, layers: slices.Collect(iterateLayers(manifest)), isOldest: true, failsAtGaps: true,
+		format: s.getFormat(), fileSize: s.targetFileSize, through: through, keys: keys.getInterval(), nextID: id,
+	}
+	for _, entry := range entries {
+		if keys.covers(entry.Key) {
+			merge.unsorted = append(merge.unsorted, entry)
+		}
+	}
+	return merge
+}
+
+func (s *Store) newMerge(partition model.PartitionID, manifest *model.Manifest, result Compaction, id model.FileID) *Merge {
+	layers := slices.Collect(iterateLayers(manifest))
+	start, end, ok := result.findInputs(layers)
+	if !ok {
+		panic("merge inputs are not consecutive files of the manifest")
+	}
+	merge := &Merge{
+		store: s, partition: partition, format: s.getFormat(), layers: layers[start:end], isOldest: end == len(layers),
+		fileSize: s.targetFileSize, nextID: id, result: result,
+	}
+	if manifest.KeepsDeletes {
+		merge.keepsDeletesFrom = manifest.ErasedBelow
+	}
+	return merge
+}
+
+// getFormat returns the format of new files.
+func (s *Store) getFormat() uint8 {
+	if s.hasVersion != nil && !s.hasVersion(3) {
+		return formatWithoutHeaders
+	}
+	return formatWithHeaders
+}
+
+// GetResult returns the result of a finished merge.
+func (m *Merge) GetResult() Compaction { return m.result }
+
+// TakeByteCounts estimates the bytes of tables that the merge has read and written since the last call. It leaves out
+// the records that newer ones replace.
+func (m *Merge) TakeByteCounts() (readBytes, writtenBytes int64) {
+	writtenBytes, m.mergedBytes = m.mergedBytes, 0
+	if !m.result.isFlush {
+		readBytes = writtenBytes
+	}
+	return readBytes, writtenBytes
+}
+
+// AddGap makes the merge skip a lost block of an input, and hide the block's keys in older layers. It
+// reports false if that was already so.
+func (m *Merge) AddGap(lost model.LostBlock, accepted bool) bool {
+	if slices.ContainsFunc(m.result.gaps, func(gap model.Gap) bool { return gap.Lost.Compare(lost) == 0 }) {
+		return false
+	}
+	// Where two gaps of one file overlap, the one that is not accepted must come first.
+	index := 0
+	if accepted {
+		index = len(m.result.gaps)
+	}
+	gap := model.Gap{Lost: lost, Accepted: accepted, Through: m.through}
+	// The merge may have dropped the newer tombstones of the keys that it has passed.
+	if m.keys.lower <= string(lost.Keys.Start) {
+		inputs := m.result.inputs
+		gap.Through = inputs[slices.IndexFunc(inputs, func(file model.TableFile) bool { return file.ID == lost.File })].Through
+	}
+	m.result.gaps = slices.Insert(m.result.gaps, index, gap)
+	return true
+}
+
+// Advance runs one step, and reports whether all output is durable. After a CorruptionError the caller
+// repairs the block or calls AddGap, and calls Advance again. After another error it calls Abort.
+func (m *Merge) Advance() (finished bool, err error) {
+	err = m.store.runOpen(func() error {
+		if m.unsorted != nil {
+			m.entries, m.unsorted = sortWrites(listWrites(m.unsorted)), nil
+		}
+		if finished, err = m.copyRecords(); err != nil || !finished {
+			return err
+		}
+		return m.finishFile()
+	})
+	return finished && err == nil, err
+}
+
+func (m *Merge) copyRecords() (finished bool, err error) {
+	var bufferPool block.BufferPool
+	bufferPool.Init(len(m.layers))
+	defer bufferPool.Release()
+	iterator := mergingIterator{store: m.store, partition: m.partition, bufferPool: &bufferPool}
+	defer func() {
+		iterator.close()
+		if iterator.hasLastKey {
+			m.keys.lower = getSuccessor(string(iterator.lastKey))
+		}
+	}()
+	layers := m.result.insertGaps(m.layers)
+	iterator.addLayers(layers, m.keys, m.failsAtGaps)
+	iterator.addEntries(m.entries, m.keys.lower)
+	gaps := slices.DeleteFunc(layers, func(l layer) bool { return l.gap == nil })
+	for size := 0; size < mergeStepSize; {
+		record, err := iterator.findNext()
+		if record == nil {
+			return err == nil, err
+		}
+		size += len(record.key) + len(record.value) + 1
+		record.applyTime(m.Time)
+		// A tombstone above a gap stays: it makes the key absent instead of damaged.
+		if record.deleted && m.mayErase(record.decree) && !slices.ContainsFunc(gaps, func(l layer) bool { return l.covers(record.key) }) {
+			m.result.erasedThrough = max(m.result.erasedThrough, record.decree)
+			continue
+		}
+		if err := m.writeRecord(record); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+// mayErase reports whether the output may omit a delete at decree.
+func (m *Merge) mayErase(decree model.Decree) bool {
+	return m.isOldest && (m.keepsDeletesFrom == 0 || decree < m.keepsDeletesFrom)
+}
+
+func (m *Merge) writeRecord(record *source) (err error) {
+	if m.writer == nil {
+		if m.writer, err = m.store.newWriter(m.partition, m.nextID, m.format, m.isOldest); err != nil {
+			return err
+		}
+		m.nextID.Part++
+	}
+	m.mergedBytes += int64(len(record.key) + len(record.value))
+	if err := m.writer.addRecord(&record.record); err != nil || !m.writer.isFull(m.fileSize) {
+		return err
+	}
+	return m.finishFile()
+}
+
+func (m *Merge) finishFile() error {
+	if m.writer == nil {
+		return nil
+	}
+	file, err := m.writer.finish()
+	if err == nil {
+		file.Through = m.through
+		m.result.Output, m.writer = append(m.result.Output, file), nil
+	}
+	return err
+}
+
+// Abort deletes the output of a merge that will not finish.
+func (m *Merge) Abort() error {
+	var err error
+	for index := range m.result.Output {
+		key := GetKey(m.partition, &m.result.Output[index])
+		m.store.Detach(key)
+		err = errors.Join(err, m.store.Purge(key))
+	}
+	if m.writer == nil {
+		return err
+	}
+	return errors.Join(err, m.store.runOpen(func() error {
+		m.writer.close()
+		if err := m.store.disk.fs.Remove(m.writer.path); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	}))
+}

@@ -1,0 +1,67 @@
+package table
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// kindExpiringSet is the sstable kind of a record whose stored value starts with its expiry.
+const (
+	kindExpiringSet = sstable.InternalKeyKindSetWithDelete
+	expirySize      = 8
+)
+
+// record is one set or delete. Its slices belong to its source.
+type record struct {
+	key, value []byte
+	deleted    bool
+	// decree is that of the write, or 0 if the record has passed through a file of format 1.
+	decree model.Decree
+	// expiresAt is 0 for a delete, and for a set without an expiry.
+	expiresAt model.ClusterTime
+}
+
+func convertEntry(entry *model.Entry) record {
+	return record{key: entry.Key, value: entry.Value, deleted: entry.Kind == model.EntryDelete, decree: entry.Decree, expiresAt: entry.ExpiresAt}
+}
+
+// applyTime turns a set that has expired at now into a delete.
+func (r *record) applyTime(now model.ClusterTime) {
+	if now.HasPassed(r.expiresAt) {
+		r.deleted, r.value, r.expiresAt = true, nil, 0
+	}
+}
+
+// encodeRecord returns the sstable key and value of r, whose stored key is storedKey.
+func encodeRecord(r *record, storedKey []byte, format uint8) (sstable.InternalKey, []byte) {
+	var sequence pebble.SeqNum
+	if format >= formatWithHeaders && r.decree < 1<<56 {
+		sequence = pebble.SeqNum(r.decree)
+	}
+	kind, value := sstable.InternalKeyKindSet, r.value
+	if r.deleted {
+		kind, value = sstable.InternalKeyKindDelete, nil
+	} else if r.expiresAt != 0 {
+		kind, value = kindExpiringSet, append(binary.LittleEndian.AppendUint64(nil, uint64(r.expiresAt)), value...)
+	}
+	return pebble.MakeInternalKey(storedKey, sequence, kind), value
+}
+
+func (r *record) decode(key *sstable.InternalKey, value []byte) error {
+	*r = record{key: decodeKey(key.UserKey), value: value, decree: model.Decree(key.SeqNum())}
+	switch kind := key.Kind(); {
+	case kind == sstable.InternalKeyKindSet:
+	case kind == sstable.InternalKeyKindDelete:
+		r.deleted = true
+	case kind == kindExpiringSet && len(value) >= expirySize:
+		r.expiresAt, r.value = model.ClusterTime(binary.LittleEndian.Uint64(value)), value[expirySize:]
+	default:
+		return fmt.Errorf("a table record has kind %d and %d bytes, which this version cannot read", kind, len(value))
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package table
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+const verifyBufferSize = 1 << 20
+
+// VerifyBlocks opens the file anew and reads span from the device. It returns the bad blocks in ascending
+// order, with a bad page in place of the blocks below it. It rewrites a bad block of which the mirror or, in
+// a complete file, the page cache has a good copy, and counts those blocks in restoredCount.
+func (s *Store) VerifyBlocks(partition model.PartitionID, file *model.TableFile, span Span) (bad []int64, restoredCount int64, err error) {
+	key := GetKey(partition, file)
+	if _, err := s.FindRestoredFile(key); err != nil {
+		return nil, 0, err
+	}
+	s.closeCleanHandle(key)
+	bad, restored, err := s.verifyFile(partition, file, span, true)
+	return bad, int64(len(restored)), err
+}
+
+// FindBadBlocks is VerifyBlocks of the whole file without any write. It lists in degraded the mirrored blocks
+// that have one bad copy.
+func (s *Store) FindBadBlocks(partition model.PartitionID, file *model.TableFile) (bad, degraded []int64, err error) {
+	layout, err := NewLayout(file)
+	if err != nil {
+		return nil, nil, err
+	}
+	return s.verifyFile(partition, file, Span{Count: layout.BlockCount}, false)
+}
+
+func (s *Store) verifyFile(partition model.PartitionID, file *model.TableFile, span Span, restores bool) (bad, degraded []int64, err error) {
+	err = s.useFile(partition, file, false, func(h *handle) (err error) {
+		bad, degraded, err = h.verifySpan(span, restores)
+		return err
+	})
+	if corruption := AsCorruption(err); corruption != nil {
+		return []int64{corruption.Block}, nil, nil
+	}
+	return bad, degraded, err
+}
+
+func (h *handle) verifySpan(span Span, restores bool) (bad, degraded []int64, err error) {
+	if err := h.checkSpan(span); err != nil {
+		return nil, nil, err
+	}
+	if span.Count == h.layout.BlockCount {
+		h.entry.hasLostWrites.Store(false)
+	}
+	suspects, err := h.findBadCopies(span)
+	if len(suspects) > 0 {
+		h.entry.repairMutex.Lock()
+		defer h.entry.repairMutex.Unlock()
+	}
+	// The page cache of a partial file may hold what a failed sync has lost, and a fetch copies that again.
+	source := verifier{handle: h, readsDevice: !restores || h.store.GetPresence(GetKey(h.partition, &h.descriptor)) != wire.FileComplete}
+	buffer := make([]byte, h.layout.BlockSize)
+	for index := 0; index < len(suspects) && err == nil; index++ {
+		block := suspects[index]
+		if source.readsDevice && block < h.layout.mirrorStart {
+			bad = append(bad, block)
+			continue
+		}
+		err = source.readBlock(block, buffer)
+		if corruption := AsCorruption(err); corruption != nil {
+			bad, err = append(bad, corruption.Block), nil
+			continue
+		}
+		degraded = append(degraded, block)
+		if err == nil && restores {
+			err = h.writeBlocks(block, buffer)
+		}
+	}
+	if err == nil && restores && len(degraded) > 0 {
+		err = h.sync()
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	slices.Sort(bad)
+	return slices.Compact(bad), degraded, nil
+}
+
+// findBadCopies returns in ascending order the blocks of span, and the pages above them, that have a bad
+// copy on the device.
+func (h *handle) findBadCopies(span Span) (blocks []int64, err error) {
+	v, layout := verifier{handle: h, readsDevice: true}, h.layout
+	stride := min(span.Count, verifyBufferSize/layout.BlockSize)
+	buffer := vfs.NewAlignedBuffer(int(stride * layout.BlockSize))
+	checkRange := func(first, offset int64) {
+		for ; first < span.GetEnd() && err == nil; first, offset = first+stride, offset+int64(len(buffer)) {
+			chunk := buffer[:min(stride, span.GetEnd()-first)*layout.BlockSize]
+			err = v.readCopies(first, offset, chunk, func(_ int64, _ []byte, err error) error {
+				if corruption := AsCorruption(err); corruption != nil {
+					blocks = append(blocks, corruption.Block)
+					return nil
+				}
+				return err
+			})
+		}
+	}
+	checkRange(span.First, span.First*layout.BlockSize)
+	firstMirrored := max(span.First, layout.mirrorStart)
+	checkRange(firstMirrored, layout.getMirrorOffset(firstMirrored))
+	slices.Sort(blocks)
+	return slices.Compact(blocks), err
+}

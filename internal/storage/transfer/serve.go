@@ -1,0 +1,74 @@
+package transfer
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/platform/bufferpool"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+func (m *Manager) handleRequest(from model.NodeID, request *wire.BlockRequest) {
+	if request.Priority > 0 {
+		m.queueRequest(from, request)
+	} else {
+		m.serveRequest(from, request, m.Host.Now())
+	}
+}
+
+func (m *Manager) newReply(request *wire.BlockRequest) *wire.BlockReply {
+	return &wire.BlockReply{
+		ID: request.ID, Digest: request.File.Digest, First: request.First, Count: request.Count,
+		Presence: m.getPresence(request.Partition, &request.File),
+	}
+}
+
+// serveRequest serves blocks to another node. It does not answer a request that is invalid, that exceeds
+// the queue's bound or that meets a disk failure, because no answer would be evidence about the blocks.
+func (m *Manager) serveRequest(from model.NodeID, request *wire.BlockRequest, receivedAt time.Duration) {
+	partition, file, reply := request.Partition, &request.File, m.newReply(request)
+	if key := table.GetKey(partition, file); reply.Presence != wire.FileComplete && m.fileFetches[key] == nil {
+		m.findRestoredFile(key)
+	}
+	if request.Count == 0 || reply.Presence == wire.FileAbsent {
+		m.Host.SendBulk(from, reply)
+		return
+	}
+	span := table.Span{First: request.First, Count: request.Count}
+	layout, err := table.NewLayout(file)
+	pool := m.getTransferPool(request.Urgent)
+	if err != nil || !layout.ContainsSpan(span) || span.Count > maxRequestSize/file.BlockSize || pool.IsFull() {
+		return
+	}
+	size, isPaced := span.Count*file.BlockSize, request.Priority > 0
+	m.chargeRate(&m.budget.outbound, size)
+	m.budget.outbound.countBlocks(size, isPaced, isPaced && request.Priority <= SecondCopy.getPriority())
+	if reply.Background = isPaced; isPaced {
+		m.chargeFloor(&m.budget.outbound, size)
+	}
+	var bad []int64
+	pool.Submit(func() (err error) {
+		reply.Buffer = bufferpool.Get(int(size))
+		reply.Extents, bad, err = m.Store.ReadExtents(partition, file, span, *reply.Buffer)
+		return err
+	}, func(err error) {
+		// The only corruption that fails the whole read is an absent file.
+		if table.AsCorruption(err) != nil {
+			reply.Presence = wire.FileAbsent
+		} else if err != nil {
+			slog.Warn("cannot serve table blocks", "table", table.GetKey(partition, file), "error", err)
+			return
+		}
+		// A file that was deleted during the read is not reported as damaged.
+		reply.Presence = min(reply.Presence, m.getPresence(partition, file))
+		if isPaced && m.budget.SendsTimes {
+			reply.Held = int64(m.Host.Now() - receivedAt)
+		}
+		m.Host.SendBulk(from, reply)
+		if reply.Presence == wire.FileComplete {
+			m.repairNewBlocks(partition, *file, bad)
+		}
+	})
+}

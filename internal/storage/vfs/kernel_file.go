@@ -1,0 +1,135 @@
+package vfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+)
+
+// KernelFile is an open file as Linux presents it. The operating system implements it, and so does the
+// page cache model of package fault. NewFile builds a File on either.
+type KernelFile interface {
+	// ReadAt reads through the page cache. A bad sector fails every read of its folio.
+	io.ReaderAt
+	// WriteAt writes to the page cache. It may have to read a bad sector first, and then fails.
+	io.WriterAt
+	io.Closer
+	// ReadDirectAt and WriteDirectAt use O_DIRECT. The offset and the length are multiples of SectorSize.
+	ReadDirectAt(sectors []byte, offset int64) (int, error)
+	WriteDirectAt(sectors []byte, offset int64) error
+	Size() (int64, error)
+	Truncate(size int64) error
+	Sync() error
+	WriteBack() error
+	ReleaseCache()
+}
+
+// NewFile returns a File on which one bad sector costs one sector.
+func NewFile(kernel KernelFile) File { return SectorFile{kernel} }
+
+// SectorFile is the File that NewFile returns.
+type SectorFile struct{ KernelFile }
+
+// alignRange returns the smallest range of whole sectors that contains length bytes at offset.
+func alignRange(offset int64, length int) (start, end int64) {
+	return offset / SectorSize * SectorSize, (offset + int64(length) + SectorSize - 1) / SectorSize * SectorSize
+}
+
+func (f SectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.KernelFile.ReadAt(buffer, offset)
+	if IsBadSector(err) {
+		return f.ReadDeviceAt(buffer, offset)
+	}
+	return count, err
+}
+
+func (f SectorFile) ReadDeviceAt(buffer []byte, offset int64) (int, error) {
+	start, end := alignRange(offset, len(buffer))
+	switch {
+	case offset < 0:
+		return 0, fs.ErrInvalid
+	case len(buffer) == 0:
+		return 0, nil
+	case end-start == int64(len(buffer)):
+		return f.ReadDirectAt(buffer, offset)
+	}
+	sectors := NewAlignedBuffer(int(end - start))
+	count, err := f.ReadDirectAt(sectors, start)
+	if count = copy(buffer, sectors[min(int(offset-start), count):count]); count == len(buffer) {
+		err = nil
+	}
+	return count, err
+}
+
+func (f SectorFile) WriteAt(data []byte, offset int64) (int, error) {
+	count, err := f.KernelFile.WriteAt(data, offset)
+	if !IsBadSector(err) {
+		return count, err
+	}
+	// An EIO with another cause, such as an aborted journal, stands.
+	start, end := alignRange(offset, len(data))
+	if _, readErr := f.KernelFile.ReadAt(make([]byte, end-start), start); !IsBadSector(readErr) {
+		return count, err
+	}
+	if err := f.writeWholeSectors(data, offset); err != nil {
+		return count, err
+	}
+	return len(data), nil
+}
+
+// writeWholeSectors completes data to whole sectors, which the kernel can write without reading any.
+func (f SectorFile) writeWholeSectors(data []byte, offset int64) error {
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	start, end := alignRange(offset, len(data))
+	sectors := NewAlignedBuffer(int(end - start))
+	if _, _, err := ReadAroundBadSectors(f.ReadDirectAt, sectors, start); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	copy(sectors[offset-start:], data)
+	if err := f.WriteDirectAt(sectors, start); err != nil {
+		return err
+	}
+	if size = max(size, offset+int64(len(data))); size < end {
+		return f.Truncate(size)
+	}
+	return nil
+}
+
+// SyncInheritedFile makes durable what ReadDeviceAt then returns of a file that another process wrote. Writes that a
+// failed writeback has lost are no error. On the device their range holds its old content. If they had grown the file,
+// it holds zeros or bad sectors, and the file may be shorter after the next mount. ReadAt may still return them.
+func SyncInheritedFile(file File) error {
+	// The first sync may report the failed writeback of the other process.
+	if file.Sync() == nil {
+		return nil
+	}
+	return file.Sync()
+}
+
+// ReadAroundBadSectors fills buffer through read, which is a File's ReadAt or ReadDeviceAt. It returns
+// the file offset of each bad sector, whose bytes it sets to zero. The count includes those bytes, and
+// err is io.EOF or an error other than a bad sector.
+func ReadAroundBadSectors(
+	read func(buffer []byte, offset int64) (int, error), buffer []byte, offset int64,
+) (count int, badOffsets []int64, err error) {
+	if count, err = read(buffer, offset); !IsBadSector(err) {
+		return count, nil, err
+	}
+	for count = 0; count < len(buffer); {
+		position := offset + int64(count)
+		start, end := alignRange(position, 1)
+		part := buffer[count:min(int64(len(buffer)), end-offset)]
+		length, err := read(part, position)
+		if IsBadSector(err) {
+			clear(part)
+			badOffsets, length, err = append(badOffsets, start), len(part), nil
+		}
+		if count += length; err != nil {
+			return count, badOffsets, err
+		}
+	}
+	return count, badOffsets, nil
+}

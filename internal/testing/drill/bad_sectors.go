@@ -1,0 +1,129 @@
+package drill
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/testing/local"
+)
+
+// badSectorModes omits fault.ModeEIO, which needs the fault layer of a running process.
+var badSectorModes = []string{fault.ModeFlip, fault.ModeZero, fault.ModeMisdirect}
+
+// diskSurvey lists the sectors of one node that hold data.
+type diskSurvey struct {
+	name       string
+	fileSystem vfs.FS
+	// logSectors holds the sectors in which a value written since the last checkpoint begins.
+	logSectors []logSector
+	// tableSectors is indexed by file. Replicas hold identical tables under equal names.
+	tableSectors map[string][]fault.Sector
+}
+
+type logSector struct {
+	fault.Sector
+	sequence uint64
+}
+
+// damageSurvivably damages logs and tables so that each item stays intact on at least one copy.
+//
+// The writes since the last checkpoint are divided into one period per rack, and each log is damaged only in
+// its rack's period. An entry's copies are in three racks, two of whose periods are not even adjacent.
+// All nodes prefer the same tables, so that every copy of a table is damaged, but never at the same offset.
+func (d *drill) damageSurvivably(names []string, damage *badSectorsStep) error {
+	if err := d.requireStopped(names); err != nil {
+		return err
+	}
+	surveys := make([]*diskSurvey, len(names))
+	err := local.RunForEach(names, func(name string) (err error) {
+		surveys[slices.Index(names, name)], err = d.surveyDisk(name)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	lastSequence := d.checkpointSequence
+	for _, survey := range surveys {
+		for _, sector := range survey.logSectors {
+			lastSequence = max(lastSequence, sector.sequence)
+		}
+	}
+	racks := d.cluster.Config.ListRacks()
+	periodLength := (lastSequence-d.checkpointSequence)/uint64(len(racks)) + 1
+	tableSeed, isDamaged := d.random.Uint64(), map[fault.Sector]bool{}
+	for _, survey := range surveys {
+		periodStart := d.checkpointSequence + periodLength*uint64(slices.Index(racks, d.getRack(survey.name)))
+		logSectors := d.chooseLogSectors(survey, periodStart, periodStart+periodLength, damage.Log)
+		tableSectors := d.chooseTableSectors(survey, tableSeed, isDamaged, damage.Table)
+		if len(logSectors) < min(1, damage.Log) || len(tableSectors) < min(1, damage.Table) {
+			return fmt.Errorf(
+				"%s has %d log sectors and %d table sectors that can be damaged; it needs a checkpoint, and more load after it",
+				survey.name, len(logSectors), len(tableSectors))
+		}
+		for _, sector := range slices.Concat(logSectors, tableSectors) {
+			if err := fault.DamageSector(survey.fileSystem, sector, pickOne(d.random, badSectorModes...), d.random.Uint64()); err != nil {
+				return fmt.Errorf("%s: %w", survey.name, err)
+			}
+			d.report.BytesDamaged += vfs.SectorSize
+		}
+	}
+	return nil
+}
+
+func (d *drill) surveyDisk(name string) (*diskSurvey, error) {
+	fileSystem, err := vfs.NewOS(d.cluster.GetDataDirectory(name))
+	if err != nil {
+		return nil, err
+	}
+	sectors, err := fault.ListSectors(fileSystem)
+	if err != nil {
+		return nil, err
+	}
+	survey := &diskSurvey{name: name, fileSystem: fileSystem, tableSectors: map[string][]fault.Sector{}}
+	for _, sector := range sectors {
+		if strings.HasPrefix(sector.File, "tables/") {
+			survey.tableSectors[sector.File] = append(survey.tableSectors[sector.File], sector)
+		} else if strings.HasPrefix(sector.File, "log/") {
+			content, err := fault.ReadSector(fileSystem, sector)
+			if err != nil {
+				return nil, err
+			}
+			if sequence, found := d.session.FindSequence(content); found && sequence > d.checkpointSequence {
+				survey.logSectors = append(survey.logSectors, logSector{sector, sequence})
+			}
+		}
+	}
+	return survey, nil
+}
+
+func (d *drill) chooseLogSectors(survey *diskSurvey, firstSequence, endSequence uint64, count int) []fault.Sector {
+	var chosen []fault.Sector
+	for _, index := range d.random.Perm(len(survey.logSectors)) {
+		if sector := survey.logSectors[index]; len(chosen) < count && firstSequence <= sector.sequence && sector.sequence < endSequence {
+			chosen = append(chosen, sector.Sector)
+		}
+	}
+	return chosen
+}
+
+// chooseTableSectors chooses one sector in each of count files, and adds them to isDamaged.
+func (d *drill) chooseTableSectors(survey *diskSurvey, seed uint64, isDamaged map[fault.Sector]bool, count int) []fault.Sector {
+	var chosen []fault.Sector
+	for _, file := range slices.SortedFunc(maps.Keys(survey.tableSectors), func(a, b string) int {
+		return cmp.Compare(xxh3.HashStringSeed(a, seed), xxh3.HashStringSeed(b, seed))
+	}) {
+		intact := slices.DeleteFunc(survey.tableSectors[file], func(sector fault.Sector) bool { return isDamaged[sector] })
+		if len(chosen) < count && len(intact) > 0 {
+			sector := pickOne(d.random, intact...)
+			chosen, isDamaged[sector] = append(chosen, sector), true
+		}
+	}
+	return chosen
+}

@@ -1,0 +1,156 @@
+package drill
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+)
+
+// writerFunc adapts a function to io.Writer.
+type writerFunc func(text string)
+
+func (f writerFunc) Write(data []byte) (int, error) {
+	f(string(data))
+	return len(data), nil
+}
+
+// requireCleanedUp requires that directory is gone, and that no process has it in its command line.
+func requireCleanedUp(t *testing.T, directory string) {
+	require.NoDirExists(t, directory)
+	paths, err := filepath.Glob("/proc/[0-9]*/cmdline")
+	require.NoError(t, err)
+	for _, path := range paths {
+		commandLine, _ := os.ReadFile(path) // The process may have exited.
+		require.False(t, bytes.Contains(commandLine, []byte(directory)), "%q", commandLine)
+	}
+}
+
+func runSmallDrill(ctx context.Context, t *testing.T, scenario *Scenario, executable string, progress io.Writer) (*Report, error) {
+	scenario.Cluster.Nodes, scenario.Cluster.Racks, scenario.Cluster.Partitions = 5, 5, 40
+	scenario.Load.Rate, scenario.Load.KeyCount = 1000, 4000
+	directory := filepath.Join(t.TempDir(), "cluster")
+	defer requireCleanedUp(t, directory)
+	return Run(ctx, scenario, Options{Seed: 1, Directory: directory, Executable: executable, Progress: progress})
+}
+
+func parseTestScenario(t *testing.T, text string) *Scenario {
+	scenario, err := parseScenario("test", []byte(text))
+	require.NoError(t, err)
+	return scenario
+}
+
+func TestDrillsOnRealProcesses(t *testing.T) {
+	executable := filepath.Join(t.TempDir(), "salvor")
+	output, err := exec.Command("go", "build", "-o", executable, "../../../cmd/salvor").CombinedOutput()
+	require.NoError(t, err, string(output))
+	tests := map[string]func(*testing.T, string){
+		"demo": testDemo, "unmet expectation": testUnmetExpectation,
+		"destroyed racks with an archive": testDestroyedRacksWithArchive,
+		"unproven partitions":             testUnprovenPartitions, "interrupt": testInterrupt,
+	}
+	for _, name := range ListBuiltIns() {
+		tests[name] = func(t *testing.T, executable string) {
+			scenario, err := LoadScenario(name)
+			require.NoError(t, err)
+			for index, current := range scenario.Steps {
+				scenario.Steps[index].Sleep /= 2
+				if current.Roll != nil {
+					current.Roll.Gap /= 2
+				} else if current.Rebuild != nil {
+					current.Rebuild.Baseline = 3 * time.Second
+				} else if current.Outage != nil {
+					current.Outage.Duration = 8 * time.Second
+				} else if current.Start != nil {
+					current.Start.Gap = min(current.Start.Gap, time.Second)
+				} else if current.Preload != nil {
+					current.Preload.PartitionSize = 128 << 10
+				}
+			}
+			report, err := runSmallDrill(t.Context(), t, scenario, executable, t.Output())
+			require.NoError(t, err)
+			require.True(t, report.Passed, report.Failures)
+			require.Equal(t, scenario.Load.KeyCount+scenario.Load.GetConditionalKeyCount(), report.Check.KeyCount)
+			require.Zero(t, report.Check.UnverifiedKeyCount)
+			if report.Recovery != nil {
+				require.Positive(t, report.Recovery.DeadCount)
+				require.Equal(t, report.Recovery.DeadCount, report.Recovery.RecoveredCount)
+				require.NotNil(t, report.Recovery.Writable)
+			}
+		}
+	}
+	// The drills mostly wait, so they run at once whatever the number of cores.
+	var group sync.WaitGroup
+	for name, test := range tests {
+		group.Go(func() { t.Run(name, func(t *testing.T) { test(t, executable) }) })
+	}
+	group.Wait()
+}
+
+func testDemo(t *testing.T, executable string) {
+	var verdicts []string
+	report, err := RunDemo(t.Context(), DemoOptions{
+		Output: t.Output(), Executable: executable,
+		PrintTriage:    func(summary *triage.Summary) { require.Positive(t, summary.BlockedCount) },
+		PrintPartition: func(partition admin.PartitionDiagnosis) { verdicts = append(verdicts, partition.Verdict) },
+	})
+	require.NoError(t, err)
+	require.True(t, report.Passed, report.Failures)
+	require.Equal(t, []string{"unproven", "proven"}, verdicts)
+}
+
+func testDestroyedRacksWithArchive(t *testing.T, executable string) {
+	scenario, err := LoadScenario("racks-destroyed")
+	require.NoError(t, err)
+	for index := range scenario.Steps {
+		scenario.Steps[index].Sleep /= 6
+	}
+	scenario.Archive, scenario.Steps = true, slices.Insert(scenario.Steps, 1, step{Archive: archiveVerify})
+	report, err := runSmallDrill(t.Context(), t, scenario, executable, t.Output())
+	require.NoError(t, err)
+	require.True(t, report.Passed, report.Failures)
+	require.Zero(t, report.Losses.ImpactCounts[triage.ImpactRestartsEmpty.String()])
+}
+
+func testUnmetExpectation(t *testing.T, executable string) {
+	// A failover shows some partitions as dead for a moment, but never all 40.
+	scenario := parseTestScenario(t, "steps: [{kill: [r0]}, {expect: {min_dead: 40}}]")
+	report, err := runSmallDrill(t.Context(), t, scenario, executable, t.Output())
+	require.NoError(t, err)
+	require.False(t, report.Passed)
+	require.Regexp(t, `\d+ partitions are dead, expected at least 40`, report.Failures[0])
+}
+
+func testUnprovenPartitions(t *testing.T, executable string) {
+	scenario := parseTestScenario(t, "steps: [{fill: {}}, {kill: [nodes]}, {wipe: [nodes]}, {probe: {}}, {start: {targets: [nodes]}}]")
+	report, err := runSmallDrill(t.Context(), t, scenario, executable, t.Output())
+	require.NoError(t, err)
+	require.False(t, report.Passed)
+	require.Equal(t, scenario.Load.KeyCount, report.Check.UnverifiedKeyCount)
+	require.Zero(t, report.Recovery.RecoveredShare)
+	require.Nil(t, report.Recovery.Writable)
+}
+
+func testInterrupt(t *testing.T, executable string) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	scenario := parseTestScenario(t, "steps: [{pause: [r0]}, {sleep: 1h}]")
+	_, err := runSmallDrill(ctx, t, scenario, executable, writerFunc(func(line string) {
+		if strings.Contains(line, "sleep") {
+			cancel()
+		}
+	}))
+	require.ErrorContains(t, err, "interrupted")
+}

@@ -1,0 +1,104 @@
+package history
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+)
+
+func TestLossReportToleratesExactlyItsLosses(t *testing.T) {
+	decrees := admin.Loss{FirstDecree: 10, LastDecree: 20}
+	block := admin.Loss{KeyRanges: []admin.KeyRange{{Start: admin.Text("parcel:0"), End: admin.Text(testKey)}}}
+	otherBlock := admin.Loss{KeyRanges: []admin.KeyRange{{Start: admin.Text("parcel:2")}}}
+	before, inside, after := setDecree(newPut(1, 10, 11), 9), setDecree(newPut(2, 20, 21), 10), setDecree(newPut(3, 40, 41), 21)
+	for name, test := range map[string]struct {
+		report         admin.Loss
+		operations     []Operation
+		expectedKind   string
+		expectedResend []string
+	}{
+		"lost inside":           {decrees, []Operation{before, inside, newGet(2, 22, 23), newFinalGet(1, 50)}, "", []string{"put 1.2"}},
+		"before any final read": {decrees, []Operation{before, inside}, "", []string{"put 1.2"}},
+		"read before the loss":  {decrees, []Operation{before, inside, newFinalGet(2, 50)}, "", []string{"put 1.2"}},
+		"superseded":            {decrees, []Operation{before, inside, newGet(1, 30, 31), after}, "", nil},
+		"lost before the range": {decrees, []Operation{before, inside, newFinalGet(0, 50)}, LostWrite, []string{"put 1.2"}},
+		"lost after the range":  {decrees, []Operation{before, inside, after, newFinalGet(2, 50)}, LostWrite, nil},
+		"stale after the range": {decrees, []Operation{before, inside, after, newGet(1, 42, 43)}, NotLinearizable, nil},
+		"lost delete": {
+			decrees, []Operation{before, setDecree(newDelete(20, 21), 20), newGet(0, 22, 23), newFinalGet(1, 50)}, "", []string{"delete "},
+		},
+		"absent after the range": {
+			decrees, []Operation{before, setDecree(newDelete(20, 21), 20), after, newGet(0, 42, 43)}, NotLinearizable, nil,
+		},
+		"observed unknown put": {
+			decrees, []Operation{before, setOutcome(newPut(2, 20, 21), Unknown), newGet(2, 22, 23), newFinalGet(1, 50)}, "", nil,
+		},
+		"observed unanswered put": {
+			decrees, []Operation{before, setOutcome(newPut(2, 20, 21), NoReply), newGet(2, 22, 23), newFinalGet(1, 50)}, "", nil,
+		},
+		"no receipt, inside":      {decrees, []Operation{before, newDelete(20, 21), newFinalGet(1, 50)}, "", []string{"delete "}},
+		"no receipt, after":       {decrees, []Operation{before, after, newDelete(42, 43), newFinalGet(3, 50)}, LostWrite, nil},
+		"lost block":              {block, []Operation{before, inside, newFinalGet(0, 50)}, "", []string{"put 1.2"}},
+		"older value for a block": {block, []Operation{before, inside, newFinalGet(1, 50)}, NotLinearizable, []string{"put 1.2"}},
+		"key outside the block":   {otherBlock, []Operation{before, newFinalGet(0, 50)}, LostWrite, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result := Check(test.operations, Options{PartitionCount: 1, Losses: []Loss{{Report: test.report}}})
+			if test.expectedKind == "" {
+				require.NoError(t, result.GetError())
+			} else {
+				require.ErrorContains(t, result.GetError(), test.expectedKind)
+			}
+			var resend []string
+			for _, write := range result.Resend {
+				resend = append(resend, write.Operation+" "+write.Value)
+			}
+			require.Equal(t, test.expectedResend, resend)
+		})
+	}
+}
+
+func TestLossReportOfAnotherPartitionToleratesNothing(t *testing.T) {
+	operations := []Operation{setDecree(newPut(1, 0, 1), 10), newFinalGet(0, 2)}
+	losses := []Loss{{Partition: 1, Report: admin.Loss{FirstDecree: 1, LastDecree: 20}}}
+	require.Equal(t, 1, Check(operations, Options{PartitionCount: 1, Losses: losses}).LostWriteCount)
+}
+
+func TestParseLossReportReadsDiagnosisAndHistory(t *testing.T) {
+	report := admin.Loss{FirstDecree: 3, LastDecree: 9}
+	for _, document := range []any{
+		admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{{ID: 2}, {ID: 7, Loss: &report}}},
+		admin.History{Partition: 7, Approvals: []admin.Event{{Loss: &report}}},
+	} {
+		encoded, err := json.Marshal(document)
+		require.NoError(t, err)
+		losses, err := ParseLossReport(encoded)
+		require.NoError(t, err)
+		require.Equal(t, []Loss{{Partition: 7, Report: report}}, losses)
+	}
+	_, err := ParseLossReport([]byte(`{"nodes": []}`))
+	require.ErrorContains(t, err, "not a loss report")
+}
+
+func FuzzParseLossReport(f *testing.F) {
+	f.Add([]byte(`{"partitions":[{"id":0,"loss":{"first_decree":1,"last_decree":2,"key_ranges":[{"start":"a"}]}}]}`))
+	f.Add([]byte(`{"partition":0,"approvals":[{"loss":{}}]}`))
+	f.Fuzz(func(t *testing.T, document []byte) {
+		if losses, err := ParseLossReport(document); err == nil {
+			operations := []Operation{setDecree(newPut(1, 0, 1), 1), newFinalGet(1, 2)}
+			require.NoError(t, Check(operations, Options{PartitionCount: 1, Losses: losses}).GetError())
+		}
+	})
+}
+
+func TestUnansweredDeleteMayBeLostByTheSecondOfTwoReports(t *testing.T) {
+	operations := []Operation{
+		setOutcome(newDelete(1, 2), NoReply), setDecree(newPut(2, 5, 6), 6), setDecree(newPut(1, 10, 11), 7), newGet(0, 20, 21), newFinalGet(1, 50),
+	}
+	losses := []Loss{{Report: admin.Loss{FirstDecree: 1, LastDecree: 5}}, {Report: admin.Loss{FirstDecree: 8, LastDecree: 9}}}
+	require.ErrorContains(t, Check(operations, Options{PartitionCount: 1, Losses: losses[:1]}).GetError(), NotLinearizable)
+	require.NoError(t, Check(operations, Options{PartitionCount: 1, Losses: losses}).GetError())
+}

@@ -1,0 +1,126 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// newEmptyCluster returns a healthy cluster with another number of nodes.
+func (s *scenario) newEmptyCluster() *scenario {
+	options := sim.Options{Seed: s.seed + 1000*uint64(len(s.Nodes)), Nodes: len(s.Nodes) + 1, Partitions: s.Config.Partitions, Configure: configureArchive}
+	target := &scenario{Cluster: sim.NewCluster(options), t: s.t, seed: s.seed, keyCount: s.keyCount}
+	s.t.Cleanup(target.Close)
+	target.waitUntilHealthy()
+	return target
+}
+
+func (s *scenario) planRestore(maxTime int64) *admin.RestoreRequest {
+	request, gaps, err := s.openArchive().PlanRestore(maxTime)
+	require.NoError(s.t, err)
+	require.Empty(s.t, gaps)
+	return request
+}
+
+func (s *scenario) restoreToTime(maxTime int64) *scenario {
+	target := s.newEmptyCluster()
+	require.NoError(s.t, target.RestoreArchive(s.Cluster, s.planRestore(maxTime)))
+	target.waitUntilHealthy()
+	return target
+}
+
+func (s *scenario) getArchivedTime(write *sim.Call) int64 {
+	entries, err := s.ReadArchiveIndex(write.Partition).ReadEntries(write.Response.Decree-1, write.Response.Decree, 1)
+	require.NoError(s.t, err)
+	return entries[0].Time
+}
+
+func TestRestoreFillsANewClusterToTheLatestPointOrToATime(t *testing.T) {
+	runScript(t, sim.Options{Partitions: 3, Configure: configureArchive}, func(s *scenario) {
+		early := append(s.writeTable(20), s.putKey(s.newKey(1)))
+		require.NoError(s.t, s.SyncArchive())
+		s.DeposeLeader(0) // The archived ballots are above those of a new cluster.
+		s.ElectLeader()
+		s.dropReplica(s.a)
+		early = append(early, s.writeKey())
+		late := append(s.writeTable(5), s.putKey(early[0].Key))
+		require.NoError(s.t, s.SyncArchive())
+
+		latest := s.restoreToTime(archive.Latest)
+		latest.requireValues(append(late, early[1:]...)...)
+
+		earlier := s.restoreToTime(s.getArchivedTime(early[len(early)-1]))
+		earlier.requireValues(early...)
+		earlier.requireAbsent(late[:5]...)
+		earlier.getServer().Kill()
+		earlier.Run(observationPeriod)
+		write := earlier.writeKey()
+		require.NoError(s.t, earlier.SyncArchive())
+		earlier.restoreToTime(archive.Latest).requireValues(append(early, write)...)
+	})
+}
+
+func TestRestoreOmitsAbandonedHistory(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureArchive}, func(s *scenario) {
+		kept, abandoned := s.abandonWrites()
+		s.startNodes(s.a, s.b)
+		s.waitUntilHealthy()
+		write := s.writeKey()
+		s.waitUntilRestorable(write)
+		target := s.restoreToTime(archive.Latest)
+		target.requireValues(kept, write)
+		target.requireAbsent(abandoned...)
+	})
+}
+
+func TestRestoreRefusesAClusterWithAWrite(t *testing.T) {
+	variants := map[string]bool{"before the request": false, "before the fence": true}
+	runVariants(t, sim.Options{Configure: configureArchive}, variants, func(s *scenario, isConcurrent bool) {
+		require.NoError(s.t, s.SyncArchive())
+		target := s.newEmptyCluster()
+		var write *sim.Call
+		if isConcurrent {
+			// The answers of the empty copies arrive after the write.
+			target.Filter = func(_, _ sim.Address, message wire.Message) sim.Fate {
+				if _, isEvidence := message.(*wire.FenceReply); isEvidence && write == nil {
+					return sim.Hold
+				}
+				return sim.Deliver
+			}
+			target.After(50*time.Millisecond, func() { write = target.sendWrite(target.getServer()) })
+			target.After(quietPeriod, target.Release)
+		} else {
+			write = target.writeKey()
+		}
+		require.ErrorContains(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)), "needs a new cluster")
+		target.waitUntilHealthy()
+		target.requireValues(write)
+	})
+}
+
+func TestRestoreKeepsExpiriesAndTheClusterTime(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureArchive}, func(s *scenario) {
+		expired, expiring := s.writeExpiringKey(time.Second), s.writeExpiringKey(time.Hour)
+		s.runTask(wire.TaskCheckpoint)
+		unflushed := s.writeExpiringKey(time.Hour)
+		s.Run(observationPeriod)
+		s.requireAbsent(expired)
+		require.NoError(s.t, s.SyncArchive())
+
+		target := s.newEmptyCluster()
+		target.ShiftAllWallClocks(-year)
+		require.NoError(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)))
+		target.waitUntilHealthy()
+		target.requireAbsent(expired)
+		target.requireValues(expiring, unflushed)
+		target.ShiftAllWallClocks(year + 2*time.Hour)
+		target.Run(4 * observationPeriod)
+		target.requireAbsent(expiring, unflushed)
+	})
+}

@@ -1,0 +1,95 @@
+package incident
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+)
+
+// exportKeys returns the keys of every page of item.
+func (s *scenario) exportKeys(item admin.QuarantineItem) (keys []string) {
+	s.t.Helper()
+	for cursor, isDone := []byte(nil), false; !isDone; isDone = len(cursor) == 0 {
+		page, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
+			leader.ExportQuarantine(item.Node, item.Name, cursor, done)
+		})
+		require.NoError(s.t, err)
+		for _, write := range page.Writes {
+			keys = append(keys, string(write.Key))
+		}
+		cursor = page.Cursor
+	}
+	return keys
+}
+
+// returnDecommissionedNodes approves the loss of every copy after their decommission, and then starts their nodes.
+func (s *scenario) returnDecommissionedNodes() (lost []*sim.Node, keys []string) {
+	s.writeTable(4)
+	s.writeKeys(2)
+	for index := range s.keyCount {
+		keys = append(keys, fmt.Sprintf("parcel-%05d", index+1))
+	}
+	lost = []*sim.Node{s.a, s.b, s.c}
+	s.cutPower(lost...)
+	s.requireStaysDead()
+	for _, node := range lost {
+		s.decommissionNode(node)
+	}
+	s.approveLoss(0, s.diagnosePartition(0).Loss)
+	s.waitUntilHealthy()
+	s.waitUntil("the record names only new copies", func() bool { return len(s.GetRecord(0).Copies) == model.ReplicaCount })
+
+	s.startNodes(lost...)
+	s.waitUntil("each node has discarded its copy", func() bool {
+		return !slices.ContainsFunc(lost, func(node *sim.Node) bool { return node.GetReplica(0).GetLastDecree() > 0 })
+	})
+	return lost, keys
+}
+
+func TestIncident54DecommissionedNodeQuarantinesItsLostWrites(t *testing.T) {
+	script := func(s *scenario) {
+		lost, keys := s.returnDecommissionedNodes()
+		alarms := s.listAlarms()
+		require.Len(s.t, alarms, len(lost))
+		require.Contains(s.t, alarms[0], "an approved loss")
+		s.waitForIdleDisks()
+		s.stopNodes(s.a)
+		s.startNodes(s.a)
+		items := s.listQuarantine()
+		require.Len(s.t, items, len(lost))
+		for _, item := range items {
+			require.Equal(s.t, keys, s.exportKeys(item), item.Node)
+		}
+		s.verifyRecovery(len(keys))
+	}
+	t.Parallel()
+	t.Run("version=2", func(t *testing.T) { runScript(t, sim.Options{Nodes: 6, Version: 2}, script) })
+	t.Run("version=3", func(t *testing.T) { runScript(t, sim.Options{Nodes: 6}, script) })
+}
+
+func TestDamagedQuarantineItemKeepsItsTables(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 6}, func(s *scenario) {
+		s.returnDecommissionedNodes()
+		s.waitForIdleDisks()
+		s.stopNodes(s.a)
+		intact := s.readTree(s.a)
+		s.writeTree(s.a, intact.replaceSubtree("quarantine", fileTree{"quarantine/" + s.listFiles(s.a, "quarantine")[0]: nil}))
+		// As a member again, a deletes the tables that nothing names.
+		_, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(struct{}, error)) {
+			leader.Recommission(getNames(s.a), func(err error) { done(struct{}{}, err) })
+		})
+		require.NoError(s.t, err)
+		s.startNodes(s.a)
+		s.decommissionNode(s.getWriteSet()[2])
+		s.waitUntil("a is a member", func() bool { return getRole(s.a).IsMember() })
+		s.writeTable(4)
+		require.Subset(s.t, s.readTree(s.a), fileTree{}.replaceSubtree("tables", intact))
+	})
+}

@@ -1,0 +1,98 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+func (s *scenario) checkStop(nodes ...*sim.Node) admin.StopCheck {
+	check, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.StopCheck, error)) {
+		leader.CheckStop(getNames(nodes...), done)
+	})
+	require.NoError(s.t, err)
+	return check
+}
+
+func (s *scenario) pollDrain(node *sim.Node) admin.DrainState {
+	state, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.DrainState, error)) {
+		leader.Drain(getName(node), done)
+	})
+	require.NoError(s.t, err)
+	return state
+}
+
+func TestIncident14RestartThatOutrunsCatchUpIsRefused(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		require.True(s.t, s.checkStop(s.b).OK)
+		require.False(s.t, s.checkStop(s.b, s.c).OK)
+		s.dropReplica(s.c)
+		s.writeKey()
+		s.Block(s.a.Address(), s.c.Address())
+		s.startNodes(s.c)
+		s.Run(time.Second)
+		require.Equal(s.t, model.RoleLearner, s.c.GetReplica(0).GetRole())
+		require.Equal(s.t, admin.StopCheck{AtRisk: []model.PartitionID{0}, WaitingFor: getNames(s.c), LocalErrors: []string{}},
+			s.checkStop(s.b))
+
+		s.Heal()
+		s.waitUntil("the partition is healthy", s.IsHealthy)
+		require.True(s.t, s.checkStop(s.b).OK)
+	})
+}
+
+func TestStopIsRefusedWhileASilentReplicaStillCountsAsAlive(t *testing.T) {
+	runScript(t, withLease(longLease), func(s *scenario) {
+		s.c.Pause()
+		require.False(s.t, s.checkStop(s.b).OK)
+		require.Equal(s.t, wire.StateHealthy, s.GetPartitionState(0))
+		s.c.Resume()
+	})
+}
+
+func TestOnlyOneOfTwoConcurrentDrainsTakesTheSpareReplica(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		var granted []*sim.Node
+		for _, node := range []*sim.Node{s.a, s.b} {
+			sim.StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.DrainState, error)) { leader.Drain(getName(node), done) },
+				func(state admin.DrainState, _ error) {
+					if state.OK {
+						granted = append(granted, node)
+					}
+				})
+		}
+		s.Run(time.Second)
+		require.Len(s.t, granted, 1)
+		s.ElectLeader()
+		for _, node := range []*sim.Node{s.a, s.b} {
+			require.Equal(s.t, node == granted[0], s.pollDrain(node).Done)
+			require.Equal(s.t, node == granted[0], s.GetLeader().GetStatus().Nodes[node.ID].Draining)
+		}
+	})
+}
+
+func TestRollingRestartWithDrainFailsNoWrite(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4, Partitions: 6}, func(s *scenario) {
+		writeAll := func() {
+			for partition := range model.PartitionID(6) {
+				require.True(s.t, s.Put(s.newKey(partition)).IsOK())
+			}
+		}
+		for _, node := range s.Nodes {
+			for !s.pollDrain(node).Done {
+				writeAll()
+			}
+			node.Kill()
+			writeAll()
+			node.Start()
+			s.waitUntil("the node has restarted", node.HasLease)
+		}
+	})
+}

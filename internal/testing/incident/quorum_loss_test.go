@@ -1,0 +1,99 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+var provisionalSources = map[string]bool{"with a member": true, "from the nodes alone": false}
+
+func (s *scenario) observeWithoutQuorum(hasMember bool) *meta.Provisional {
+	s.t.Helper()
+	provisional, err := s.ObserveWithoutQuorum(hasMember)
+	require.NoError(s.t, err)
+	return provisional
+}
+
+func TestProvisionalDiagnosisPredictsTheLeadersAndHasNoToken(t *testing.T) {
+	runVariants(t, sim.Options{Nodes: 8, Partitions: 32, Manual: true}, provisionalSources, func(s *scenario, hasMember bool) {
+		s.waitForHolderCount(3)
+		if !hasMember { // Only the members know the mark holders.
+			require.NoError(s.t, s.SetSettings("mark_holders=0"))
+			s.waitForHolderCount(0)
+		}
+		s.waitForIdleDisks()
+		s.DeposeLeader(0)
+		s.cutPower(s.Nodes...)
+		for _, node := range s.listNodesExcept(s.a, s.b, s.c)[1:] {
+			node.Start()
+		}
+		s.Run(time.Second)
+		provisional := s.observeWithoutQuorum(hasMember).Diagnose(nil).Partitions
+		require.Len(s.t, provisional, s.Config.Partitions)
+
+		s.ElectLeader()
+		s.Run(3 * time.Second)
+		for _, predicted := range provisional {
+			actual := s.diagnosePartition(predicted.ID)
+			require.Equal(s.t, []any{actual.Verdict, actual.RecoveryPoint, actual.Survivors},
+				[]any{predicted.Verdict, predicted.RecoveryPoint, predicted.Survivors})
+			require.ElementsMatch(s.t, actual.WaitingFor, predicted.WaitingFor)
+			require.True(s.t, predicted.Loss == nil || predicted.Loss.Token == "")
+		}
+	})
+}
+
+func TestProvisionalDiagnosisKnowsFromAMemberThatACopyIsStale(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.dropReplica(s.c)
+		s.writeKey()
+		s.DeposeLeader(0)
+		s.cutPower(s.a, s.b)
+		s.c.Start()
+		diagnosis := s.observeWithoutQuorum(true).Diagnose(nil).Partitions[0]
+		require.Equal(s.t, recovery.VerdictUnproven, diagnosis.Verdict)
+		require.ElementsMatch(s.t, getNames(s.a, s.b), diagnosis.WaitingFor)
+	})
+}
+
+func TestProvisionalStatusFollowsWhatClientsGet(t *testing.T) {
+	runVariants(t, sim.Options{}, provisionalSources, func(s *scenario, hasMember bool) {
+		s.DeposeLeader(0)
+		s.Run(s.Config.Settings.IsolationTimeout / 2)
+		write := s.writeKey()
+		require.Equal(s.t, admin.PartitionCounts{Healthy: 1}, s.observeWithoutQuorum(hasMember).GetStatus().Partitions)
+
+		s.Run(s.Config.Settings.IsolationTimeout)
+		s.requireRefusal(s.a, write.Key)
+		require.Equal(s.t, admin.PartitionCounts{Dead: 1}, s.observeWithoutQuorum(hasMember).GetStatus().Partitions)
+	})
+}
+
+func TestPrimaryWithoutALeaderRefusesWritesThatCannotCommit(t *testing.T) {
+	configure := func(settings *config.Settings) { settings.IsolationTimeout = time.Minute }
+	runScript(t, sim.Options{Configure: configure}, func(s *scenario) {
+		s.DeposeLeader(0)
+		s.b.Pause()
+		s.sendWrite(s.a)
+		s.Run(5 * time.Second)
+		require.Equal(s.t, admin.PartitionCounts{Dead: 1}, s.observeWithoutQuorum(true).GetStatus().Partitions)
+		lastDecree := s.a.GetReplica(0).GetLastDecree()
+		refused := s.sendWrite(s.a)
+		s.Run(quietPeriod)
+		require.Equal(s.t, wire.StatusTryAgain, refused.Response.Status)
+		require.Equal(s.t, lastDecree, s.a.GetReplica(0).GetLastDecree())
+
+		s.b.Resume()
+		s.Run(time.Second)
+		s.requireValues(s.writeKey())
+	})
+}

@@ -1,0 +1,243 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// LossSample compares one approved report with the acknowledged writes that the approval really lost.
+type LossSample struct {
+	Source string
+	// ReportedCount is the length of the report's decree range.
+	ReportedCount int
+	LostCount     int
+}
+
+// decision is a stored seal.
+type decision struct {
+	fence model.Ballot
+	point model.Decree
+	// loss and sample are nil for a proven seal.
+	loss     *metastate.StoredLoss
+	sample   *LossSample
+	storedAt time.Duration
+}
+
+// partitionTruth is what the checker has observed of one partition.
+type partitionTruth struct {
+	epoch     model.Epoch
+	decisions []decision
+	// appliedBallot is the highest ballot of a record that a replica has applied.
+	appliedBallot model.Ballot
+	// acknowledged holds the receipts that no approval has given up.
+	acknowledged []model.Position
+	// highestAcknowledged is the highest decree in acknowledged.
+	highestAcknowledged model.Decree
+	// committed maps each decree that a serving replica has committed to its digest.
+	committed map[model.Decree]model.Digest
+	// highestCommitted is the highest decree that any replica has ever committed.
+	highestCommitted model.Decree
+	// approvedRanges holds the keys of the approved blocks.
+	approvedRanges []model.KeyRange
+}
+
+// checker holds the state of the safety checks. It shares no logic with the code under test.
+type checker struct {
+	partitions   []partitionTruth
+	samples      []*LossSample
+	approvedKeys approvedKeyChecker
+	// approvedTokens lists the tokens that an operator has submitted.
+	approvedTokens []string
+	err            error
+	// minTermOffset is above the state's from a rollback until the rebuild.
+	// Meanwhile the records say nothing about the replicas.
+	minTermOffset uint64
+	// isOutsideModel disables the checks, which hold only inside the fault model.
+	isOutsideModel bool
+}
+
+// Err returns the first violation of safety, or nil.
+func (c *Cluster) Err() error { return c.checker.err }
+
+// GetLossSamples returns one sample for each approved loss of decrees.
+func (c *Cluster) GetLossSamples() []*LossSample { return c.checker.samples }
+
+// LeaveFaultModel ends the continuous safety checks, for a script that injects a fault outside the fault model.
+func (c *Cluster) LeaveFaultModel() { c.checker.isOutsideModel = true }
+
+func (c *Cluster) failf(format string, arguments ...any) {
+	if !c.checker.isOutsideModel {
+		c.checkError(fmt.Errorf(format, arguments...))
+	}
+}
+
+func (c *Cluster) checkError(err error) {
+	if err != nil && c.checker.err == nil {
+		c.checker.err = fmt.Errorf("at %v: %w", c.now, err)
+	}
+}
+
+// isLostBy reports whether stored excludes the acknowledged write at receipt. Only an approval that reported
+// the write may do that (P1).
+func (c *Cluster) isLostBy(partition model.PartitionID, stored decision, receipt model.Position) bool {
+	isDamaged := stored.loss != nil && model.ContainsDecree(stored.loss.Entries, receipt.Decree)
+	if receipt.Ballot >= stored.fence || receipt.Decree <= stored.point && !isDamaged {
+		return false
+	}
+	if stored.loss == nil {
+		c.failf("P1: partition %d was sealed at decree %d without approval, and decree %d of ballot %d is acknowledged",
+			partition, stored.point, receipt.Decree, receipt.Ballot)
+		return true
+	}
+	stored.sample.LostCount++
+	if receipt.Decree < stored.loss.First || receipt.Decree > stored.loss.Last {
+		c.failf("P1: partition %d lost acknowledged decree %d outside the reported range %d to %d",
+			partition, receipt.Decree, stored.loss.First, stored.loss.Last)
+	}
+	return true
+}
+
+func (c *Cluster) checkAcknowledgement(call *Call) {
+	truth := &c.checker.partitions[call.Partition]
+	receipt := model.Position{Ballot: call.Response.Ballot, Decree: call.Response.Decree}
+	if !slices.ContainsFunc(truth.decisions, func(stored decision) bool { return c.isLostBy(call.Partition, stored, receipt) }) {
+		truth.acknowledged = append(truth.acknowledged, receipt)
+		truth.highestAcknowledged = max(truth.highestAcknowledged, receipt.Decree)
+	}
+}
+
+// checkRecords examines the changes of the entry that has just been committed.
+func (c *Cluster) checkRecords() {
+	for index, partition := range c.GetState().Partitions {
+		record, truth := partition.Record, &c.checker.partitions[index]
+		if record.Epoch == truth.epoch {
+			continue
+		}
+		truth.epoch = record.Epoch
+		c.tracef("record p%d epoch %d ballot %d sealed=%v at %d, write set %v, copies %v, holders %d", index, record.Epoch, record.Ballot,
+			record.Sealed, record.LastSeal().Position.Decree, record.WriteSet, describeCopies(record), len(record.LeaseHolders))
+		if !record.Sealed && len(record.WriteSet) < 2 {
+			c.failf("I1: partition %d is open with the write set %v", index, record.WriteSet)
+		}
+		if len(record.Contradictions) > 0 {
+			c.failf("partition %d was stopped inside the fault model: %+v", index, record.Contradictions)
+		}
+		for _, event := range partition.GetEvents() {
+			if event.Epoch == record.Epoch {
+				c.checkEvent(record, &event)
+			}
+		}
+		if slices.ContainsFunc(record.Seals, func(seal model.Seal) bool { return seal.Pruned != model.PrunedNone }) {
+			c.Coverage["record with pruned seals"]++
+		}
+	}
+}
+
+func describeCopies(record *model.Record) (descriptions []string) {
+	for _, holder := range record.Copies {
+		descriptions = append(descriptions, fmt.Sprintf("n%d:%c", holder.Node, "-PBLARX"[holder.Role]))
+	}
+	return descriptions
+}
+
+func (c *Cluster) checkEvent(record *model.Record, event *metastate.Event) {
+	c.tracef("  %s %+v", event.Reason, event.Evidence)
+	if count := len(event.Evidence); count > 0 && event.Evidence[count-1].Node == model.ArchiveNode {
+		c.Coverage[event.Kind.String()+" with the archive"]++
+	}
+	truth := &c.checker.partitions[record.Partition]
+	stored := decision{fence: event.Ballot, point: event.Point.Decree, loss: event.Loss, storedAt: c.now}
+	switch event.Kind {
+	case metastate.EventSeal:
+		c.Coverage["rule "+event.Rule]++
+		if event.Rule == "all_copies" {
+			// A seal that was lost with the metadata before any replica had learnt of it never took effect.
+			truth.decisions = slices.DeleteFunc(truth.decisions, func(earlier decision) bool { return earlier.fence > truth.appliedBallot })
+		}
+		if !record.Sealed {
+			c.Coverage["record that seals and opens"]++
+		}
+	case metastate.EventApproval:
+		c.Coverage["approval "+event.Loss.Source]++
+		for _, block := range event.Loss.Blocks {
+			truth.approvedRanges = append(truth.approvedRanges, block.Keys)
+		}
+		if len(event.Loss.Entries) > 0 {
+			c.Coverage["approval of single entries"]++
+		}
+		if event.Loss.First == 0 {
+			return
+		}
+		stored.sample = &LossSample{Source: event.Loss.Source, ReportedCount: int(event.Loss.Last + 1 - event.Loss.First)}
+		c.checker.samples = append(c.checker.samples, stored.sample)
+	default:
+		c.Coverage["event "+event.Kind.String()]++
+		return
+	}
+	truth.decisions = append(truth.decisions, stored)
+	truth.acknowledged = slices.DeleteFunc(truth.acknowledged, func(receipt model.Position) bool {
+		return c.isLostBy(record.Partition, stored, receipt)
+	})
+	if stored.loss != nil {
+		truth.committed, truth.highestAcknowledged = nil, 0
+		for _, receipt := range truth.acknowledged {
+			truth.highestAcknowledged = max(truth.highestAcknowledged, receipt.Decree)
+		}
+	}
+}
+
+// checkReplicas compares every running replica with the committed record.
+func (c *Cluster) checkReplicas() {
+	defer c.checkApprovedKeys()
+	if c.GetState().TermOffset < c.checker.minTermOffset {
+		return
+	}
+	for index, partition := range c.GetState().Partitions {
+		record, truth := partition.Record, &c.checker.partitions[index]
+		server := record.FindServer()
+		for _, node := range c.Nodes {
+			r := node.GetReplica(record.Partition)
+			if r == nil {
+				continue
+			}
+			truth.highestCommitted = max(truth.highestCommitted, r.GetProgress().Committed)
+			if applied := r.GetRecord(); applied != nil {
+				truth.appliedBallot = max(truth.appliedBallot, applied.Ballot)
+			}
+			role, grant := r.GetRole(), record.FindCopy(node.ID)
+			isServer, isGranted := role == model.RolePrimary || role == model.RoleReader, grant != nil && grant.Run == node.run.id
+			if isServer && server != nil && server.Run != 0 && server.Run != node.run.id && node.run.node.HasLease() {
+				c.failf("P3: n%d serves partition %d under a lease, and the record names n%d", node.ID, index, server.Node)
+			}
+			isMember := isGranted && (grant.Role == model.RolePrimary || grant.Role == model.RoleBackup)
+			if isMember && !record.Sealed && r.GetPrepared() < truth.highestAcknowledged {
+				c.failf("I2: n%d is in the write set of partition %d with decree %d prepared, and %d is acknowledged",
+					node.ID, index, r.GetPrepared(), truth.highestAcknowledged)
+			}
+			if role == model.RolePrimary && r.GetRecord().Ballot == record.Ballot && r.GetLastDecree() > record.DecreeLimit {
+				c.failf("I4: partition %d has decree %d above its limit %d", index, r.GetLastDecree(), record.DecreeLimit)
+			}
+			if role != model.RoleNone && role != model.RoleRetired && r.GetRecord().Ballot == record.Ballot {
+				c.checkCommitted(truth, node, record.Partition, r.GetCommitted())
+			}
+		}
+	}
+}
+
+func (c *Cluster) checkCommitted(truth *partitionTruth, node *Node, partition model.PartitionID, committed model.Position) {
+	if digest, known := truth.committed[committed.Decree]; known && digest != committed.Digest {
+		c.failf("P6: n%d has committed another history than its peers at decree %d of partition %d", node.ID, committed.Decree, partition)
+	} else if !known {
+		if truth.committed == nil {
+			truth.committed = make(map[model.Decree]model.Digest)
+		}
+		truth.committed[committed.Decree] = committed.Digest
+		if r := node.GetReplica(partition); r.GetRecord().Sealed {
+			c.addObservedEntries(partition, r.GetCommittedEntries()) // A seal can include entries that their primary never sent.
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/history"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// settleRoundCount bounds the rounds of one second in which a cluster without faults must become healthy.
+const settleRoundCount = 30
+
+// checkLiveness ends the faults. Every partition must then become healthy and writable, and without an
+// approval if its surviving data holds a proof.
+func (s *schedule) checkLiveness() error {
+	s.tracef("the faults end")
+	if s.wallClocks.worst == history.ManyClocksWrong {
+		s.synchronizeWallClocks()
+	}
+	s.Filter = nil
+	s.Heal()
+	for _, node := range s.Nodes {
+		node.EndSlowness()
+	}
+	s.Run(time.Second) // Operator requests that are in flight end.
+	if s.meta.leader == nil {
+		s.ElectLeader()
+	}
+	for _, node := range s.Nodes {
+		node.Disk.SetFreeBytes(nil)
+		node.Resume()
+		if s.machines[node.ID].needsRestart {
+			node.Kill()       // A failed disk and a drain end with the next start.
+			node.Disk.Crash() // An error that was injected into a stopped node would hit that start.
+		}
+	}
+	var err error
+	for round := range settleRoundCount {
+		// A node may still be finishing a clean shutdown.
+		for _, node := range s.Nodes {
+			node.Start()
+			if !node.IsRunning() && s.machines[node.ID].hasDamagedLog && s.machines[node.ID].hasReplacedDisk {
+				node.Wipe() // A disk with a mostly unreadable log file is replaced.
+			}
+		}
+		if s.GetState().Policy.Paused {
+			_, _ = s.SetRebuild(admin.RebuildChange{Paused: new(false)})
+		}
+		if s.options.Manual {
+			_, _ = s.Recover()
+		}
+		err = s.verifyService(round)
+		if err == nil || s.Err() != nil {
+			break
+		}
+		s.Run(200 * time.Millisecond)
+	}
+	return cmp.Or(s.Err(), err)
+}
+
+// verifyService returns nil if every partition is healthy, writable and readable. It approves the losses that
+// the real damage explains.
+func (s *schedule) verifyService(round int) error {
+	isHealthy := s.RunUntil(time.Second, s.IsHealthy)
+	if slices.ContainsFunc(s.Nodes, func(node *Node) bool { return !node.IsRunning() }) {
+		return fmt.Errorf("liveness: a node does not run: %v", s.listExitErrors())
+	}
+	if isHealthy && slices.ContainsFunc(s.machines, func(truth machineTruth) bool { return truth.hasDamagedTables }) {
+		if _, err := s.RunTask(wire.TaskScrub); err != nil {
+			return fmt.Errorf("liveness: scrub: %w", err)
+		}
+	}
+	var problem error
+	for partition := range model.PartitionID(s.Config.Partitions) {
+		diagnosis, err := s.Diagnose(partition)
+		switch {
+		case err != nil:
+			return err
+		case diagnosis.Loss != nil:
+			problem = fmt.Errorf("liveness: partition %d is %s: %s", partition, diagnosis.State, diagnosis.Reason)
+			if round >= 2 && !s.ignoresArchive(partition, diagnosis.Loss) && s.isLossExplained(partition, diagnosis.Loss.LastDecreeSource) {
+				_, _ = s.Approve(partition, diagnosis.Loss.Token)
+			}
+		case s.isApplyingApproval(partition):
+			problem = fmt.Errorf("liveness: the primary of partition %d has not deleted or salvaged an approved block", partition)
+		case !isHealthy:
+			problem = cmp.Or(problem, fmt.Errorf("liveness: partition %d is %s: %s", partition, diagnosis.State, diagnosis.Reason))
+		}
+	}
+	if problem != nil {
+		return problem
+	}
+	if counts := s.GetLeader().GetStatus().Partitions; counts.Healthy != s.Config.Partitions {
+		return fmt.Errorf("every partition is healthy, and the status counts %v", counts)
+	}
+	for index := range s.keyCount + conditionalKeyCount {
+		key := fmt.Sprint("key", index)
+		if index >= s.keyCount {
+			key = fmt.Sprint("hold", index-s.keyCount)
+		}
+		if call := s.Get(key); !call.IsOK() {
+			return fmt.Errorf("liveness: a read of %s failed: %+v", call.Key, call.Response)
+		}
+	}
+	for index := range 2 * s.Config.Partitions {
+		if call := s.Put(fmt.Sprintf("probe%d", 3*index)); !call.IsOK() {
+			return fmt.Errorf("liveness: a write of %s failed: %+v", call.Key, call.Response)
+		}
+	}
+	return nil
+}
+
+func (s *schedule) listExitErrors() (exitErrors []error) {
+	for _, node := range s.Nodes {
+		exitErrors = append(exitErrors, node.ExitErr)
+	}
+	return exitErrors
+}
+
+// isLossExplained reports whether what really happened to the machines leaves partition without a proof. It
+// does not use the decision under test.
+func (s *schedule) isLossExplained(partition model.PartitionID, source string) bool {
+	record := s.GetRecord(partition)
+	if source == recovery.SourceBlock {
+		isOfPartition := func(name string) bool { return path.Base(path.Dir(name)) == fmt.Sprintf("%d", partition) }
+		return slices.ContainsFunc(s.Store.corruptTables, isOfPartition) ||
+			slices.ContainsFunc(s.machines, func(truth machineTruth) bool { return truth.hasDamagedTables })
+	}
+	if record.Sealed {
+		// Any copy that holds the sealed position intact is a proof.
+		return !slices.ContainsFunc(record.Copies, func(holder model.Copy) bool {
+			r, sealed := s.Nodes[holder.Node].GetReplica(partition), record.LastSeal().Position.Decree
+			return sealed == 0 || r != nil && r.GetPrepared() >= sealed
+		})
+	}
+	witnessCount := 0
+	for _, member := range record.WriteSet {
+		truth, r := s.machines[member.Node], s.Nodes[member.Node].GetReplica(partition)
+		isNewGeneration := s.GetState().GetNode(member.Node).Generation != member.Generation
+		if truth.hasReplacedDisk && (isNewGeneration || truth.hasDamagedLog) || r != nil && r.CountDamagedEntries() > 0 {
+			continue
+		}
+		witnessCount++
+		if !truth.hasLostPower && !truth.hasReplacedDisk && !s.hasCrashedUnverifiably(record, member) {
+			return false
+		}
+	}
+	return witnessCount < 2 || s.hasDamagedEntries(partition)
+}
+
+// hasCrashedUnverifiably reports whether the run that holds member's role has ended in one of the two ways that leave a tail
+// unverified without a power cut: before it stored anything of the replica, or with a bad sector in a frame that had a
+// remote mark and no identifiers yet.
+func (s *schedule) hasCrashedUnverifiably(record *model.Record, member model.Member) bool {
+	stored, run := s.GetState().GetNode(member.Node), s.monitor.runsByID[record.FindCopy(member.Node).Run]
+	if run == nil || run.id == stored.Address.Run {
+		return false
+	}
+	if r := run.node.GetReplica(record.Partition); r == nil || r.GetPrepared() == 0 && !r.IsEvidenceDurable() {
+		return true
+	}
+	marked := stored.FindMarkedRun(run.id)
+	return s.machines[member.Node].hasDamagedLog && marked != nil && run.highestMark > marked.End
+}
+
+func (s *schedule) hasDamagedEntries(partition model.PartitionID) bool {
+	return slices.ContainsFunc(s.Nodes, func(node *Node) bool {
+		r := node.GetReplica(partition)
+		return r != nil && r.CountDamagedEntries() > 0
+	})
+}

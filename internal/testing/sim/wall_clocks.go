@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/history"
+)
+
+// expiryTolerance is how early a key may expire: a new leader's first readings of the wall clocks are that old.
+const expiryTolerance = 100 * time.Millisecond
+
+// wallClockState follows the jumps of the wall clocks.
+type wallClockState struct {
+	// offset is the error that all of them share, across restarts.
+	offset time.Duration
+	// lastShifted is the last process whose own clock has jumped, or nil.
+	lastShifted *process
+	worst       history.Clocks
+}
+
+func (p *process) shiftWallClock(offset time.Duration) {
+	state := &p.cluster.wallClocks
+	p.cluster.countFault("wall clock jump", p.address)
+	if last := state.lastShifted; last != nil && last != p {
+		state.worst = history.ManyClocksWrong
+	}
+	p.wallOffset, state.lastShifted, state.worst = p.wallOffset+offset, p, max(state.worst, history.OneClockWrong)
+}
+
+// ShiftWallClock makes the running node's wall clock jump.
+func (n *Node) ShiftWallClock(offset time.Duration) {
+	if n.run != nil {
+		n.run.shiftWallClock(offset)
+	}
+}
+
+// ShiftLeaderWallClock makes the metadata leader's wall clock jump.
+func (c *Cluster) ShiftLeaderWallClock(offset time.Duration) {
+	if c.meta.leader != nil {
+		c.meta.leader.shiftWallClock(offset)
+	}
+}
+
+// ShiftAllWallClocks makes the wall clock of every present and later process jump.
+func (c *Cluster) ShiftAllWallClocks(offset time.Duration) {
+	c.countFault("jump of all wall clocks", offset)
+	c.wallClocks.offset, c.wallClocks.worst = c.wallClocks.offset+offset, history.ManyClocksWrong
+}
+
+// synchronizeWallClocks ends the errors of single clocks. While no two agree, a key that is due cannot be read.
+func (c *Cluster) synchronizeWallClocks() {
+	for _, node := range c.Nodes {
+		if node.run != nil {
+			node.run.wallOffset = 0
+		}
+	}
+}

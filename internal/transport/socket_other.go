@@ -1,8 +1,0 @@
-//go:build !linux
-
-package transport
-
-import "syscall"
-
-// configureSocket keeps the system's defaults: only the Go client runs on systems other than Linux.
-func configureSocket(syscall.RawConn) error { return nil }

@@ -1,0 +1,46 @@
+package wire
+
+import "github.com/pinecrest-freight/salvor/internal/model"
+
+//msgp:vartuple ChangeRequest
+
+// ChangeKind is the kind of a ChangeRequest.
+type ChangeKind uint8
+
+// Change kinds.
+const (
+	// ChangeAssembled reports that the sender durably holds the sealed position of the grant Since.
+	ChangeAssembled ChangeKind = iota + 1
+	// ChangePromote asks to add the learner Node, granted at Since, to the write set.
+	ChangePromote
+	// ChangeDrop asks to exclude the unresponsive backup or learner Node, granted at Since.
+	ChangeDrop
+	// ChangeLimit asks for the decree limit Decree.
+	ChangeLimit
+	// ChangeNoRole reports that the sender cannot hold the role that the record grants it.
+	ChangeNoRole
+	// ChangeDeleted reports that the sender has deleted its retired copy.
+	ChangeDeleted
+	// ChangeLostBlocks reports that the sender needs a table block that no reachable copy supplies.
+	ChangeLostBlocks
+	_ // A node of cluster version 2 may send this kind, which is ignored.
+	// ChangeVerified reports that the sender has found its whole copy intact on its device, for the Record.Verification Since.
+	ChangeVerified
+	// ChangeDeletion asks to store Deletion.
+	ChangeDeletion
+)
+
+// ChangeRequest is a replica's request about its record. It is repeated until the record reflects it.
+type ChangeRequest struct {
+	Partition model.PartitionID
+	Kind      ChangeKind
+	// Ballot is the ballot of the record that the request refers to.
+	Ballot   model.Ballot
+	Node     model.NodeID
+	Since    model.Epoch
+	Decree   model.Decree
+	Deletion *model.Deletion
+	// LimitRevision is nonzero for a ChangeLimit that may lower the limit. The sender assigns no decree above Decree while
+	// its record has this revision index. It needs cluster version 3.
+	LimitRevision uint64
+}

@@ -1,0 +1,23 @@
+package wire
+
+import "github.com/pinecrest-freight/salvor/internal/model"
+
+//msgp:vartuple TimeReport TimeAssignment
+
+// TimeReport is the part of a Heartbeat that concerns the cluster time. It is zero before model.OptionsVersion.
+type TimeReport struct {
+	// WallTime is the node's wall clock in Unix nanoseconds.
+	WallTime int64
+	// Awaited is the lowest expiry that the node needs the committed time to pass, or 0.
+	Awaited model.ClusterTime
+}
+
+// TimeAssignment is the part of an Assignment that concerns the cluster time. It is zero before model.OptionsVersion.
+type TimeAssignment struct {
+	// Committed is the time that is stored at the Assignment's revision.
+	Committed model.ClusterTime
+	// Current is what the leader would commit now, or 0 while too few wall clocks agree.
+	Current model.ClusterTime
+	// Lead is the milliseconds by which Current is ahead of the median wall clock.
+	Lead model.ClusterTime
+}

@@ -1,0 +1,34 @@
+package wire
+
+import "github.com/pinecrest-freight/salvor/internal/model"
+
+//msgp:vartuple MarkExchange MarkAssignment MarkReport
+
+// The types of this file stay zero before model.MarkVersion.
+
+// MarkExchange is the part of a Replication that concerns remote marks.
+type MarkExchange struct {
+	// Mark is the sender's. The receiver stores it if its run is HolderRun.
+	Mark      model.RemoteMark
+	HolderRun model.RunID
+	// Stored is the receiver's newest mark that the sender's log has prepared.
+	Stored model.RemoteMark
+}
+
+// MarkAssignment is the part of an Assignment that concerns remote marks.
+type MarkAssignment struct {
+	// Holders lists all recorded holders of the run.
+	Holders []model.MarkHolder
+	// Queries asks for the marks of ended runs. The node accepts no further mark of these grants.
+	Queries []model.GrantID
+}
+
+// MarkReport is the part of a Heartbeat that concerns remote marks.
+type MarkReport struct {
+	// IsEnabled is set if the run may have holders and be one.
+	IsEnabled bool
+	// Suspects lists the holders that the run asks to drop.
+	Suspects []model.GrantID
+	// Answers has one mark for each query.
+	Answers []model.RemoteMark
+}

@@ -1,0 +1,73 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+//msgp:ignore Message preencoded
+
+// MaxMessageSize bounds an encoded message.
+const MaxMessageSize = 64 << 20
+
+// Message is a pointer to one of the types in messageTypes. A sent Message is immutable.
+type Message interface {
+	msgp.Marshaler
+	msgp.Unmarshaler
+	msgp.Sizer
+}
+
+// messageTypes assigns each message its tag: the index. Append only.
+var messageTypes = []reflect.Type{
+	reflect.TypeFor[RequestBatch](), reflect.TypeFor[ResponseBatch](),
+	reflect.TypeFor[RoutingRequest](), reflect.TypeFor[RoutingReply](),
+	reflect.TypeFor[Replication](), reflect.TypeFor[BlockRequest](), reflect.TypeFor[BlockReply](),
+	reflect.TypeFor[Register](), reflect.TypeFor[Registered](), reflect.TypeFor[Redirect](),
+	reflect.TypeFor[Heartbeat](), reflect.TypeFor[Assignment](),
+	reflect.TypeFor[Fence](), reflect.TypeFor[FenceReply](),
+	reflect.TypeFor[Task](), reflect.TypeFor[TaskReply](),
+	reflect.TypeFor[PeerProbe](),
+	reflect.TypeFor[Revocations](),
+}
+
+// preencoded is a message with the result of AppendMessage.
+type preencoded struct {
+	Message
+	data []byte
+}
+
+func (p *preencoded) Msgsize() int { return len(p.data) }
+
+// Preencode returns a message for sending that has the present content of message, and whose encoding is a copy.
+func Preencode(message Message) Message { return &preencoded{message, AppendMessage(nil, message)} }
+
+// AppendMessage appends the tag and the encoding of message to buffer.
+func AppendMessage(buffer []byte, message Message) []byte {
+	if encoded, isEncoded := message.(*preencoded); isEncoded {
+		return append(buffer, encoded.data...)
+	}
+	messageType := reflect.TypeOf(message).Elem()
+	for tag, candidate := range messageTypes {
+		if candidate == messageType {
+			return model.Append(append(buffer, byte(tag)), message)
+		}
+	}
+	panic(fmt.Sprintf("type %T is not in messageTypes", message))
+}
+
+// DecodeMessage is the inverse of AppendMessage. The result may refer to data.
+func DecodeMessage(data []byte) (Message, error) {
+	if len(data) == 0 || int(data[0]) >= len(messageTypes) {
+		return nil, errors.New("message has no valid type tag")
+	}
+	message := reflect.New(messageTypes[data[0]]).Interface().(Message)
+	if err := model.Decode(data[1:], message); err != nil {
+		return nil, err
+	}
+	return message, nil
+}

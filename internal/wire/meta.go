@@ -1,0 +1,99 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+//msgp:vartuple Progress Heartbeat Assignment
+//msgp:vartuple FenceItem Fence FenceReply
+
+// Progress is a primary's committed point, which the metadata service saves lazily.
+type Progress struct {
+	Partition model.PartitionID
+	Ballot    model.Ballot
+	Committed model.Decree
+}
+
+// Heartbeat is a node's report to the metadata leader.
+type Heartbeat struct {
+	Run model.RunID
+	// Sequence identifies the lease renewal that the node asks for. Zero asks for none.
+	Sequence uint64
+	// Renewed is the Sequence of the newest renewal that the node has received.
+	Renewed uint64
+	// Applied is the revision of the newest Assignment that the node has applied.
+	Applied model.Revision
+	// Resume asks for every change after Applied, because an Assignment may have been lost.
+	Resume bool
+	// Leaving gives up the lease: the run will never serve again.
+	Leaving  bool
+	Changes  []ChangeRequest
+	Progress []Progress
+	Stats    NodeStats
+	// Rebuild accompanies each request for a renewal.
+	Rebuild *RebuildReport
+	// Origin is that of the node's definition.
+	Origin uint64
+	// Nonce is that of the newest Assignment.
+	Nonce uint64
+	// Contradictions is repeated until the records have them. It needs cluster version 3.
+	Contradictions []model.Contradiction
+	// Health accompanies each request for a renewal, from HealthVersion on.
+	Health *HealthReport
+	Marks  MarkReport
+	// Donations is repeated until a renewal. It needs cluster version 3.
+	Donations []model.Donation
+	Time      TimeReport
+}
+
+// Assignment brings a node from revision index After to Revision.
+type Assignment struct {
+	Run      model.RunID
+	After    uint64
+	Revision model.Revision
+	// Renewal is the Sequence of the Heartbeat that this message renews, or 0.
+	Renewal uint64
+	// Probe asks for an immediate Heartbeat.
+	Probe   bool
+	Nodes   []NodeAddress
+	Records []*model.Record
+	Budget  Budget
+	// Lease and IsolationTimeout are the periods that Renewal grants.
+	Lease, IsolationTimeout time.Duration
+	// Definition is nil unless it changed after After.
+	Definition *model.Definition
+	// Nonce is nonzero once another process has asked to register as the node. Its echo shows that this run is alive.
+	Nonce uint64
+	// Health is nil unless the node is impaired or suspected.
+	Health *HealthCheck
+	Marks  MarkAssignment
+	Time   TimeAssignment
+	// FullNodes, which is sorted, lists the nodes whose partitions accept no new value. It needs cluster version 3.
+	FullNodes []model.NodeID
+	// IsMassRecovery asks the node to defer the disk work that nothing awaits. It needs cluster version 3.
+	IsMassRecovery bool
+}
+
+// FenceItem fences one partition at Ballot. Ballot 0 only asks for evidence.
+type FenceItem struct {
+	Partition model.PartitionID
+	Epoch     model.Epoch
+	Ballot    model.Ballot
+}
+
+// Fence asks one run of a node for evidence.
+type Fence struct {
+	Run model.RunID
+	// Survey is nonzero for a diagnosis, whose items all have ballot 0.
+	Survey uint64
+	Items  []FenceItem
+}
+
+// FenceReply answers a Fence once its promises are durable.
+type FenceReply struct {
+	Run      model.RunID
+	Survey   uint64
+	Evidence []model.Evidence
+}

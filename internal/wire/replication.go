@@ -1,0 +1,84 @@
+package wire
+
+import "github.com/pinecrest-freight/salvor/internal/model"
+
+//msgp:vartuple Offer Prepare Ack EntryRequest EntryReply Replication
+
+// Offer lists tables that every backup must fetch before the primary installs them.
+type Offer struct {
+	// ID is unique within a ballot.
+	ID       uint64
+	Manifest *model.Manifest
+}
+
+// Prepare is a primary's message to one backup or learner.
+type Prepare struct {
+	Partition model.PartitionID
+	Ballot    model.Ballot
+	Entries   []model.Entry
+	Committed model.Decree
+	// Check is echoed in an Ack, to confirm that the receiver had not been fenced when Check was sent.
+	Check uint64
+	// Probe asks for an immediate Ack with Resend set.
+	Probe bool
+	// Offers, when not empty, replaces the receiver's earlier offers.
+	Offers []Offer
+	// Checkpoint replaces entries that the receiver lacks and that the primary no longer has.
+	Checkpoint *model.Manifest
+}
+
+// Ack is the state of a backup or learner.
+type Ack struct {
+	Partition model.PartitionID
+	Ballot    model.Ballot
+	// Since identifies the sender's grant.
+	Since model.Epoch
+	// Prepared is the end of the intact, durable prefix of the log.
+	Prepared model.Decree
+	// Received is the end of the intact prefix, durable or not.
+	Received model.Decree
+	// Resend asks for the entries after Received, through DamagedThrough if that is nonzero.
+	Resend         bool
+	DamagedThrough model.Decree
+	Check          uint64
+	// Fetched lists the IDs of the offers whose tables the sender holds.
+	Fetched []uint64
+	// Damaged lists the IDs of the offers with a new table that no copy could supply whole.
+	Damaged []uint64
+	// Flush asks for a checkpoint, because the sender is short of memory.
+	Flush bool
+	// LowSpace asks that no merge is delayed. It needs cluster version 3.
+	LowSpace bool
+}
+
+// EntryRequest asks any holder for the entries after After, up to Through.
+type EntryRequest struct {
+	Partition model.PartitionID
+	Epoch     model.Epoch
+	After     model.Decree
+	Through   model.Decree
+}
+
+// EntryReply donates intact entries, or the checkpoint that replaced them. The receiver verifies both.
+type EntryReply struct {
+	Partition  model.PartitionID
+	Epoch      model.Epoch
+	Entries    []model.Entry
+	Checkpoint *model.Manifest
+	// Last is the end of the donor's log, and Committed is its settled decree. They prove entries whose seals were pruned.
+	Last      model.Position
+	Committed model.Decree
+}
+
+// Replication batches the messages of all partitions from one node to another.
+type Replication struct {
+	// Run is the sender's run.
+	Run           model.RunID
+	Prepares      []Prepare
+	Acks          []Ack
+	EntryRequests []EntryRequest
+	EntryReplies  []EntryReply
+	// Latencies samples, in nanoseconds, the recent writes that the sender replicated to the receiver.
+	Latencies []int64
+	Marks     MarkExchange
+}

@@ -1,0 +1,86 @@
+package wire
+
+import "github.com/pinecrest-freight/salvor/internal/model"
+
+//msgp:vartuple NodeStats PartitionBytes PartitionList PartialCopy WriteRate RebuildReport Budget
+
+// NodeStats are counters of a node's current run.
+type NodeStats struct {
+	// BytesCopied counts the entry and table bytes received to assemble, catch up or repair a replica.
+	BytesCopied int64
+	// BytesRemaining counts the table bytes that such transfers still have to fetch.
+	BytesRemaining int64
+	TableBytes     int64
+	// DiskUnusable is set while the disk is full or stalled, or LocalError is set.
+	DiskUnusable bool
+	// Alarms describes the late survivors that contradicted a decision.
+	Alarms []string
+	// LocalError describes the error that keeps the node from using its files, or is empty.
+	LocalError string
+	// SyncedDefinition is the revision of the definition on the node's disk, from cluster version 3 on.
+	SyncedDefinition model.Revision
+	// Archive is nil without an archive.
+	Archive *ArchiveStats
+	// UsesReserve is set, from cluster version 3 on, while the disk has only the space that deletes need.
+	UsesReserve bool
+	// CredentialFailure tells, from cluster version 3 on, why the node cannot reload its credentials or store a revocation.
+	CredentialFailure string
+}
+
+// PartitionBytes is a number of bytes of one partition.
+type PartitionBytes struct {
+	Partition model.PartitionID
+	Bytes     int64
+}
+
+// PartitionList is a sorted list of partitions.
+type PartitionList struct {
+	Partitions []model.PartitionID
+}
+
+// PartialCopy is a copy that has no role at Epoch, no checkpoint and no entry.
+type PartialCopy struct {
+	Partition model.PartitionID
+	Epoch     model.Epoch
+	// Files lists its complete and its partial tables.
+	Files []model.FileID
+}
+
+// WriteRate is the writes per second that clients offer to one partition.
+type WriteRate struct {
+	Partition model.PartitionID
+	Rate      float64
+}
+
+// RebuildReport is what the rebuild scheduler needs to know of a node's current run.
+type RebuildReport struct {
+	// Copies has the table bytes that each new copy lacks, and Sizes the changed sizes of served partitions.
+	Copies, Sizes            []PartitionBytes
+	BytesReceived, BytesSent int64
+	FreeBytes                int64
+	// Rate is the node's budget in bytes per second, and LiveP99 its write p99 in nanoseconds.
+	Rate, LiveP99 int64
+	// InConflict is set while the floor keeps the p99 above the latency budget.
+	InConflict bool
+	// Zone is that of the node's line in its cluster file. It and the later fields need cluster version 3.
+	Zone string
+	// Held lists the partitions of which the node has a checkpoint or an entry. It may be nil if that has not changed.
+	Held *PartitionList
+	// PartialCopies lists those that await their deletion.
+	PartialCopies []PartialCopy
+	// WriteRates covers the partitions of which the node is the lone reader, about once a second.
+	WriteRates []WriteRate
+}
+
+// Budget is the metadata leader's input to a node's rate controller.
+type Budget struct {
+	// Active is set while any node has a copy to rebuild.
+	Active, Paused bool
+	// Floor is the bytes per second that meet the deadline. FixedRate, if positive, replaces the controller.
+	Floor, FixedRate int64
+	// LatencyFactor is the allowed write p99, as a multiple of its value without a rebuild.
+	LatencyFactor float64
+}
+
+// ExhaustionAlarmPrefix starts the alarm of a node whose disk is unusable for lack of descriptors or memory.
+const ExhaustionAlarmPrefix = "the node stores no write until it has descriptors and memory: "

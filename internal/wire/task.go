@@ -1,0 +1,119 @@
+package wire
+
+import "github.com/pinecrest-freight/salvor/internal/model"
+
+//msgp:vartuple RecordDump Task TaskReply QuarantineItem ScrubCounts
+
+// TaskKind is an operator's request to a node.
+type TaskKind uint8
+
+// Task kinds.
+const (
+	// TaskCheckpoint flushes every partition of which the node is the primary.
+	TaskCheckpoint TaskKind = iota + 1
+	// TaskScrub verifies and repairs every block of the node.
+	TaskScrub
+	// TaskListQuarantine lists the node's quarantine.
+	TaskListQuarantine
+	// TaskExportQuarantine reads one page of the quarantine item Name, from Cursor on.
+	TaskExportQuarantine
+	// TaskDumpRecords returns the records that the node holds. A node answers it before it is registered.
+	TaskDumpRecords
+	// TaskReportContents returns what the data directory holds. A node answers it before it is registered.
+	TaskReportContents
+	// TaskPurgeQuarantine deletes the quarantine items Names. It needs cluster version 3.
+	TaskPurgeQuarantine
+	// TaskSyncArchive uploads the committed entries and the tables of every served partition. It needs model.ArchiveVersion.
+	TaskSyncArchive
+	// TaskReadArchive returns the archive's evidence for Record. It needs model.ArchiveVersion.
+	TaskReadArchive
+)
+
+// The first byte of an export's cursor tells whether a key of the item's tables or an index of its entries follows.
+const (
+	CursorTables  = 't'
+	CursorEntries = 'e'
+)
+
+// Task starts a task or, when its ID is known to the node, asks for its state.
+type Task struct {
+	ID     uint64
+	Kind   TaskKind
+	Name   string
+	Cursor []byte
+	Names  []string
+	Record *model.Record
+}
+
+// ScrubCounts is the progress of a scrub.
+type ScrubCounts struct {
+	Total        int64
+	Checked      int64
+	Repaired     int64
+	Unrepairable int64
+}
+
+// AddCounts returns the sum of c and other.
+func (c ScrubCounts) AddCounts(other ScrubCounts) ScrubCounts {
+	return ScrubCounts{c.Total + other.Total, c.Checked + other.Checked, c.Repaired + other.Repaired, c.Unrepairable + other.Unrepairable}
+}
+
+// QuarantineItem describes data that one seal removed from one replica.
+type QuarantineItem struct {
+	Name      string
+	Partition model.PartitionID
+	// Time is when the data was discarded, in Unix nanoseconds.
+	Time        int64
+	FirstDecree model.Decree
+	LastDecree  model.Decree
+	// Committed is the replica's committed point before the removal.
+	Committed  model.Decree
+	EntryCount int
+	// TableBytes is nonzero when the replica's checkpoint was discarded too.
+	TableBytes int64
+	// LastBallot is the ballot of LastDecree, and CheckpointDecree the position of a discarded checkpoint. Both need cluster version 3.
+	LastBallot       model.Ballot
+	CheckpointDecree model.Decree
+}
+
+// RecordDump is what one node knows of the metadata service's state.
+type RecordDump struct {
+	// Address has the last run that the node tried to register.
+	Address    NodeAddress
+	Generation model.Generation
+	// HighestTerm is at or above the term of every revision and ballot that the node has seen.
+	HighestTerm uint64
+	Records     []*model.Record
+	// Definition is the one in the node's identity, or nil.
+	Definition *model.Definition
+	Software   model.Software
+	// ClusterTime is the highest committed time that the node has seen.
+	ClusterTime model.ClusterTime
+}
+
+// TaskReply is the state of a Task.
+type TaskReply struct {
+	ID    uint64
+	Done  bool
+	Error string
+	Scrub ScrubCounts
+	Items []QuarantineItem
+	// Entries is one page of an export. A key from a discarded checkpoint has ballot 0.
+	Entries []model.Entry
+	// Cursor starts the next page, and is empty after the last.
+	Cursor []byte
+	Dump   *RecordDump
+	// Damaged is as in Quarantined, for an export.
+	Damaged []model.Decree
+	// Contents answers TaskReportContents. It is empty for a data directory that has never belonged to a cluster.
+	Contents string
+	// Omitted lists the keys of an exported checkpoint's lost blocks. It needs cluster version 3.
+	Omitted []model.KeyRange
+	// Archived answers TaskSyncArchive. It lists the served partitions that are done.
+	Archived []Progress
+	// Evidence answers TaskReadArchive, and is nil if nothing can be restored. CheckpointSize is the size of the tables to restore.
+	Evidence       *model.Evidence
+	CheckpointSize int64
+	// Record is the archived record that has clipped Evidence, if it is newer than that of the task.
+	Record *model.Record
+}

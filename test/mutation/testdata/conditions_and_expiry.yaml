@@ -1,0 +1,133 @@
+- name: condition_is_evaluated
+  file: node/replica/conditions.go
+  text: 'if result.Verdict != wire.VerdictHolds {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestDelayedAttemptOfAFailedConditionHasNoEffect
+  simulation: caught
+- name: failed_condition_awaits_commit
+  file: node/replica/conditions.go
+  text: 'r.grantBallot, current.Decree, result'
+  replacement: 'r.grantBallot, 0, result'
+  package: testing/incident
+  test: TestFailedConditionAwaitsTheWriteThatItSaw
+  simulation: caught
+- name: failed_condition_needs_lease
+  file: node/replica/conditions.go
+  text: 'r.finishRead(write.caller, r.grantBallot, current.Decree, result, nil)'
+  replacement: 'r.env.Respond(write.caller, result)'
+  package: testing/incident
+  test: TestDeposedPrimaryFailsNoConditionOnAStaleValue
+  simulation: caught
+- name: condition_refuses_damaged_key
+  file: node/replica/conditions.go
+  text: 'if err != nil {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestWriteThatDependsOnADamagedKeyIsRefused
+- name: previous_value_answers_retry
+  file: node/replica/receipts.go
+  text: ', Previous: entry.Previous'
+  replacement: ''
+  package: testing/incident
+  test: TestRetryOfAConditionalWriteReturnsTheOriginalResult
+  simulation: caught
+- name: congestion_refuses_no_applied_write
+  file: node/clients.go
+  text: 'if response.Decree != 0 {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestCongestionDoesNotReportAnAppliedWriteAsRefused
+- name: resp_memory_refuses_no_applied_write
+  file: network/resp/command.go
+  text: 'case c.decree != 0:'
+  replacement: 'case false:'
+  package: network/resp
+  test: TestAppliedWriteReturnsItsPreviousValueWithoutFreeMemory
+- name: options_need_version_3
+  file: node/clients.go
+  text: 'case request.NeedsOptionsVersion() &&'
+  replacement: 'case false &&'
+  package: testing/incident
+  test: TestConditionsAndExpiryAwaitTheEndOfTheUpgrade
+- name: expiry_needs_committed_time
+  file: node/replica/reads.go
+  text: 'version.ApplyTime(read.time)'
+  replacement: 'now, _ := r.env.EstimateClusterTime(); version.ApplyTime(now)'
+  package: testing/incident
+  test: TestExpiredKeyNeverReturnsWhenAllClocksGoBack
+  simulation: caught
+- name: expiry_needs_durable_time
+  file: node/cluster_time.go
+  text: 'min(state.received, state.durable)'
+  replacement: 'state.received'
+  package: testing/incident
+  test: TestExpiredKeyNeverReturnsWhenAllClocksGoBack
+- name: rebuild_keeps_cluster_time
+  file: meta/restore_metadata.go
+  text: 'state.Time = max(state.Time, dump.ClusterTime)'
+  replacement: ''
+  package: testing/incident
+  test: TestExpiredKeyNeverReturnsWhenAllClocksGoBack
+- name: due_key_awaits_the_time
+  file: node/replica/expiry.go
+  text: 'if expiresAt == 0 || committed.HasPassed(expiresAt) {'
+  replacement: 'if true {'
+  package: testing/incident
+  test: TestPrimaryWithoutALeaseRefusesOnlyTheKeysThatAreDue
+  simulation: caught
+- name: expiry_awaits_uncommitted_write
+  file: node/replica/conditions.go
+  text: 'expiryBarrier = decree'
+  replacement: 'expiryBarrier = min(decree, 0)'
+  package: testing/incident
+  test: TestKeyDoesNotReadAsExpiredWhileItsPersistIsUncommitted
+  simulation: caught
+- name: first_time_is_lower_median
+  file: meta/clustertime/clock.go
+  text: '= lower, isConfirmed'
+  replacement: '= upper, isConfirmed'
+  package: testing/incident
+  test: TestOneWallClockThatJumpsAheadDeletesNothing
+- name: time_steps_to_lower_median
+  file: meta/clustertime/clock.go
+  text: 'case c.offset < lower:'
+  replacement: 'case func() bool { lower = upper; return c.offset < lower }():'
+  package: testing/incident
+  test: TestOneWallClockThatJumpsAheadDeletesNothing
+- name: relative_expiry_needs_agreed_time
+  file: meta/clustertime/clock.go
+  text: 'upper-lower <= Tolerance ||'
+  replacement: 'true ||'
+  package: testing/incident
+  test: TestTimeOfAPowerOutageCountsTowardExpiry
+- name: time_runs_from_last_commit
+  file: meta/cluster_time.go
+  text: 'l.time.clock.NoteCommitted(l.state.Time, l.now)'
+  replacement: ''
+  package: testing/incident
+  test: TestRelativeExpiryWorksAfterAllClocksHaveGoneBack
+- name: expired_record_hides_older_values
+  file: storage/table/merge.go
+  text: 'record.applyTime(m.Time)'
+  replacement: 'if m.Time.HasPassed(record.expiresAt) { continue }'
+  package: storage/table
+  test: TestExpiredRecordKeepsHidingOlderValues
+- name: merge_asks_for_the_time
+  file: node/replica/garbage.go
+  text: 'r.tickExpiry()'
+  replacement: ''
+  package: testing/incident
+  test: TestMergesReclaimExpiredKeysWithoutFurtherRequests
+- name: leader_shares_no_clock_vote
+  file: meta/cluster_time.go
+  text: ' && !slices.ContainsFunc(addresses, l.isOnMemberMachine)'
+  replacement: ' && addresses != nil'
+  package: meta
+  test: TestNoMachineHasTwoClockVotes
+- name: large_step_back_needs_own_clock
+  file: meta/clustertime/clock.go
+  text: 'max(upper, min(own, c.offset-maxDriftStep))'
+  replacement: 'upper'
+  package: meta/clustertime
+  test: TestLargeStepBackNeedsTheLeadersWallClock

@@ -1,0 +1,12 @@
+- name: full_cluster_keeps_its_reserve
+  file: node/reserve.go
+  text: 'state.freeBytes < required'
+  replacement: 'required < 0'
+  package: testing/incident
+  test: TestDeletesFreeAFullCluster
+- name: one_full_disk_refuses_no_value
+  file: meta/full_nodes.go
+  text: ' && l.hasPeerThatUsesReserve(session)'
+  replacement: ''
+  package: testing/incident
+  test: TestOneFullDiskRefusesNoValue

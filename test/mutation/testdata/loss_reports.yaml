@@ -1,0 +1,150 @@
+- name: lowered_limit_binds_at_once
+  file: node/replica/writes.go
+  text: '<= r.getDecreeLimit()'
+  replacement: '<= r.record.DecreeLimit'
+  package: testing/incident
+  test: TestPrimaryRespectsALowerLimitBeforeItIsConfirmed
+- name: lowered_limit_needs_its_revision
+  file: meta/state/state.go
+  text: 'c.Revision == record.Revision.Index'
+  replacement: 'c.Limit < record.DecreeLimit'
+  package: testing/incident
+  test: TestRequestForALowerLimitExpiresWithItsRevision
+- name: lowered_limit_needs_version_3
+  file: node/replica/limit.go
+  text: 'window && r.env.Identity.Definition.HasVersion(3)'
+  replacement: 'window'
+  package: testing/incident
+  test: TestDecreeLimitIsNotLoweredBeforeClusterVersion3
+- name: limits_are_pipelined
+  file: meta/plan_limit.go
+  text: 'if state.limitCount > 0 {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestBurstWaitsForOneMetadataCommit
+- name: decision_from_disks_keeps_discarded_writes
+  file: meta/planner/3_seal.go
+  text: 'next.FailoversSince = 0; !decision.IsFromDisks &&'
+  replacement: 'next.FailoversSince = 0;'
+  package: testing/incident
+  test: TestOnlyADecisionFromDisksQuarantinesWritesInFlight
+- name: lost_entry_binds_intact_copies
+  file: node/replica/lost_entries.go
+  text: 'if !r.isApprovedAsLost(&log.entries[index]) {'
+  replacement: 'if !log.isDamaged(log.entries[index].Decree) {'
+  package: testing/incident
+  test: TestCopyThatReturnsWithAnApprovedEntryQuarantinesIt
+- name: lost_entry_binds_donations
+  file: node/replica/storage.go
+  text: 'if r.isApprovedAsLost(entry) {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestDonorThatMissedTheApprovalDoesNotReviveTheEntry
+- name: lost_entry_needs_version_3
+  file: meta/recovery/readable.go
+  text: '|| !donor.CanSkipDamage'
+  replacement: ''
+  package: testing/incident
+  test: TestDamagedEntryEndsTheBestCopyBeforeClusterVersion3
+- name: token_covers_lost_entries
+  file: meta/recovery/loss.go
+  text: 'fmt.Fprintln(hash, decrees)'
+  replacement: 'fmt.Fprintln(hash, decrees.First)'
+  package: meta/recovery
+  test: TestReportHasOnlyTheEntriesThatNoSurvivorHasIntact
+- name: renewal_ends_a_silence
+  file: meta/session.go
+  text: 'l.endSilence(session)'
+  replacement: ''
+  package: testing/incident
+  test: TestTimeWindowCoversAWriteSetThatIsOnlyCutOff
+- name: silence_alone_ends_no_time_window
+  file: meta/loss_end.go
+  text: 'loss.ToTime = provenAt'
+  replacement: 'loss.ToTime = min(provenAt, l.driver.GetWallTime())'
+  package: testing/incident
+  test: TestTimeWindowCoversAWriteSetThatIsOnlyCutOff
+- name: erased_deletes_are_bounded
+  file: storage/table/manifest.go
+  text: 'max(result.ErasedBelow, c.erasedThrough+1)'
+  replacement: '1'
+  package: testing/incident
+  test: TestTablesShowWhetherAKeyMayHaveBeenDeleted
+- name: purged_item_stays_deleted
+  file: node/quarantine.go
+  text: ' && !state.isPurged(name)'
+  replacement: ''
+  package: testing/incident
+  test: TestPurgedItemFreesItsTablesAndDoesNotReturnFromTheLog
+- name: replay_skips_possibly_void_entries
+  file: operator/replay/entries.go
+  text: '!entry.isCommitted && entry.Ballot != entry.loss.Ballot'
+  replacement: 'false'
+  package: operator/replay
+  test: TestEachLostEntryHasOneOutcome
+- name: replay_of_a_contradiction_starts_at_its_first_decree
+  file: operator/replay/send.go
+  text: 'write.loss.LastBallot != 0'
+  replacement: 'false'
+  package: operator/replay
+  test: TestContradictionYieldsToEveryWriteSinceItsFirstDecree
+- name: replay_infers_no_delete_from_a_lost_block
+  file: operator/replay/checkpoint.go
+  text: 'admin.ContainsKey(omitted, key)'
+  replacement: 'false'
+  package: operator/replay
+  test: TestCheckpointSuppliesItsSetsAndImpliesItsDeletes
+- name: missing_report_is_detected
+  file: meta/report/missing_reports.go
+  text: 'missing.LastDecree == 0 && !missing.HasBlocks'
+  replacement: '!missing.HasBlocks'
+  package: meta/report
+  test: TestRecordBoundsTheApprovalsThatItsHistoryLacks
+- name: missing_report_puts_keys_at_risk
+  file: operator/triage/keys.go
+  text: 'l.missing != nil &&'
+  replacement: 'false &&'
+  package: operator/triage
+  test: TestMissingReportsPutEarlierWritesAtRisk
+- name: missing_report_fails_the_replay
+  file: operator/replay/replay.go
+  text: 'return ErrMissingReport'
+  replacement: 'return nil'
+  package: operator/replay
+  test: TestItemOfAMissingReportFailsTheReplay
+- name: lost_entry_has_no_receipt
+  file: node/replica/receipts.go
+  text: 'entry.Kind == model.EntryLost'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRetryOfALostEntryEndsUnknown
+- name: checkpoint_with_a_lost_entry_is_void
+  file: node/replica/clip.go
+  text: 'r.hasLostEntryInCheckpoint(previous, count)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestCheckpointWithALostEntryIsQuarantined
+- name: conditional_set_awaits_a_deletion
+  file: node/replica/deletion.go
+  text: ' && !request.Options.ReadsKey()'
+  replacement: ''
+  package: node/replica
+  test: TestApprovalOfClusterVersion1IsNotUndone
+- name: purge_keeps_the_keys_of_an_approved_block
+  file: operator/replay/replay.go
+  text: 'return r.reportApprovedBlocks()'
+  replacement: 'return nil'
+  package: operator/replay
+  test: TestItemThatMayHaveKeysOfAnApprovedBlockNeedsAReview
+- name: purge_keeps_a_write_that_a_replay_blocks
+  file: operator/replay/send.go
+  text: ' || r.hasLostValue(write.Key, current)'
+  replacement: ''
+  package: operator/replay
+  test: TestWriteThatAnEarlierReplayBlocksNeedsAReview
+- name: assembly_keeps_old_seals
+  file: meta/state/compact.go
+  text: 'partition.Record.Sealed &&'
+  replacement: 'false &&'
+  package: testing/incident
+  test: TestNewSealPrunesNoSealThatItsDecisionNeeds

@@ -1,0 +1,120 @@
+- name: remote_mark_is_awaited
+  file: node/mark_sender.go
+  text: 'marked = min(marked, holder.confirmed)'
+  replacement: ''
+  package: testing/incident
+  test: TestHolderConfirmsOnlyADurableMark
+- name: remote_mark_follows_the_sync
+  file: node/mark_sender.go
+  text: 'n.log.GetSynced()'
+  replacement: 'n.log.appended'
+  package: testing/incident
+  test: TestTornWriteIsNoLie
+- name: remote_mark_is_stored_first
+  file: node/mark_holder.go
+  text: 'n.runWhenDurable('
+  replacement: 'n.driver.RunAfter(0, '
+  package: testing/incident
+  test: TestHolderConfirmsOnlyADurableMark
+- name: remote_mark_holder_run
+  file: node/mark_sender.go
+  text: ' && exchange.HolderRun == n.identity.current.Run'
+  replacement: ''
+  package: testing/incident
+  test: TestLaterRunOfAHolderConfirmsNoMark
+- name: remote_mark_shared_write_set
+  file: node/mark_sender.go
+  text: 'if holder.state == holderUnshared'
+  replacement: 'if false'
+  package: testing/incident
+  test: TestHolderOutsideEveryWriteSetOfTheNodeReleasesNothing
+- name: remote_mark_holder_fence
+  file: node/mark_holder.go
+  text: 'held.isFenced || '
+  replacement: ''
+  package: testing/incident
+  test: TestCopyOfARunningNodeEndsTheServiceOfItsWriteSet
+- name: remote_mark_holder_log_bounded
+  file: node/mark_holder.go
+  text: 'answer.LSN = 0'
+  replacement: ''
+  package: testing/incident
+  test: TestHolderWithoutItsNewestMarkProvesNothing
+- name: remote_mark_holder_generation
+  file: meta/state/record.go
+  text: 's.GetNode(member.Node).Generation == member.Generation'
+  replacement: 'true'
+  package: testing/incident
+  test: TestHolderWithoutItsNewestMarkProvesNothing
+- name: remote_mark_present
+  file: meta/recovery/marks.go
+  text: 'case mark.LSN == 0:'
+  replacement: 'case false:'
+  package: testing/incident
+  test: TestHolderWithoutItsNewestMarkProvesNothing
+- name: remote_mark_is_reached
+  file: meta/recovery/marks.go
+  text: 'mark.LSN <= run.End'
+  replacement: 'true'
+  package: testing/incident
+  test: TestLogBelowItsMarkProvesNothingAndRaisesAnAlarm
+- name: remote_mark_of_member_run
+  file: meta/recovery/marks.go
+  text: 'verdicts[grant.Run]'
+  replacement: 'max(verdicts[grant.Run], verdicts[s.Run])'
+  package: meta/recovery
+  test: TestOnlyTheMarkOfTheMembersRunCounts
+- name: remote_mark_needs_a_witness
+  file: meta/recovery/marks.go
+  text: 's.Witness && '
+  replacement: ''
+  package: meta/recovery
+  test: TestMarkOfAnotherSurvivorProvesNoWitness
+- name: remote_mark_contradicts_an_image
+  file: meta/recovery/marks.go
+  text: 's.Tail = model.TailUnverified'
+  replacement: ''
+  package: testing/incident
+  test: TestIncident40RemoteMarkContradictsAnImageThatAnswersAlone
+- name: remote_mark_end_without_padding
+  file: node/load.go
+  text: ' - n.marks.paddingCount'
+  replacement: ''
+  package: testing/incident
+  test: TestStopOfAnUnregisteredRunDoesNotExtendTheLog
+- name: remote_mark_end_of_same_disk
+  file: meta/state/mark_holders.go
+  text: ' && marked.Generation == n.Generation'
+  replacement: ''
+  package: meta/state
+  test: TestEndedRunKeepsItsHoldersAndItsEnd
+- name: remote_mark_ended_run_is_fixed
+  file: meta/state/mark_holders.go
+  text: 'node.Address.Run != change.Run'
+  replacement: 'false'
+  package: meta/state
+  test: TestEndedRunKeepsItsHoldersAndItsEnd
+- name: remote_mark_outlasts_reclamation
+  file: node/log.go
+  text: 'live = n.heldMarks.appendRecords(live)'
+  replacement: ''
+  package: testing/incident
+  test: TestMarksOutlastTheReclamationOfTheHoldersLog
+- name: remote_mark_isolation_wait
+  file: meta/planner/5_open_leases.go
+  text: 'fencedCount >= 2'
+  replacement: 'fencedCount >= 1'
+  package: testing/incident
+  test: TestRebuildFromALoneSurvivorWaitsForTheOldPrimarysIsolation
+- name: remote_mark_read_barrier
+  file: node/replica/reads.go
+  text: 'read.barrier <= r.committed'
+  replacement: 'true'
+  package: testing/incident
+  test: TestCopyOfARunningNodeEndsTheServiceOfItsWriteSet
+- name: remote_mark_opens_nothing_directly
+  file: meta/planner/5_open_direct.go
+  text: 'decision.ReliesOnMark()'
+  replacement: 'false'
+  package: testing/incident
+  test: TestLoneSurvivorAndAFormerCopyWaitForTheOldPrimarysIsolation

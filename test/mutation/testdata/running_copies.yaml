@@ -1,0 +1,60 @@
+- name: read_without_lease_reflects_barrier
+  file: node/replica/reads.go
+  text: 'if barrier > r.committed {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestReadWithoutALeaseReflectsTheWriteThatItAwaited
+- name: read_barrier_outlasts_renewal
+  file: node/replica/reads.go
+  text: 'r.env.HasLease() && barrier <= r.committed'
+  replacement: 'r.env.HasLease()'
+  package: node/replica
+  test: TestScanThatBeganWithoutALeaseAwaitsItsBarrier
+- name: lease_of_copied_primary
+  file: meta/planner/5_open_leases.go
+  text: 'return AddDrift(lease.FormerRenewedAt, view.Definition.Settings.Lease)'
+  replacement: 'return 0'
+  package: testing/incident
+  test: TestCopyOfARunningPrimaryWaitsOutItsLease
+- name: lone_image_awaits_mark_holders
+  file: meta/planner/2_decide.go
+  text: 'return len(unheard) > 0'
+  replacement: 'return false'
+  package: testing/incident
+  test: TestIncident40LoneImageWaitsForItsMarkHolder
+- name: approval_records_unfenced_primary
+  file: meta/planner/3_seal.go
+  text: 'len(members) < 2'
+  replacement: 'len(members) < 1'
+  package: testing/incident
+  test: TestApprovalOfALoneWitnessWaitsForTheOldPrimarysIsolation
+- name: approved_reader_awaits_unfenced_primary
+  file: meta/planner/4_assemble.go
+  text: 'record.LastSeal().Approved && p.awaitUnfencedPrimary(record, complete)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestApprovalOfALoneWitnessWaitsForTheOldPrimarysIsolation
+- name: mark_excludes_inherited_padding
+  file: node/mark_sender.go
+  text: 'holder.sent == n.marks.replayed'
+  replacement: 'false'
+  package: testing/incident
+  test: TestMarkDoesNotCoverThePaddingOfAnUnregisteredRun
+- name: partial_table_discards_inherited_error
+  file: storage/table/handle.go
+  text: '_ = file.Sync()'
+  replacement: ''
+  package: storage/transfer
+  test: TestIncident38FetchResumesAfterAnInheritedWriteBackError
+- name: verified_copy_awaits_unfenced_primary
+  file: meta/recovery/marks.go
+  text: 'd.IsFromDisks && index >= 0'
+  replacement: 'd.Rule == RuleRemoteMark && index >= 0'
+  package: testing/incident
+  test: TestCopyWithMemoryWaitsForTheOldPrimarysIsolation
+- name: direct_opening_requires_prepared_checkpoint
+  file: meta/recovery/survivor.go
+  text: ' && !s.IsUnprepared'
+  replacement: ''
+  package: testing/incident
+  test: TestFetchedCheckpointIsNoHistoryUntilItsStateIsDurable

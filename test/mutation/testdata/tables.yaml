@@ -1,0 +1,90 @@
+- name: filter_segment_checksum
+  file: storage/table/filter.go
+  text: 'if err == nil && binary.LittleEndian'
+  replacement: 'if err == nil || binary.LittleEndian'
+  package: storage/table
+  test: TestDamagedFilterNeverHidesAKey
+- name: table_format_follows_cluster_version
+  file: storage/table/merge.go
+  text: 's.hasVersion != nil && !s.hasVersion(3)'
+  replacement: 'false'
+  package: storage/table
+  test: TestFormatFollowsTheClusterVersion
+- name: scan_page_is_bounded
+  file: storage/table/scan.go
+  text: 'it.readCount-len(page.Keys) >= maxSkippedRecordCount'
+  replacement: 'false'
+  package: storage/table
+  test: TestPageOfDeletedKeysReadsABoundedPartOfTheTables
+- name: step_keeps_newer_runs
+  file: storage/table/full_merge.go
+  text: 'return next.ListFiles()'
+  replacement: 'return slices.Concat(next.merged, next.remaining)'
+  package: storage/table
+  test: TestEveryStepOfAFullMergeLeavesAValidManifest
+- name: step_refuses_a_gap
+  file: storage/table/full_merge.go
+  text: 'return gap.Depth > start'
+  replacement: 'return false'
+  package: storage/table
+  test: TestStepDoesNotApplyAcrossAGap
+- name: protection_of_absent_copy
+  file: node/replica/protection.go
+  text: 'isAbsent := holder.Role == model.RoleNone &&'
+  replacement: 'isAbsent := false &&'
+  package: testing/incident
+  test: TestReturningCopyMovesOnlyMissedBytesWhenAMergeWasDue
+- name: protection_of_fetching_copy
+  file: node/replica/protection.go
+  text: 'return garbageSize >= liveSize+maxFetchGarbageSize'
+  replacement: 'return true'
+  package: testing/incident
+  test: TestIncident71CopyFinishesUnderOverwrites
+- name: protection_abandons_merge
+  file: node/replica/compaction.go
+  text: 'case r.replacesProtectedFile(manifest):'
+  replacement: 'case false:'
+  package: testing/incident
+  test: TestMergeInFlightIsAbandonedWhenACopyLeaves
+- name: protection_is_bounded
+  file: node/replica/protection.go
+  text: 'if r.isExcessive(known) {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestProtectionOfAnAbsentCopyIsBounded
+- name: merge_reserves_space
+  file: storage/engine/space.go
+  text: 'if size == 0 {'
+  replacement: 'if true {'
+  package: testing/incident
+  test: TestMergeWaitsForSpace
+- name: replaced_data_is_stored
+  file: node/replica/storage.go
+  text: 'Replaced: r.getReplacedManifest(),'
+  replacement: ''
+  package: testing/incident
+  test: TestAssemblerSalvagesAfterThePartitionHasOpened
+- name: replaced_tables_are_kept
+  file: node/replica/tables.go
+  text: ', r.getReplacedManifest())'
+  replacement: ')'
+  package: testing/incident
+  test: TestAssemblerSalvagesAfterThePartitionHasOpened
+- name: replaced_entries_reach_side_file
+  file: node/replica/replaced.go
+  text: 'r.captureLog(r.tables.replaced.entryLog, cut)'
+  replacement: 'r.captureLog(r.tables.replaced.entryLog, 0)'
+  package: testing/incident
+  test: TestAssemblerSalvagesAfterThePartitionHasOpened
+- name: replaced_data_is_quarantined
+  file: node/replica/replaced.go
+  text: 'r.maybeQuarantineReplacedData(&replaced.entryLog, r.log.manifest, replaced.getLast().Decree)'
+  replacement: ''
+  package: testing/incident
+  test: TestAssemblerQuarantinesAfterThePartitionHasOpened
+- name: each_fetch_has_its_own_file_limit
+  file: storage/transfer/fetch.go
+  text: '!slices.ContainsFunc(f.waiters, (*fetch).canStartFile)'
+  replacement: 'p.runningFetchCount >= maxRunningFetchCount'
+  package: storage/transfer
+  test: TestFetchOfDeletedFilesBlocksNoOtherFetch

@@ -1,0 +1,36 @@
+- name: check_requires_final_reads
+  file: operator/cli/check.go
+  text: 'RequiresFinalReads: hasCluster'
+  replacement: 'RequiresFinalReads: false'
+  package: operator/cli
+  test: TestIncident66CheckFailsIfTheClusterCannotBeRead
+- name: quarantine_requires_every_node
+  file: operator/cli/quarantine.go
+  text: 'if len(list.Unreachable) > 0 {'
+  replacement: 'if false {'
+  package: operator/cli
+  test: TestIncident66QuarantineFailsWithAnUnreachableNode
+- name: finalize_requires_command_version
+  file: operator/cli/upgrade.go
+  text: 'if result.ClusterVersion < model.MaxClusterVersion {'
+  replacement: 'if false {'
+  package: operator/cli
+  test: TestIncident66FinalizeFailsBelowTheVersionOfTheCommand
+- name: diagnosis_requires_evidence
+  file: operator/admin/diagnosis.go
+  text: ' && len(d.Unresponsive) == 0'
+  replacement: ''
+  package: operator/cli
+  test: TestIncident66DiagnosisWithoutEvidenceIsNoSuccess
+- name: approval_waits_for_deletion
+  file: meta/recover.go
+  text: 'l.checkApprovedBlocks(first, result, done)'
+  replacement: 'done(result, nil)'
+  package: testing/incident
+  test: TestIncident66ApprovalIsPendingUntilItsKeysAreAbsent
+- name: checkpoint_requires_every_primary
+  file: meta/tasks.go
+  text: 'unflushedCount > 0 {'
+  replacement: 'false {'
+  package: testing/incident
+  test: TestIncident66CheckpointNamesPartitionsThatItCannotFlush

@@ -1,0 +1,67 @@
+package process
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/testing/local"
+)
+
+func (c *cluster) requireSuccess(result any, arguments ...string) {
+	c.t.Helper()
+	require.Eventually(c.t, func() bool { return c.runCommand(result, arguments...) == 0 }, testTimeout, 50*time.Millisecond, arguments)
+}
+
+func TestIncident59RebuildWithoutTheNodesOfAnApprovedRestartProvesNothing(t *testing.T) {
+	c := createCluster(t, local.Options{
+		Nodes: 6, Metas: 1, Partitions: 1, Foreground: true, Settings: config.Settings{IsolationTimeout: 3 * time.Second},
+	})
+	require.NoError(t, c.Up(c.newContext()))
+	var ignored any
+	// sendCommand returns the replicas, and a connection to the first that awaits the reply to line.
+	sendCommand := func(line string) ([]string, *lineConn) {
+		c.waitForStatus(func(status *admin.Status) bool { return status.Partitions.Healthy == 1 })
+		var list admin.PartitionList
+		c.requireSuccess(&list, "partitions")
+		primary, _ := c.Config.FindNode(*list.Partitions[0].Primary)
+		return list.Partitions[0].Replicas, c.dialAddress(c.Config.Nodes[primary].ClientAddress).sendLine("%s", line)
+	}
+	getLoss := func() *admin.Loss {
+		c.waitForStatus(func(status *admin.Status) bool { return !status.Provisional && status.Partitions.Dead == 1 })
+		var diagnosis admin.Diagnosis
+		require.Equal(t, 3, c.runCommand(&diagnosis, "diagnose"))
+		require.NotNil(t, diagnosis.Partitions[0].Loss)
+		return diagnosis.Partitions[0].Loss
+	}
+
+	first, conn := sendCommand("SET key abandoned")
+	require.Equal(t, "+OK", conn.readLine())
+	require.NoError(t, c.CutPower(fault.PowerCut{}, first...))
+	c.requireSuccess(&ignored, append([]string{"decommission"}, first...)...)
+	require.Eventually(t, func() bool {
+		return c.runCommand(&ignored, "recover", "--partition", "0", "--accept-loss", getLoss().Token) != 1
+	}, testTimeout, 50*time.Millisecond)
+	second, conn := sendCommand("SET key current")
+	require.Equal(t, "+OK", conn.readLine())
+
+	require.NoError(t, c.CutPower(fault.PowerCut{}, "all"))
+	require.NoError(t, c.Wipe("metas"))
+	require.NoError(t, c.Start(append(first, "metas")...))
+	for _, dryRun := range []string{"--dry-run=true", "--dry-run=false"} {
+		var result admin.MetaRebuild
+		c.requireSuccess(&result, "meta", "rebuild", dryRun, "--gone", strings.Join(second, ","))
+		require.Equal(t, 1, result.Incomplete)
+	}
+	require.Equal(t, 3, c.runCommand(&ignored, "recover"))
+	getLoss()
+
+	require.NoError(t, c.Start(second...))
+	_, conn = sendCommand("GET key")
+	require.Equal(t, []string{"$7", "current"}, []string{conn.readLine(), conn.readLine()})
+}

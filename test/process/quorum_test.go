@@ -1,0 +1,116 @@
+package process
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/local"
+)
+
+// startZonedCluster starts three members and six nodes in zoneCount zones.
+func startZonedCluster(t *testing.T, zoneCount int) *cluster {
+	c := createCluster(t, local.Options{Nodes: 6, Racks: 6, Zones: zoneCount, Metas: 3, Partitions: 64, Foreground: true})
+	require.NoError(t, c.Up(c.newContext()))
+	return c
+}
+
+// runCommand runs an operator command, decodes its JSON into result, and returns its exit code.
+func (c *cluster) runCommand(result any, arguments ...string) int {
+	command := exec.CommandContext(c.newContext(), os.Args[0], append(arguments, "--json", "--cluster", c.GetClusterFile())...)
+	output, err := command.Output()
+	require.NoError(c.t, json.Unmarshal(output, result), "salvor %v: %v: %s", arguments, err, output)
+	return command.ProcessState.ExitCode()
+}
+
+func (c *cluster) waitForStatus(isExpected func(*admin.Status) bool) (status *admin.Status) {
+	c.t.Helper()
+	require.Eventually(c.t, func() bool {
+		status = &admin.Status{}
+		return c.runCommand(status, "status") == 0 && isExpected(status)
+	}, testTimeout, 50*time.Millisecond)
+	return status
+}
+
+func (c *cluster) checkStop(targets ...string) (check admin.StopCheck) {
+	exitCode := c.runCommand(&check, append([]string{"ok-to-stop"}, targets...)...)
+	require.Equal(c.t, map[bool]int{true: 0, false: 3}[check.OK], exitCode)
+	return check
+}
+
+func TestStatusAndStopCheckCoverTheMembers(t *testing.T) {
+	c := startZonedCluster(t, 3)
+	c.waitForStatus(func(status *admin.Status) bool { return len(status.Alarms) == 0 })
+	for _, target := range []string{"m0", "r1", "z2"} {
+		require.Eventually(t, func() bool { return c.checkStop(target).OK }, testTimeout, 50*time.Millisecond, target)
+	}
+	require.True(t, c.checkStop("m0", "z1").LosesQuorum)
+	require.NotEmpty(t, c.checkStop("z0", "z1").AtRisk)
+
+	require.NoError(t, c.Pause("m2"))
+	check := c.checkStop("m0")
+	require.True(t, check.LosesQuorum)
+	require.Contains(t, check.WaitingFor, "m2")
+	status := c.waitForStatus(func(status *admin.Status) bool {
+		return !status.Provisional && status.Metas[0].Alive && status.Metas[1].Alive && !status.Metas[2].Alive
+	})
+	require.Regexp(t, `m2: the metadata member \(zone z2, `, status.Alarms)
+}
+
+func TestDiagnosisWithoutAQuorum(t *testing.T) {
+	c := startZonedCluster(t, 2)
+	require.Regexp(t, `zone z0 holds a metadata quorum \(m0, m2\)`, c.waitForStatus(func(*admin.Status) bool { return true }).Alarms)
+	requireDiagnosis := func(waitingFor ...string) (dead []model.PartitionID) {
+		var diagnosis admin.Diagnosis
+		require.Equal(t, 3, c.runCommand(&diagnosis, "diagnose"))
+		require.True(t, diagnosis.Provisional)
+		require.False(t, diagnosis.Metadata.Quorum)
+		require.Equal(t, waitingFor, diagnosis.Metadata.WaitingFor)
+		require.Contains(t, diagnosis.Metadata.Advice, "m0 (zone z0, ")
+		for _, partition := range diagnosis.Partitions {
+			require.True(t, partition.Loss == nil || partition.Loss.Token == "")
+			dead = append(dead, partition.ID)
+		}
+		require.NotEmpty(t, dead)
+		return dead
+	}
+	requireUnavailable := func(partition model.PartitionID) {
+		key := "key"
+		for model.PartitionForKey([]byte(key), c.Config.Partitions) != partition {
+			key += "x"
+		}
+		conn := c.dialAddress(c.Config.Nodes[1].ClientAddress)
+		require.Regexp(t, "^-UNAVAILABLE", conn.sendLine("GET %s", key).readLine())
+		require.Regexp(t, "^-UNAVAILABLE", conn.sendLine("SET %s value", key).readLine())
+	}
+
+	require.Eventually(t, func() bool { return c.checkStop("m0").OK }, testTimeout, 50*time.Millisecond, "m1 is current")
+	require.NoError(t, c.Pause("z0"))
+	for _, partition := range requireDiagnosis("m0", "m2")[:4] {
+		requireUnavailable(partition)
+	}
+
+	require.NoError(t, c.Kill("all"))
+	require.NoError(t, c.Start("z1"))
+	c.waitForStatus(func(status *admin.Status) bool { return status.Metas[1].Alive && status.Nodes[1].Alive })
+	require.Len(t, requireDiagnosis("m0", "m2"), c.Config.Partitions)
+	requireUnavailable(0)
+	var diagnosis admin.Diagnosis
+	require.Equal(t, 3, c.runCommand(&diagnosis, "diagnose", "--partition", "0"))
+	require.NotEmpty(t, diagnosis.Partitions[0].DropHistory, "the restarted member replays its log")
+
+	require.NoError(t, c.Kill("m1"))
+	require.Len(t, requireDiagnosis("m0", "m1", "m2"), c.Config.Partitions)
+
+	require.NoError(t, c.Start("all"))
+	c.waitUntilHealthy()
+	diagnosis = admin.Diagnosis{}
+	require.Zero(t, c.runCommand(&diagnosis, "diagnose"))
+	require.Equal(t, admin.NewLeaderProvenance(), diagnosis.Provenance)
+}

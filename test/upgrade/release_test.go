@@ -1,0 +1,51 @@
+package upgrade
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	firstRelease = "96aa0f9"
+	// lastRelease is the commit from which the upgrade rolls.
+	lastRelease = "877d2b1"
+)
+
+// extractRelease returns a temporary directory with the source of commit.
+func extractRelease(t *testing.T, commit string) (sourceDirectory string) {
+	sourceDirectory = t.TempDir()
+	const script = `git -C ../.. archive "$0" | tar -x -C "$1"`
+	output, err := exec.Command("sh", "-c", script, commit, sourceDirectory).CombinedOutput()
+	require.NoError(t, err, "extract commit %s from the repository's history: %s", commit, output)
+	return sourceDirectory
+}
+
+// buildBinary builds the salvor command of the module in sourceDirectory.
+func buildBinary(t *testing.T, sourceDirectory string) string {
+	binary := filepath.Join(t.TempDir(), "salvor")
+	output, err := exec.Command("go", "build", "-C", sourceDirectory, "-o", binary, "./cmd/salvor").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return binary
+}
+
+// makeDecoderStrict changes the source of lastRelease to panic on a message that it cannot decode. The released binary
+// only closes the connection, which a retry can hide.
+func makeDecoderStrict(t *testing.T, sourceDirectory string) {
+	const signature = "func DecodeMessage(data []byte) (Message, error) {"
+	const replacement = `func DecodeMessage(data []byte) (_ Message, failure error) {
+		defer func() {
+			if failure != nil {
+				panic(fmt.Sprintf("the released program cannot decode the message %.200x: %v", data, failure))
+			}
+		}()`
+	path := filepath.Join(sourceDirectory, "internal/proto/message.go")
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(source), signature)
+	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(string(source), signature, replacement, 1)), 0o600))
+}
