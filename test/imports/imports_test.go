@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"client", "network/resp", "operator/inspect", "operator/web"},
 	{"server"},
 	// No package above this line can use the tools that test it.
-	{"testing/fault", "testing/history"},
+	{"testing/fault", "testing/history", "testing/knownbug"},
 	{"testing/local", "testing/load", "testing/sim"},
 	{"testing/drill"},
 	{"operator/cli"},
