@@ -835,8 +835,8 @@ func (z *Definition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
 	for za0001 := range z.Blocks {
@@ -848,6 +848,8 @@ func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, (z.Checkpoint)[:])
 	o = msgp.AppendUint64(o, uint64(z.Through))
+	o = msgp.AppendBool(o, z.UsesFilter)
+	o = msgp.AppendBool(o, z.IsRetroactive)
 	return
 }
 
@@ -909,6 +911,22 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UsesFilter, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UsesFilter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRetroactive, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRetroactive")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -927,7 +945,7 @@ func (z *Deletion) Msgsize() (s int) {
 	for za0001 := range z.Blocks {
 		s += z.Blocks[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size
+	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

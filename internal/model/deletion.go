@@ -15,6 +15,11 @@ type Deletion struct {
 	Checkpoint Digest
 	// Through is the decree of that manifest. Later writes are not deleted.
 	Through Decree
+	// UsesFilter spares the keys that the filter of a block's table excludes. Without it, the block's whole range is deleted.
+	// It and the next field need cluster version 3.
+	UsesFilter bool
+	// IsRetroactive is set for the approvals of cluster version 1, which were applied without a Deletion. Checkpoint is zero.
+	IsRetroactive bool
 }
 
 // GetNextDeletionSequence returns the Sequence that the record's next deletion must have.

@@ -7,6 +7,7 @@ import (
 )
 
 //msgp:vartuple FileID TableFile Manifest KeyRange LostBlock Gap
+//msgp:ignore GapFilter
 
 // FileID names a table within its partition. One run of one primary holds each ballot, so equal
 // identifiers mean equal bytes.
@@ -102,6 +103,16 @@ type Gap struct {
 	Accepted bool
 	// Through is as in TableFile.
 	Through Position
+	// Filter, if set, limits the gap to the keys that the block's table may contain. It is never stored: it exists only
+	// while that table does, in a merge and in the manifest that answers reads during a deletion.
+	Filter *GapFilter `msg:"-"`
+}
+
+// GapFilter is the Bloom filter of a table that has lost blocks.
+type GapFilter struct {
+	File TableFile
+	// LostBlocks lists the lost blocks that may hold a part of the filter. That part proves nothing, even on a copy that can read it.
+	LostBlocks []int64
 }
 
 // KeyRange is the keys from Start to End, both included. An empty End means no upper bound.

@@ -28,6 +28,8 @@ const (
 	ChangeVerified
 	// ChangeDeletion asks to store Deletion.
 	ChangeDeletion
+	// ChangeApprovalEnded asks to remove Deletion.Blocks, which are no longer lost, from Record.AcceptedBlocks. It needs cluster version 3.
+	ChangeApprovalEnded
 )
 
 // ChangeRequest is a replica's request about its record. It is repeated until the record reflects it.
