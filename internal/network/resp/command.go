@@ -29,6 +29,8 @@ type command struct {
 	// heldBytes is the command's share of the connection's memoryAccount.
 	heldBytes int
 	next      *command
+	// sequence numbers the commands of a pipeline from 1.
+	sequence uint64
 
 	// reply is the encoded reply of a command that is not on keys.
 	reply []byte

@@ -93,6 +93,7 @@ func (c *connection) serveCommands() {
 		}
 	}
 	c.server.slotNotifier.removeSubscriber(c.pipeline)
+	c.client.presence.hasInputEnded.Store(errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF))
 	if errors.Is(err, errProtocol) || errors.Is(err, errAbandoned) {
 		c.pipeline.addReply(&command{}, redcon.AppendError(nil, err.Error()))
 	}
@@ -164,6 +165,8 @@ func (c *connection) noteArrival(command *command) error {
 		return errPaused
 	case sinceLast >= lateAge && c.client.isAbandoned(lateAge):
 		return newRefusal(errAbandoned)
+	case sinceLast >= lateAge:
+		c.client.checkInputAge()
 	}
 	return nil
 }

@@ -35,6 +35,7 @@ type keyQueue struct {
 	submitTime                 time.Duration
 	// writeCall is the request if it is a write, or nil.
 	writeCall *router.Call
+	gate      writeGate
 	// isSuspended means that a write has waited for an unavailable partition.
 	isSuspended bool
 }
@@ -130,6 +131,8 @@ func (q *keyQueue) submitRequest(followsFailure bool) (err error) {
 	if request.Deadline, err = p.computeDeadline(command, q.submitTime, followsFailure); err != nil {
 		return err
 	}
+	q.gate = writeGate{pipeline: p, lateTime: command.arrivalTime + p.server.limits.getLateAge(), sequence: q.first.command.sequence}
+	request.Gate = &q.gate
 	call, err := p.server.router.Submit(request, q.handleOutcome)
 	if request.Operation.IsWrite() {
 		q.writeCall = call

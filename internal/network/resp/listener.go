@@ -16,7 +16,16 @@ import (
 // clientSocket is a client's TCP connection, and the only period in which its commands may start.
 type clientSocket struct {
 	*transport.QuotaConn
-	period *period
+	period   *period
+	server   *Server
+	raw      syscall.RawConn
+	input    inputQueue
+	presence presenceState
+}
+
+func newClientSocket(server *Server, conn *transport.QuotaConn, period *period) *clientSocket {
+	raw, _ := conn.SyscallConn() // Only a nil connection fails.
+	return &clientSocket{QuotaConn: conn, period: period, server: server, raw: raw}
 }
 
 // periodListener returns connections of the type *clientSocket. After a pause it closes those that are in the
@@ -24,6 +33,7 @@ type clientSocket struct {
 type periodListener struct {
 	net.Listener
 	socket *net.TCPListener
+	server *Server
 	pauses *pauseDetector
 	period *period
 	// staleCount is the number of connections at the head of the backlog that predate period.
@@ -50,7 +60,7 @@ func (l *periodListener) Accept() (net.Conn, error) {
 		case err != nil:
 			return nil, err
 		case l.staleCount == 0 && l.pauses.getPeriod() == l.period:
-			return &clientSocket{conn.(*transport.QuotaConn), l.period}, nil
+			return newClientSocket(l.server, conn.(*transport.QuotaConn), l.period), nil
 		default:
 			l.staleCount = max(l.staleCount, 1) - 1
 			_ = conn.Close()

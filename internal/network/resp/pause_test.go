@@ -28,7 +28,7 @@ func (f *fixture) stopClock(gap time.Duration, during func()) {
 
 // newEstablishedSocket returns a socket whose peer stays connected.
 func (f *fixture) newEstablishedSocket() *clientSocket {
-	return &clientSocket{&transport.QuotaConn{Socket: f.dialServer().socket.(*net.TCPConn)}, f.server.pauses.getPeriod()}
+	return newClientSocket(f.server, &transport.QuotaConn{Socket: f.dialServer().socket.(*net.TCPConn)}, f.server.pauses.getPeriod())
 }
 
 func (c *rawClient) requireClosedWithoutReply() {

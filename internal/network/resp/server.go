@@ -5,7 +5,7 @@
 // commands on different keys concurrently, runs those on one key in order, and writes replies in order.
 //
 // A command must not take effect long after its client has given up on it. So a connection ends at a pause of the
-// process, and a write that has waited starts only if its client is still connected.
+// process, and each attempt of a write that has waited starts only if its client is still connected.
 package resp
 
 import (
@@ -44,6 +44,8 @@ type limits struct {
 	connectionBytes int64
 	// sharedBytes bounds the memory of all connections beyond their privateBytes.
 	sharedBytes int64
+	// readAheadBytes bounds the input that all connections have read only to find its end. One connection gets half.
+	readAheadBytes int64
 	// requestTimeout is below the 5 s after which go-redis would itself resend a write of unknown outcome.
 	requestTimeout time.Duration
 	// clientTimeout is how long a client may take to send one command, or to accept one writeSize of replies.
@@ -59,6 +61,7 @@ var defaultLimits = limits{
 	connectionCount: MaxConnectionCount,
 	connectionBytes: 64 << 20,
 	sharedBytes:     256 << 20,
+	readAheadBytes:  128 << 20,
 	requestTimeout:  4 * time.Second,
 	clientTimeout:   20 * time.Second,
 	shutdownTimeout: time.Second,
@@ -79,6 +82,8 @@ type Server struct {
 	refusalLimiter *rate.Limiter
 	// sharedBytes is the memory of all connections beyond their privateBytes.
 	sharedBytes atomic.Int64
+	// readAheadBytes is the size of all inputQueues.
+	readAheadBytes atomic.Int64
 	// lease is the argument of SetLease, or 0.
 	lease      atomic.Int64
 	ownedSlots atomic.Pointer[ownedSlots]
@@ -117,7 +122,7 @@ func newServer(cluster *config.Cluster, endpoint *transport.Endpoint, nodeName s
 func (s *Server) Serve(listener net.Listener) error {
 	limited := transport.NewQuota(s.limits.connectionCount + RefusalCount).LimitListener(listener)
 	defer context.AfterFunc(s.readCtx, func() { _ = limited.Close() })()
-	return s.endpoint.AcceptConns(&periodListener{Listener: limited, socket: listener.(*net.TCPListener), pauses: s.pauses}, s.handleSocket)
+	return s.endpoint.AcceptConns(&periodListener{Listener: limited, socket: listener.(*net.TCPListener), server: s, pauses: s.pauses}, s.handleSocket)
 }
 
 func (s *Server) handleSocket(socket net.Conn) {

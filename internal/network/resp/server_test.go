@@ -46,6 +46,7 @@ func startServer(t testing.TB, cluster *routertest.Cluster, limits limits) *fixt
 		server.Close()
 		require.NoError(t, routertest.Receive(t, served))
 		require.Zero(t, server.sharedBytes.Load())
+		require.Zero(t, server.readAheadBytes.Load())
 	})
 	f.server = server
 	return f

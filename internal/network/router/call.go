@@ -21,8 +21,9 @@ type Request struct {
 	// Deadline, unless it is zero, replaces Timeout by a reading of clock.Now. A pause before Submit cannot extend it.
 	Deadline time.Duration
 
-	// Observer may be nil.
+	// Observer and Gate may be nil.
 	Observer Observer
+	Gate     Gate
 
 	// scanPartition and scanLimit belong to wire.OperationScan.
 	scanPartition model.PartitionID
@@ -56,6 +57,7 @@ type Call struct {
 	callback Callback
 	// observer is nil once it has been notified.
 	observer Observer
+	gate     Gate
 
 	// Times are readings of clock.Now. wakeTime is at most deadline.
 	deadline time.Duration

@@ -244,6 +244,9 @@ func (l *nodeLink) fillBatch(connection *connection, batch *wire.RequestBatch, n
 		if call.isWrite() && !connection.acceptsWrites(now) {
 			return
 		}
+		if !router.passGate(call, now) {
+			continue
+		}
 		connection.inFlightBytes += call.getSize()
 		if call.isWrite() {
 			router.startAttempt(call, connection, now)
@@ -266,7 +269,7 @@ func (r *Router) startAttempt(call *Call, connection *connection, now time.Durat
 	if now >= call.link.lateUntil {
 		limit = min(limit, now+AttemptDuration+connection.getTransferTime())
 	}
-	if call.stopCause != nil || route.state != wire.RouteWritable {
+	if r.isQuery(call) {
 		call.attempts.StartQuery(request)
 	} else {
 		call.attempts.StartAttempt(request, route.ballot, &connection.clock, now, limit)

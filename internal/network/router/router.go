@@ -152,7 +152,7 @@ func (r *Router) submitCall(request Request, decreeTimeout time.Duration, callba
 			Operation: request.Operation, Partition: partition,
 			Key: request.Key, Value: request.Value, Limit: request.scanLimit, Options: request.Options,
 		},
-		callback: callback, observer: request.Observer, deadline: deadline, wakeTime: deadline, attemptsStart: now,
+		callback: callback, observer: request.Observer, gate: request.Gate, deadline: deadline, wakeTime: deadline, attemptsStart: now,
 		decreeDeadline: now + min(decreeTimeout, deadline-now),
 	}
 

@@ -123,9 +123,9 @@
   package: network/router
   test: TestRefusalOfRetryEndsTheWriteOnlyWithProofOfAbsence
 - name: write_stopped_call_only_asks
-  file: network/router/node_link.go
-  text: 'if call.stopCause != nil || route.state'
-  replacement: 'if route.state'
+  file: network/router/gate.go
+  text: 'call.stopCause != nil || '
+  replacement: ''
   package: network/router
   test: TestStoppedWriteIsNotAttemptedAgain
 - name: write_checker_late_write

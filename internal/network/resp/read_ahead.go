@@ -1,0 +1,137 @@
+package resp
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pinecrest-freight/salvor/internal/platform/clock"
+)
+
+const (
+	readAheadChunkSize = 64 << 10
+	// Within drainTime and drainRoundTrips, a closed client's kernel has sent what it holds: 4 MiB at 1 Gbit/s, after a slow start.
+	drainTime       = 100 * time.Millisecond
+	drainRoundTrips = 10
+)
+
+// inputQueue holds the input that readAhead has taken from a socket.
+type inputQueue struct {
+	// mutex is held during each read of the socket, which keeps the input in order.
+	mutex     sync.Mutex
+	chunks    [][]byte
+	byteCount atomic.Int64
+	// lastReadTime is the reading of clock.Now at the last read of the socket by Read.
+	lastReadTime time.Duration
+}
+
+// Read returns the input that was read ahead, and then that of the socket.
+func (s *clientSocket) Read(buffer []byte) (int, error) {
+	input := &s.input
+	input.mutex.Lock()
+	defer input.mutex.Unlock()
+	if len(input.chunks) == 0 {
+		return s.readSocket(buffer)
+	}
+	count := copy(buffer, input.chunks[0])
+	if input.chunks[0] = input.chunks[0][count:]; len(input.chunks[0]) == 0 {
+		input.chunks[0], input.chunks = nil, input.chunks[1:]
+	}
+	s.addReadAheadBytes(-int64(count))
+	return count, nil
+}
+
+func (s *clientSocket) readSocket(buffer []byte) (count int, err error) {
+	waitErr := s.raw.Read(func(descriptor uintptr) bool {
+		now := clock.Now()
+		if now-s.input.lastReadTime >= s.server.limits.getLateAge() {
+			s.checkInputAge() // The read admits new input, which erases the age.
+		}
+		s.input.lastReadTime = now
+		count, err = readDescriptor(descriptor, buffer)
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	return count, cmp.Or(waitErr, err)
+}
+
+// readDescriptor does not block. It returns unix.EAGAIN if there is no input, and io.EOF at its end.
+func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	for {
+		switch count, err := unix.Read(int(descriptor), buffer); {
+		case errors.Is(err, unix.EINTR):
+		case count == 0 && len(buffer) > 0:
+			return 0, io.EOF
+		default:
+			return max(count, 0), err
+		}
+	}
+}
+
+// countUnreadBytes returns the input in the kernel's receive buffer, or 0 if the socket is closed.
+func (s *clientSocket) countUnreadBytes() (count int) {
+	_ = s.raw.Control(func(descriptor uintptr) { count, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
+	return count
+}
+
+// readAhead keeps the receive buffer empty until a FIN that the client had queued has arrived. It is incomplete if its
+// memory runs out first.
+func (s *clientSocket) readAhead() (endTime time.Duration, isComplete bool) {
+	info, err := readTCPInfo(s)
+	if err != nil {
+		return 0, false
+	}
+	buffer := make([]byte, readAheadChunkSize)
+	// Only sleeps count toward the duration, so that a shortage of CPU time does not shorten it.
+	const interval = 5 * time.Millisecond
+	for remaining := drainTime + min(drainRoundTrips*time.Duration(info.Min_rtt)*time.Microsecond, time.Second); remaining > 0; {
+		if !s.canReadAhead() || s.isAbandoned(0) {
+			return 0, false
+		}
+		if !s.queueInput(buffer) {
+			time.Sleep(interval)
+			remaining -= interval
+		}
+	}
+	return clock.Now(), true
+}
+
+// queueInput moves input from the socket to the queue, and reports whether there was any.
+func (s *clientSocket) queueInput(buffer []byte) bool {
+	if !s.input.mutex.TryLock() {
+		return false // Read may be waiting for input, and then empties the receive buffer itself.
+	}
+	defer s.input.mutex.Unlock()
+	count := 0
+	_ = s.raw.Control(func(descriptor uintptr) { count, _ = readDescriptor(descriptor, buffer) })
+	if count > 0 {
+		s.input.chunks = append(s.input.chunks, bytes.Clone(buffer[:count]))
+		s.addReadAheadBytes(int64(count))
+	}
+	return count > 0
+}
+
+func (s *clientSocket) canReadAhead() bool {
+	limit := s.server.limits.readAheadBytes
+	return s.input.byteCount.Load() < limit/2 && s.server.readAheadBytes.Load() < limit
+}
+
+func (s *clientSocket) addReadAheadBytes(byteCount int64) {
+	s.input.byteCount.Add(byteCount)
+	s.server.readAheadBytes.Add(byteCount)
+}
+
+// Close closes the socket, and releases the input that was read ahead.
+func (s *clientSocket) Close() error {
+	err := s.QuotaConn.Close()
+	s.input.mutex.Lock()
+	defer s.input.mutex.Unlock()
+	s.input.chunks = nil
+	s.addReadAheadBytes(-s.input.byteCount.Load())
+	return err
+}
