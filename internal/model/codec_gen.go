@@ -569,8 +569,8 @@ func (z DecreeRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Revision.Term)
@@ -609,6 +609,11 @@ func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "RestoreSource")
 			return
 		}
+	}
+	o, err = z.Retained.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Retained")
+		return
 	}
 	return
 }
@@ -801,6 +806,14 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Retained.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retained")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -829,6 +842,7 @@ func (z *Definition) Msgsize() (s int) {
 	} else {
 		s += z.RestoreSource.Msgsize()
 	}
+	s += z.Retained.Msgsize()
 	return
 }
 
@@ -5225,6 +5239,290 @@ func (z *RestoreSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RestoreSource) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(string(z.URL)) + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RetainedDisk) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Member.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Member")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.LastRun))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RetainedDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Member.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Member")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastRun")
+				return
+			}
+			z.LastRun = RunID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RetainedDisk) Msgsize() (s int) {
+	s = 1 + z.Member.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RetainedPolicy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendBool(o, z.Paused)
+	o = msgp.AppendDuration(o, z.Deadline)
+	o = msgp.AppendFloat64(o, z.LatencyFactor)
+	o = msgp.AppendInt64(o, z.FixedRate)
+	o = msgp.AppendInt64(o, z.RestartedAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RetainedPolicy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Paused, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Paused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Deadline, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadline")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LatencyFactor, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LatencyFactor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FixedRate, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FixedRate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RestartedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestartedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RetainedPolicy) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.DurationSize + msgp.Float64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RetainedState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Decommissioned)))
+	for za0001 := range z.Decommissioned {
+		o = msgp.AppendUint32(o, uint32(z.Decommissioned[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
+	for za0002 := range z.FormerDisks {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.FormerDisks[za0002].Member.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerDisks", za0002, "Member")
+			return
+		}
+		o = msgp.AppendUint64(o, uint64(z.FormerDisks[za0002].LastRun))
+	}
+	o, err = z.Policy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Policy")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RetainedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Decommissioned")
+			return
+		}
+		if cap(z.Decommissioned) >= int(zb0002) {
+			z.Decommissioned = (z.Decommissioned)[:zb0002]
+		} else {
+			z.Decommissioned = make([]NodeID, zb0002)
+		}
+		for za0001 := range z.Decommissioned {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Decommissioned", za0001)
+					return
+				}
+				z.Decommissioned[za0001] = NodeID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerDisks")
+			return
+		}
+		if cap(z.FormerDisks) >= int(zb0004) {
+			z.FormerDisks = (z.FormerDisks)[:zb0004]
+		} else {
+			z.FormerDisks = make([]RetainedDisk, zb0004)
+		}
+		for za0002 := range z.FormerDisks {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerDisks", za0002)
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.FormerDisks[za0002].Member.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerDisks", za0002, "Member")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				{
+					var zb0006 uint64
+					zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FormerDisks", za0002, "LastRun")
+						return
+					}
+					z.FormerDisks[za0002].LastRun = RunID(zb0006)
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Policy.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Policy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RetainedState) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Decommissioned) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.FormerDisks {
+		s += 1 + z.FormerDisks[za0002].Member.Msgsize() + msgp.Uint64Size
+	}
+	s += z.Policy.Msgsize()
 	return
 }
 

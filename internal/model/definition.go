@@ -38,6 +38,8 @@ type Definition struct {
 	RelocationQuorum, FormerRelocationQuorum int
 	// RestoreSource is nil unless `salvor restore` has filled the cluster. It needs ArchiveVersion.
 	RestoreSource *RestoreSource
+	// Retained needs cluster version 3.
+	Retained RetainedState
 }
 
 // GetOrigin returns Origin, or 0 if the receiver is nil.

@@ -60,7 +60,7 @@ func (n *Node) HandleMetaMessage(message wire.Message) {
 		n.handleRegistered(reply)
 	}
 	if task, isTask := message.(*wire.Task); isTask && task.Kind == wire.TaskDumpRecords && !n.exited {
-		n.driver.SendMeta(&wire.TaskReply{ID: task.ID, Done: true, Dump: n.dumpRecords()})
+		n.driver.SendMeta(&wire.TaskReply{ID: task.ID, Done: true, Dump: n.createDump(task)})
 		return
 	}
 	if task, isTask := message.(*wire.Task); isTask && task.Kind == wire.TaskReportContents && !n.exited {

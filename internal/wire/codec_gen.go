@@ -4846,8 +4846,8 @@ func (z *RebuildReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -4889,6 +4889,27 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "ClusterTime")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Evidence)))
+	for za0002 := range z.Evidence {
+		o, err = z.Evidence[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Evidence", za0002)
+			return
+		}
+	}
+	o, err = z.Newest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Newest")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0003 := range z.Runs {
+		o, err = z.Runs[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0003)
+			return
+		}
 	}
 	return
 }
@@ -4993,6 +5014,56 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Evidence")
+			return
+		}
+		if cap(z.Evidence) >= int(zb0003) {
+			z.Evidence = (z.Evidence)[:zb0003]
+		} else {
+			z.Evidence = make([]model.Evidence, zb0003)
+		}
+		for za0002 := range z.Evidence {
+			bts, err = z.Evidence[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Evidence", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Newest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Newest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if cap(z.Runs) >= int(zb0004) {
+			z.Runs = (z.Runs)[:zb0004]
+		} else {
+			z.Runs = make([]model.RunID, zb0004)
+		}
+		for za0003 := range z.Runs {
+			bts, err = z.Runs[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runs", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -5020,7 +5091,14 @@ func (z *RecordDump) Msgsize() (s int) {
 	} else {
 		s += z.Definition.Msgsize()
 	}
-	s += z.Software.Msgsize() + z.ClusterTime.Msgsize()
+	s += z.Software.Msgsize() + z.ClusterTime.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Evidence {
+		s += z.Evidence[za0002].Msgsize()
+	}
+	s += z.Newest.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Runs {
+		s += z.Runs[za0003].Msgsize()
+	}
 	return
 }
 

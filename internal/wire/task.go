@@ -35,6 +35,9 @@ const (
 	CursorEntries = 'e'
 )
 
+// DumpWithEvidence, as the Name of a TaskDumpRecords, tells that the leader can decode every field of RecordDump.
+const DumpWithEvidence = "evidence"
+
 // Task starts a task or, when its ID is known to the node, asks for its state.
 type Task struct {
 	ID     uint64
@@ -89,6 +92,12 @@ type RecordDump struct {
 	Software   model.Software
 	// ClusterTime is the highest committed time that the node has seen.
 	ClusterTime model.ClusterTime
+	// The remaining fields are set only for DumpWithEvidence. Evidence describes the copy of each element of Records.
+	Evidence []model.Evidence
+	// Newest is the newest revision that the disk has seen.
+	Newest model.Revision
+	// Runs lists the runs that the disk's identity names.
+	Runs []model.RunID
 }
 
 // TaskReply is the state of a Task.

@@ -1,0 +1,25 @@
+package node
+
+import (
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// createDump answers task, which is a wire.TaskDumpRecords.
+func (n *Node) createDump(task *wire.Task) *wire.RecordDump {
+	dump := n.dumpRecords()
+	if task.Name != wire.DumpWithEvidence {
+		return dump
+	}
+	stored, current := &n.identity.stored, &n.identity.current
+	dump.Runs = []model.RunID{stored.LoggedRun, stored.LastRun, stored.Run, current.Run}
+	if dump.Newest = n.identity.newest; n.lease.applied.IsAfter(dump.Newest) {
+		dump.Newest = n.lease.applied
+	}
+	for _, record := range dump.Records {
+		evidence := n.byPartition[record.Partition].GetEvidence(record.Epoch, model.Member{Node: n.env.Node, Generation: dump.Generation})
+		evidence.Keys, evidence.LostBlocks = nil, nil
+		dump.Evidence = append(dump.Evidence, evidence)
+	}
+	return dump
+}
