@@ -22,9 +22,7 @@ type diskFindings struct {
 	logged           model.Identity
 	log              wal.Replay
 	highestTailEpoch uint64
-	// paddingCount counts the last records if a run that never registered has appended them.
-	paddingCount wal.LSN
-	hasTables    bool
+	hasTables        bool
 }
 
 // diskState is the verdict on a data directory. The table "Lost files" in docs/recovery.md describes each.
@@ -52,6 +50,24 @@ func readIdentityFile(fileSystem vfs.FS) (found diskFindings, err error) {
 		return diskFindings{identityErr: err}, nil
 	}
 	return found, err
+}
+
+// matchLogToIdentity corrects a scan that relied on an identity file of another run than the log's. A marker or a mark
+// shows only where its own run ended, and only that run's records can reach it.
+func (f *diskFindings) matchLogToIdentity(scan *wal.Scan, mark Mark) {
+	if identity := f.getIdentity(); identity != &f.stored {
+		f.expected = expectLog(identity, mark)
+		scan.ReplaceExpectation(f.expected)
+	} else if f.lacksLoggedRun() && scan.Shortfall == nil && !scan.UnidentifiedLoss {
+		scan.DeclareLoss("the files in log/ are older than the identity file, whose last run they lack")
+	}
+	f.log = scan.Replay
+}
+
+// lacksLoggedRun reports whether the log lacks the newest run that the identity file knows it to have had.
+func (f *diskFindings) lacksLoggedRun() bool {
+	stored, logged := &f.stored, &f.logged
+	return stored.LoggedRun != 0 && logged.Run != stored.LoggedRun && logged.Run != stored.Run && logged.RunCount <= stored.RunCount
 }
 
 // classifyDisk is the decision table of a start. The first matching row applies.
@@ -101,9 +117,8 @@ func (f *diskFindings) isLogOlder() bool {
 	if log.Shortfall == nil || !hasRecords || log.BadSectorFound || f.isLogRestored() {
 		return false
 	}
-	hasFrameAfterEnd := stored.Stopped && stored.Version > oldestFormatVersion
-	lacksRun := stored.LoggedRun != 0 && f.logged.Run != stored.LoggedRun && f.logged.RunCount < stored.RunCount
-	return hasFrameAfterEnd || lacksRun || log.UnidentifiedLoss && log.LastLSN < f.expected.MinLastLSN
+	hasFrameAfterEnd := stored.Stopped && stored.Registered && stored.Version > oldestFormatVersion
+	return hasFrameAfterEnd || f.lacksLoggedRun() || log.UnidentifiedLoss && log.LastLSN < f.expected.MinLastLSN
 }
 
 // explainRefusal returns why a disk in state needs an operator, or nil.

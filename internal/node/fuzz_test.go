@@ -20,7 +20,7 @@ const testRun = model.RunID(7)
 
 type absentMark struct{}
 
-func (absentMark) Load(uint64) (model.RunID, wal.LSN) { return 0, 0 }
+func (absentMark) Load(model.RunID) (wal.LSN, bool)   { return 0, false }
 func (absentMark) Store(uint64, model.RunID, wal.LSN) {}
 
 // queueDriver runs a node that has no peers, on one goroutine and with a stopped clock.

@@ -21,7 +21,7 @@ type storedMark struct {
 	lsn wal.LSN
 }
 
-func (m *storedMark) Load(uint64) (model.RunID, wal.LSN)           { return m.run, m.lsn }
+func (m *storedMark) Load(run model.RunID) (wal.LSN, bool)         { return m.lsn, run != 0 && run == m.run }
 func (m *storedMark) Store(_ uint64, run model.RunID, lsn wal.LSN) { *m = storedMark{run, lsn} }
 
 // steppedDriver holds a node's disk work until finishDiskWork. A method that it lacks panics.
@@ -145,7 +145,7 @@ func TestTailIsVerifiedOnlyByAMatchingMarkOrMarker(t *testing.T) {
 	}{
 		"no mark":               {},
 		"mark of the run":       {mark: storedMark{3, lastLSN}, expected: model.TailVerified},
-		"mark of the last run":  {mark: storedMark{2, lastLSN}, expected: model.TailVerified},
+		"mark of the last run":  {mark: storedMark{2, lastLSN}},
 		"mark of another run":   {mark: storedMark{1, lastLSN}},
 		"mark beyond the log":   {mark: storedMark{3, lastLSN + 1}, isShort: true},
 		"marker":                {stoppedAt: lastLSN, expected: model.TailVerified},

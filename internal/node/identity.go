@@ -17,11 +17,11 @@ const (
 	oldestFormatVersion = 1
 )
 
-// Mark holds the high-water mark of a node's log, in memory that survives a process crash and not a reboot. Each log
-// has its own, so a start on another disk or an empty mount point does not erase it.
+// Mark holds the high-water mark of each run's log, in memory that survives a process crash and not a reboot. A run
+// stores only its own mark, so no start on another disk, an image or an empty mount point erases or lowers that of another.
 type Mark interface {
-	// Load returns the stored mark of the log logID, or run 0 when this boot has none.
-	Load(logID uint64) (model.RunID, wal.LSN)
+	// Load returns the mark of run, if this boot has one.
+	Load(run model.RunID) (lsn wal.LSN, isFound bool)
 	Store(logID uint64, run model.RunID, lsn wal.LSN)
 }
 
@@ -50,7 +50,7 @@ func expectLog(stored *model.Identity, mark Mark) wal.Expectation {
 	expected := wal.Expectation{
 		ID: stored.LogID, MustExist: stored.Version != 0, MinLastLSN: wal.LSN(stored.LastLSN), IsEndKnown: stored.Stopped,
 	}
-	if run, lsn := mark.Load(stored.LogID); !stored.Stopped && run != 0 && (run == stored.Run || run == stored.LastRun) {
+	if lsn, isFound := mark.Load(stored.Run); isFound && !stored.Stopped {
 		// A mark below the identity's record is an older version of the mark.
 		expected.MinLastLSN, expected.IsEndKnown = max(expected.MinLastLSN, lsn), lsn >= expected.MinLastLSN
 	}
@@ -73,8 +73,13 @@ func deriveIdentity(stored, logged *model.Identity, options *Options, replay wal
 		// The run starts a new generation, so the old one stays free for the files that an operator puts back.
 		identity.LastRun = 0
 	}
+	if identity.LastRun == 0 {
+		identity.Generation = 0 // Later runs continue this one, and inherit that it has no generation.
+	} else if logged.Run == stored.Run {
+		identity.Generation = logged.Generation // The identity file may not have been stored since the registration.
+	}
 	if isShort && expected.IsEndKnown {
-		identity.ShortRun, identity.ShortLSN = stored.LoggedRun, uint64(expected.MinLastLSN)
+		recordKnownEnd(&identity, stored, uint64(expected.MinLastLSN))
 	}
 	if isShort || replay.UnidentifiedLoss || stored.Version == 0 || !expected.IsEndKnown && !stored.TrustFsync {
 		identity.TailEpoch = max(stored.TailEpoch, highestTailEpoch) + 1
@@ -84,6 +89,17 @@ func deriveIdentity(stored, logged *model.Identity, options *Options, replay wal
 		identity.UnboundedEpoch = identity.TailEpoch
 	}
 	return identity
+}
+
+// recordKnownEnd stores in identity that the complete log of stored reaches endLSN. It never lowers the end of a run.
+func recordKnownEnd(identity, stored *model.Identity, endLSN uint64) {
+	identity.ShortRun, identity.ShortLSN = stored.LoggedRun, endLSN
+	if endLSN > stored.LastLSN && stored.Version > oldestFormatVersion {
+		identity.ShortRun = stored.Run // It has appended a record, and its first is its identity.
+	}
+	if identity.ShortRun == stored.ShortRun {
+		identity.ShortLSN = max(endLSN, stored.ShortLSN)
+	}
 }
 
 // logRun appends the identity of a run that has just registered to the log, ahead of the run's other records. It then

@@ -92,10 +92,7 @@ func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 	if options.Exporter != nil {
 		return inspection, options.Exporter.exportNode(n, inspection.Log.Loss != nil || inspection.Log.UnidentifiedLoss)
 	}
-	member := model.Member{Generation: inspection.Identity.Generation}
-	if n.identity.current.LastRun == 0 {
-		member.Generation++ // A start would not continue the stored run.
-	}
+	member := model.Member{Generation: n.identity.current.Generation} // No write set names generation 0.
 	for _, r := range n.replicas {
 		if inspection.Log.UnidentifiedLoss {
 			r.DiscardUnchainedEntries()

@@ -41,6 +41,7 @@ func (n *Node) loadFiles(found *diskFindings) (*wal.Scan, error) {
 		return nil, err
 	}
 	found.log, found.hasTables = scan.Replay, n.store.GetCompleteBytes() > 0
+	found.matchLogToIdentity(scan, n.options.Mark)
 	return scan, nil
 }
 
@@ -76,8 +77,7 @@ func (n *Node) finishReplay(found *diskFindings) {
 	log.damaged, log.identity = replay.DamageFound, found.logged
 	n.identity.stored, n.identity.unidentifiedLoss = *stored, replay.UnidentifiedLoss
 	n.identity.current = deriveIdentity(stored, &found.logged, &n.options, replay, found.highestTailEpoch)
-	n.marks.replayed, n.marks.paddingCount = replay.LastLSN, min(found.paddingCount, replay.LastLSN)
 	if stored.Definition.HasVersion(model.MarkVersion) {
-		n.identity.current.LastRunEnd = uint64(replay.LastLSN - n.marks.paddingCount)
+		n.identity.current.LastRunEnd = uint64(replay.LastLSN)
 	}
 }

@@ -50,8 +50,6 @@ type markSender struct {
 	required wal.LSN
 	// synced is the last record that an honest disk keeps in a power cut, and released the last that the replicas know to be durable.
 	synced, released wal.LSN
-	// replayed is the log's last record at the start. Its last paddingCount records count for no run's end.
-	replayed, paddingCount wal.LSN
 }
 
 // applyMarkHolders makes the awaited holders the recorded ones. It follows the records of the same assignment.
@@ -112,9 +110,6 @@ func (n *Node) sendMarks() {
 
 func (n *Node) sendMark(holder *holderProgress) {
 	holder.sent = max(n.marks.synced, n.log.durable)
-	if holder.sent == n.marks.replayed {
-		holder.sent -= n.marks.paddingCount
-	}
 	exchange := &replicaHost{n}.GetOutbox(holder.Member.Node, 0).Marks
 	exchange.Mark, exchange.HolderRun = model.RemoteMark{Grant: holder.Grant, LSN: uint64(holder.sent)}, holder.Run
 }

@@ -65,12 +65,9 @@ func (n *Node) beginRegistration() {
 
 func (n *Node) storeRegistration() {
 	n.identity.phase = phaseStoring
-	if current := &n.identity.current; current.TailEpoch == n.identity.stored.TailEpoch {
-		// A crash on either side of the write finds a mark of one of the identity's two runs.
-		n.storeMark(current.LastRun, n.log.durable)
-	}
+	// A crash on either side of the write finds the mark of the stored identity's run.
+	n.storeMark(n.identity.current.Run, n.log.durable)
 	n.writeIdentity(func() {
-		n.storeMark(n.identity.current.Run, n.log.durable)
 		n.identity.phase = phaseRegistering
 		n.sendRegistration()
 	})

@@ -39,8 +39,6 @@ type logReplayer struct {
 
 // visitRecord applies or queues the next record.
 func (p *logReplayer) visitRecord(record wal.Record) error {
-	paddingCount := p.found.paddingCount
-	p.found.paddingCount = 0
 	if partition, isEntry := model.PeekEntryPartition(record.Header); isEntry && len(p.shards) > 0 {
 		return p.queueRecord(partition, record)
 	}
@@ -50,9 +48,6 @@ func (p *logReplayer) visitRecord(record wal.Record) error {
 		return err
 	case header.Mark != nil:
 		p.node.heldMarks.replayMark(record.LSN, header.Mark)
-		return nil
-	case header.Revision != nil && *header.Revision == model.Revision{}:
-		p.found.paddingCount = paddingCount + 1
 		return nil
 	case header.Revision != nil:
 		p.node.identity.noteRevision(*header.Revision)

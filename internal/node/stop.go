@@ -36,10 +36,7 @@ func (n *Node) advanceStop() {
 	case n.clients.pendingBytes > 0 && n.driver.Now() < n.stopDeadline:
 		return
 	}
-	// An unregistered run appends only a zero revision, which the next start does not take for a record of an earlier run.
-	padding := &model.Revision{}
 	if state.phase == phaseRegistered {
-		padding = &state.newest
 		for _, r := range n.replicas {
 			r.Resign()
 		}
@@ -51,9 +48,10 @@ func (n *Node) advanceStop() {
 	n.saveRevision()
 	n.runWhenDurable(func() {
 		lastLSN := n.log.durable
-		if n.HasSpace() {
+		// An unregistered run appends nothing: its record would pass for one that an earlier run has lost.
+		if state.current.Registered && n.HasSpace() {
 			// With a frame after the marker's record, the loss of the last frame and its copy is no loss of data.
-			n.appendRecord(&model.LogHeader{Revision: padding}, nil)
+			n.appendRecord(&model.LogHeader{Revision: &state.newest}, nil)
 		}
 		n.runWhenDurable(func() {
 			state.current.Stopped, state.current.LastLSN = true, uint64(lastLSN)

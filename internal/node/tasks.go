@@ -146,9 +146,11 @@ func (n *Node) dumpRecords() *wire.RecordDump {
 		Address: n.options.Address, Generation: identity.Generation, HighestTerm: max(n.identity.newest.Term, n.lease.applied.Term),
 		Definition: identity.Definition, Software: model.GetSoftware(), ClusterTime: max(n.time.logged, n.time.received),
 	}
-	dump.Address.Run = identity.LastRun
-	if identity.Registered {
+	switch {
+	case identity.Registered:
 		dump.Address.Run = identity.Run
+	case identity.Generation != 0: // A disk without a generation continues no registered run, however often it has started.
+		dump.Address.Run = identity.LastRun
 	}
 	for _, r := range n.replicas {
 		dump.HighestTerm = max(dump.HighestTerm, uint64(r.GetPromised()/model.BallotsPerTerm))

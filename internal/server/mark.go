@@ -20,15 +20,17 @@ import (
 )
 
 const (
-	markFile   = "mark-v1"
-	bootIDFile = "/proc/sys/kernel/random/boot_id"
-	markSize   = int(unsafe.Sizeof(markLayout{}))
+	markFile     = "mark-v1"
+	bootIDFile   = "/proc/sys/kernel/random/boot_id"
+	markSize     = int(unsafe.Sizeof(markLayout{}))
+	markSlotSize = int(unsafe.Sizeof(markSlot{}))
 )
 
-// markSlot is the mark of one log.
+// markSlot is the mark of one run.
 type markSlot struct{ run, lsn, logID atomic.Uint64 }
 
-// markLayout is the content of the mark file, in native byte order. The released program wrote its first 24 bytes.
+// markLayout is the start of the mark file, in native byte order, with the newest mark of each log. The first release wrote
+// its first 24 bytes. One slot for each start follows it.
 type markLayout struct {
 	// boot is a hash of the kernel's boot ID.
 	boot  atomic.Uint64
@@ -40,29 +42,31 @@ type markLayout struct {
 // SharedMark is a node.Mark in a shared memory file.
 type SharedMark struct {
 	layout *markLayout
+	// former holds the marks whose slots in layout later runs have taken. Its last element is for this process.
+	former []markSlot
 	boot   uint64
 	// lock is nil for a read-only mark.
 	lock io.Closer
 }
 
-// OpenMark maps the mark in directory, which it locks until Close. If readOnly is set, it creates nothing,
-// and Store changes no file.
+// OpenMark maps the mark in directory, which it locks until Close, for one run. If readOnly is set, it creates
+// nothing, and Store changes no file.
 func OpenMark(directory string, readOnly bool) (*SharedMark, error) {
 	bootID, err := os.ReadFile(bootIDFile)
 	if err != nil {
 		return nil, err
 	}
-	mark := &SharedMark{layout: &markLayout{}, boot: xxh3.Hash(bootID)}
+	mark := &SharedMark{boot: xxh3.Hash(bootID)}
 	path := filepath.Join(directory, markFile)
 	if readOnly {
 		data, err := os.ReadFile(path)
+		mark.setContent(append(data, make([]byte, getGrownMarkSize(len(data))-len(data))...))
 		if errors.Is(err, fs.ErrNotExist) {
 			return mark, nil
 		}
 		if err := cmp.Or(err, checkSharedMemory(directory)); err != nil {
 			return nil, err
 		}
-		copy(unsafe.Slice((*byte)(unsafe.Pointer(mark.layout)), markSize), data)
 		return mark, nil
 	}
 	if err := checkSharedMemory(directory); err != nil {
@@ -74,10 +78,20 @@ func OpenMark(directory string, readOnly bool) (*SharedMark, error) {
 	if mark.lock, err = vfs.LockDirectory(directory); err != nil {
 		return nil, fmt.Errorf("%w; is a second process running as this node?", err)
 	}
-	if mark.layout, err = mapMark(path); err != nil {
+	data, err := mapMark(path)
+	if err != nil {
 		return nil, errors.Join(err, mark.Close())
 	}
+	mark.setContent(data)
 	return mark, nil
+}
+
+// getGrownMarkSize returns the size of a mark file of size bytes with one more former slot.
+func getGrownMarkSize(size int) int { return max(size, markSize) + markSlotSize }
+
+func (m *SharedMark) setContent(data []byte) {
+	m.layout = (*markLayout)(unsafe.Pointer(&data[0]))
+	m.former = unsafe.Slice((*markSlot)(unsafe.Pointer(&data[markSize])), (len(data)-markSize)/markSlotSize)
 }
 
 // checkSharedMemory refuses a directory, existing or to be created, that a reboot does not empty. A mark on a disk is
@@ -107,20 +121,26 @@ func (m *SharedMark) Close() error {
 	return m.lock.Close()
 }
 
-func mapMark(path string) (*markLayout, error) {
+// mapMark adds a former slot to the file at path, and maps it.
+func mapMark(path string) ([]byte, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(markSize)); err != nil {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	size := getGrownMarkSize(int(info.Size()))
+	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(size)); err != nil {
 		return nil, fmt.Errorf("allocate %s: %w", path, err)
 	}
-	data, err := unix.Mmap(int(file.Fd()), 0, markSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	data, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
-	return (*markLayout)(unsafe.Pointer(unsafe.SliceData(data))), nil
+	return data, nil
 }
 
 // findSlot returns the slot of logID, or nil when this boot has none.
@@ -133,32 +153,48 @@ func (m *SharedMark) findSlot(logID uint64) *markSlot {
 	return nil
 }
 
-// Load returns the mark of logID, or run 0 when this boot has none.
-func (m *SharedMark) Load(logID uint64) (model.RunID, wal.LSN) {
-	if slot := m.findSlot(logID); slot != nil {
-		return model.RunID(slot.run.Load()), wal.LSN(slot.lsn.Load())
+// Load returns the mark of run, if this boot has one.
+func (m *SharedMark) Load(run model.RunID) (lsn wal.LSN, isFound bool) {
+	if run == 0 || m.layout.boot.Load() != m.boot {
+		return 0, false
 	}
-	return 0, 0
+	for _, slots := range [][]markSlot{m.layout.slots[:], m.former} {
+		for index := range slots {
+			if slot := &slots[index]; slot.run.Load() == uint64(run) {
+				return wal.LSN(slot.lsn.Load()), true
+			}
+		}
+	}
+	return 0, false
 }
 
-// Store replaces the mark of logID. A new log takes the oldest slot. A kill at any point leaves the old mark, the new one
-// or none.
+// Store sets the mark of run in the slot of logID, or for a new log in the oldest slot. The mark of another run first moves
+// from there to a former slot. A kill at any point loses no mark of another run.
 func (m *SharedMark) Store(logID uint64, run model.RunID, lsn wal.LSN) {
 	layout := m.layout
 	if layout.boot.Load() != m.boot {
 		for index := range layout.slots {
 			layout.slots[index].run.Store(0)
 		}
+		clear(m.former)
 		layout.boot.Store(m.boot)
 	}
 	slot := m.findSlot(logID)
 	if slot == nil {
 		slot = &layout.slots[layout.lastSlot.Add(1)%uint64(len(layout.slots))]
 	}
-	if slot.run.Load() != uint64(run) || slot.logID.Load() != logID {
-		slot.run.Store(0)
-		slot.logID.Store(logID)
+	if displaced := slot.run.Load(); displaced != 0 && displaced != uint64(run) {
+		m.former[len(m.former)-1].storeMark(slot.logID.Load(), displaced, slot.lsn.Load())
 	}
-	slot.lsn.Store(uint64(lsn))
-	slot.run.Store(uint64(run))
+	slot.storeMark(logID, uint64(run), uint64(lsn))
+}
+
+// storeMark leaves the old mark, the new one or none after a kill at any point.
+func (s *markSlot) storeMark(logID, run, lsn uint64) {
+	if s.run.Load() != run || s.logID.Load() != logID {
+		s.run.Store(0)
+		s.logID.Store(logID)
+	}
+	s.lsn.Store(lsn)
+	s.run.Store(run)
 }

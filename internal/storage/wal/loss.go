@@ -89,6 +89,22 @@ func (r *replayer) decideLoss(expected Expectation) {
 	}
 }
 
+// ReplaceExpectation is for a caller whom the records have shown that ScanOptions.Expected was out of date. The faults
+// that its end has excused count again, unless the log reaches a known end in expected.
+func (s *Scan) ReplaceExpectation(expected Expectation) {
+	if expected.IsEndKnown = expected.IsEndKnown && s.LastLSN >= expected.MinLastLSN; !s.isEndUnknown {
+		s.decideLoss(expected)
+		s.LastLSN = s.next - 1
+	}
+}
+
+// DeclareLoss sets Loss for a cause that only the caller can see.
+func (s *Scan) DeclareLoss(cause string) {
+	s.faults = append(s.faults, cause)
+	s.decideLoss(Expectation{})
+	s.LastLSN = s.next - 1
+}
+
 // AcceptShortfall makes a Shortfall a Loss, so that the log reports it until a Reclaim, and no later scan finds it short again.
 func (s *Scan) AcceptShortfall() {
 	if s.Shortfall != nil {

@@ -87,7 +87,7 @@ func TestIncident61NodeWithAnyDataRefusesABootstrap(t *testing.T) {
 // absentMark is the shared memory of a machine that has rebooted.
 type absentMark struct{ node.Mark }
 
-func (absentMark) Load(uint64) (model.RunID, wal.LSN) { return 0, 0 }
+func (absentMark) Load(model.RunID) (wal.LSN, bool) { return 0, false }
 
 // exportValues is `salvor inspect --export` on a stopped node. It returns the values by key.
 func exportValues(target *sim.Node) (map[string]string, error) {

@@ -7,23 +7,19 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
-type markValue struct {
-	run model.RunID
-	lsn wal.LSN
-}
-
 // memoryMark is a node.Mark in a simulated machine's memory. The zero value is empty.
-type memoryMark struct{ values map[uint64]markValue }
+type memoryMark struct{ values map[model.RunID]wal.LSN }
 
-func (m *memoryMark) Load(logID uint64) (model.RunID, wal.LSN) {
-	return m.values[logID].run, m.values[logID].lsn
+func (m *memoryMark) Load(run model.RunID) (wal.LSN, bool) {
+	lsn, isFound := m.values[run]
+	return lsn, isFound
 }
 
-func (m *memoryMark) Store(logID uint64, run model.RunID, lsn wal.LSN) {
+func (m *memoryMark) Store(_ uint64, run model.RunID, lsn wal.LSN) {
 	if m.values == nil {
-		m.values = make(map[uint64]markValue)
+		m.values = make(map[model.RunID]wal.LSN)
 	}
-	m.values[logID] = markValue{run, lsn}
+	m.values[run] = lsn
 }
 
 // SnapshotMark copies the machine's shared memory, and returns the function that puts that copy back.

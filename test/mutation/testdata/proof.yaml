@@ -116,14 +116,14 @@
   simulation: caught
 - name: tail_mark_names_run
   file: node/identity.go
-  text: '(run == stored.Run || run == stored.LastRun)'
-  replacement: 'true'
+  text: 'isFound && !stored.Stopped'
+  replacement: '(isFound || lsn > 0) && !stored.Stopped'
   package: node
   test: TestTailIsVerifiedOnlyByAMatchingMarkOrMarker
   simulation: missed
-- name: tail_mark_of_last_run
-  file: node/identity.go
-  text: ' || run == stored.LastRun'
+- name: tail_mark_before_identity
+  file: node/registration.go
+  text: 'n.storeMark(n.identity.current.Run, n.log.durable)'
   replacement: ''
   package: testing/incident
   test: TestProcessCrashAtAnyStepOfStartKeepsTailVerified

@@ -77,8 +77,8 @@
   package: testing/incident
   test: TestIncident40RemoteMarkContradictsAnImageThatAnswersAlone
 - name: remote_mark_end_without_padding
-  file: node/load.go
-  text: ' - n.marks.paddingCount'
+  file: node/stop.go
+  text: 'state.current.Registered && '
   replacement: ''
   package: testing/incident
   test: TestStopOfAnUnregisteredRunDoesNotExtendTheLog

@@ -34,12 +34,6 @@
   replacement: 'false'
   package: testing/incident
   test: TestApprovalOfALoneWitnessWaitsForTheOldPrimarysIsolation
-- name: mark_excludes_inherited_padding
-  file: node/mark_sender.go
-  text: 'holder.sent == n.marks.replayed'
-  replacement: 'false'
-  package: testing/incident
-  test: TestMarkDoesNotCoverThePaddingOfAnUnregisteredRun
 - name: partial_table_discards_inherited_error
   file: storage/table/handle.go
   text: '_ = file.Sync()'
