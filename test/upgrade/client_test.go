@@ -97,7 +97,7 @@ func (c *cluster) executePipeline(keys replies, getCommand func(key string) []an
 			results[key] = absentReply
 		case err != nil:
 			prefix, _, _ := strings.Cut(err.Error(), " ")
-			results[key] = "-" + prefix
+			results[key] = "-" + strings.TrimSuffix(prefix, ":")
 		default:
 			results[key] = fmt.Sprint(result)
 		}

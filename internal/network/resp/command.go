@@ -12,7 +12,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// maxReplyBytes bounds the memory of one MGET with its values.
+// maxReplyBytes bounds the values of one MGET.
 const maxReplyBytes = 64 << 20
 
 // command is one command of a pipeline, from its arrival until its reply is queued for output.
@@ -25,10 +25,15 @@ type command struct {
 	arrivalTime time.Duration
 	// arrivedWithPrevious means that one read returned the start of the command and the end of the one before.
 	arrivedWithPrevious bool
-	protocol            int
+	// mayHaveSuccessor is false for a command that has arrived alone, and has been read to its end.
+	mayHaveSuccessor bool
+	resendRule       resendRule
+	protocol         int
 	// heldBytes is the command's share of the connection's memoryAccount.
 	heldBytes int
-	next      *command
+	// argumentBytes and valueBytes are the sizes of the arguments and of the reply's values, without any overhead.
+	argumentBytes, valueBytes int
+	next                      *command
 	// sequence numbers the commands of a pipeline from 1.
 	sequence uint64
 
@@ -91,7 +96,7 @@ func (c *command) recordOutcome(index int, response *wire.Response, err error, m
 	case c.decree != 0: // An error would claim that the write was not applied.
 		memory.addBytes(size)
 		c.storeValue(index, response.Value)
-	case c.heldBytes+size > maxReplyBytes:
+	case c.valueBytes+size > maxReplyBytes:
 		c.err = fmt.Errorf("ERR reply is larger than the limit of %d bytes", maxReplyBytes)
 	case !memory.reserveBytes(size):
 		c.err = errNoMemory
@@ -101,7 +106,7 @@ func (c *command) recordOutcome(index int, response *wire.Response, err error, m
 }
 
 func (c *command) storeValue(index int, value []byte) {
-	c.heldBytes += len(value)
+	c.heldBytes, c.valueBytes = c.heldBytes+len(value), c.valueBytes+len(value)
 	c.values[index] = redcon.AppendBulk(make([]byte, 0, len(value)+len("$1048576\r\n\r\n")), value)
 }
 

@@ -109,10 +109,10 @@ var commandSpecs = []commandSpec{
 	{name: "AUTH", usage: "[user] password", minArguments: 1, maxArguments: 2, handle: handleAuth, scope: scopeUnauthenticated},
 	{name: "INFO", usage: "[section ...]", maxArguments: 32, handle: handleInfo},
 	{name: "QUIT", usage: "without arguments", handle: handleQuit, scope: scopeAlways},
-	{name: "RESET", usage: "without arguments", handle: handleReset, scope: scopeAlways},
+	{name: "RESET", usage: "without arguments", handle: handleReset, scope: scopeTransactionEnd, noteRefusal: noteRefusedTransactionEnd},
 	{name: "MULTI", usage: "without arguments", handle: handleMulti, noteRefusal: noteRefusedMulti},
-	{name: "EXEC", usage: "without arguments", handle: handleExec, scope: scopeAlways},
-	{name: "DISCARD", usage: "without arguments", handle: handleDiscard, scope: scopeAlways},
+	{name: "EXEC", usage: "without arguments", handle: handleExec, scope: scopeTransactionEnd, noteRefusal: noteRefusedTransactionEnd},
+	{name: "DISCARD", usage: "without arguments", handle: handleDiscard, scope: scopeTransactionEnd, noteRefusal: noteRefusedTransactionEnd},
 	{
 		name: "SELECT", usage: "0", minArguments: 1, maxArguments: 1,
 		handle: handleSelect, scope: scopeAnyDatabase, noteRefusal: noteRefusedSelect,

@@ -131,6 +131,7 @@ func (c *connection) serveCommand() error {
 		c.pipeline.memory.addBytes(-command.heldBytes)
 		return err
 	}
+	command.resendRule, command.mayHaveSuccessor = c.getResendRule(), refusal != nil || isBuffered || c.parser.reader.Buffered() > 0
 	if refusal == nil {
 		refusal = c.checkSlot(command)
 	}
@@ -146,8 +147,12 @@ func (c *connection) serveCommand() error {
 	}
 	if refusal != nil {
 		reply = redcon.AppendError(nil, refusal.Error())
+		wasInTransaction := c.hasRefusedMulti
 		if command.spec != nil && command.spec.noteRefusal != nil {
 			command.spec.noteRefusal(c, command.arguments)
+		}
+		if c.hasRefusedMulti && !wasInTransaction {
+			reply = c.adaptMultiRefusal(reply)
 		}
 	}
 	c.pipeline.addReply(command, reply)
@@ -180,7 +185,12 @@ func (c *connection) readArguments(command *command, argumentCount int) (refusal
 	if isHTTP(name, c.parser.inline) {
 		return nil, fmt.Errorf("%w: this port does not serve HTTP", errProtocol)
 	}
-	if command.spec, refusal = findCommand(name, argumentCount-1); refusal != nil {
+	c.hasLowerCaseCommand = c.hasLowerCaseCommand || c.parser.inline == nil && len(name) > 0 && name[0] >= 'a'
+	command.spec, refusal = findCommand(name, argumentCount-1)
+	if refusal != nil && !c.authenticated && (command.spec == nil || command.spec.scope.needsAuthentication()) {
+		refusal = errNoAuth
+	}
+	if refusal != nil {
 		return refusal, nil
 	}
 	scopeRefusal := cmp.Or(c.recheckPassword(), c.checkScope(command.spec.scope))
@@ -210,7 +220,7 @@ func (c *connection) readArgument(command *command, description string, limit in
 		return nil, nil, err
 	case length > limit:
 		return nil, fmt.Errorf("ERR %s has %d bytes, limit is %d", description, length, limit), nil
-	case command.heldBytes+size > maxCommandBytes:
+	case command.argumentBytes+length > maxCommandBytes:
 		return nil, fmt.Errorf("ERR command is larger than the limit of %d bytes", maxCommandBytes), nil
 	case command.heldBytes+size <= unrefusedBytes:
 		c.pipeline.memory.addBytes(size)
@@ -218,7 +228,7 @@ func (c *connection) readArgument(command *command, description string, limit in
 		c.refusedBytes += size
 		return nil, errNoMemory, nil
 	}
-	command.heldBytes += size
+	command.heldBytes, command.argumentBytes = command.heldBytes+size, command.argumentBytes+length
 	argument, err = c.parser.readArgument()
 	return argument, nil, err
 }

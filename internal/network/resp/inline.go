@@ -40,7 +40,9 @@ func cutQuoted(text string, quote byte) (argument []byte, rest string, isValid b
 		switch {
 		case text[0] == quote:
 			return argument, text[1:], len(text) == 1 || strings.IndexByte(inlineSeparators, text[1]) >= 0
-		case text[0] == '\\' && (quote == '"' || strings.HasPrefix(text, `\'`)):
+		case strings.HasPrefix(text, `\'`):
+			argument, text = append(argument, '\''), text[2:]
+		case text[0] == '\\' && quote == '"':
 			value, isMultibyte, tail, err := strconv.UnquoteChar(text, quote)
 			if err != nil || isMultibyte {
 				return nil, "", false

@@ -42,6 +42,7 @@ func TestInlineQuoting(t *testing.T) {
 		" SET\tkey  value ":            {{"SET", "key", "value"}},
 		`SET "a\"\x00\n b" ''`:         {{"SET", "a\"\x00\n b", ""}},
 		`SET 'it\'s \n' a"b` + "\xff":  {{"SET", `it's \n`, `a"b` + "\xff"}},
+		`SET "it\'s"`:                  {{"SET", "it's"}},
 		`SET "unterminated`:            nil,
 		`SET "no"separator`:            nil,
 		`SET "invalid \q escape" text`: nil,

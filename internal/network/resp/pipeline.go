@@ -123,7 +123,7 @@ func (p *pipeline) emitReplies() {
 	byteChange := -len(p.output)
 	for p.head != nil && p.head.pendingKeyCount == 0 {
 		command := p.head
-		p.output = command.appendReply(p.output)
+		p.output = command.preventResend(command.appendReply(p.output), len(p.output))
 		byteChange -= command.heldBytes
 		p.head, command.next = command.next, nil
 		p.commandCount--

@@ -9,7 +9,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 )
 
-// scope says in which states of a connection a command runs. Each scope includes the states of the earlier ones.
+// scope says in which states of a connection a command runs.
 type scope uint8
 
 const (
@@ -19,9 +19,13 @@ const (
 	scopeAnyDatabase
 	// scopeUnauthenticated also runs before authentication.
 	scopeUnauthenticated
-	// scopeAlways also runs after a refused MULTI.
+	// scopeTransactionEnd needs only authentication.
+	scopeTransactionEnd
+	// scopeAlways runs in every state.
 	scopeAlways
 )
+
+func (s scope) needsAuthentication() bool { return s != scopeUnauthenticated && s != scopeAlways }
 
 var (
 	errInTransaction = errors.New("ERR command not applied: MULTI was refused, and nothing runs until EXEC or DISCARD")
@@ -43,8 +47,9 @@ type session struct {
 
 	hasRefusedMulti, hasRefusedSelect bool
 
-	labels clientLabels
-	slots  slotTracker
+	hasLowerCaseCommand bool
+	labels              clientLabels
+	slots               slotTracker
 }
 
 func newSession(server *Server) session {
@@ -56,10 +61,10 @@ func newSession(server *Server) session {
 // checkScope returns the refusal of a command with the given scope, or nil.
 func (s *session) checkScope(scope scope) error {
 	switch {
-	case s.hasRefusedMulti && scope < scopeAlways:
-		return errInTransaction
-	case !s.authenticated && scope < scopeUnauthenticated:
+	case !s.authenticated && scope.needsAuthentication():
 		return errNoAuth
+	case s.hasRefusedMulti && scope < scopeTransactionEnd:
+		return errInTransaction
 	case s.hasRefusedSelect && scope == scopeData:
 		return errWrongDatabase
 	}
@@ -68,6 +73,21 @@ func (s *session) checkScope(scope scope) error {
 
 func handleMulti(*connection, [][]byte) ([]byte, error) {
 	return nil, errors.New("ERR MULTI is not supported: send the pipeline without a transaction")
+}
+
+// adaptMultiRefusal returns the reply to a refused MULTI. go-redis stops reading at an error there, and would take the
+// transaction's other replies for those of later commands. It learns of the refusal from EXEC, or loses its connection.
+func (c *connection) adaptMultiRefusal(refusal []byte) []byte {
+	if c.isGoRedis() && c.authenticated {
+		return redcon.AppendOK(nil)
+	}
+	c.quitting = c.quitting || c.isGoRedis()
+	return refusal
+}
+
+// noteRefusedTransactionEnd lets a client authenticate after a transaction that was refused with NOAUTH.
+func noteRefusedTransactionEnd(c *connection, _ [][]byte) {
+	c.hasRefusedMulti = c.hasRefusedMulti && c.authenticated
 }
 
 func noteRefusedMulti(c *connection, _ [][]byte) {
@@ -112,10 +132,6 @@ func noteRefusedClient(c *connection, arguments [][]byte) {
 
 func handleReset(c *connection, _ [][]byte) ([]byte, error) {
 	c.server.slotNotifier.removeSubscriber(c.pipeline)
-	previous := c.session
 	c.session = newSession(c.server)
-	if !previous.authenticated {
-		c.authenticationDeadline, c.unauthenticatedCount = previous.authenticationDeadline, previous.unauthenticatedCount
-	}
 	return redcon.AppendString(nil, "RESET"), nil
 }

@@ -53,11 +53,11 @@ func TestRefusalsBeforeAuthenticationOutlastIt(t *testing.T) {
 	f := startSecureServer(t, defaultLimits)
 	client := f.dialServer()
 	client.sendInput("HELLO 3 AUTH default %s UNSUPPORTED\nPING\nMULTI\nAUTH %[1]s\nDISCARD\nSELECT 1\nAUTH %[1]s\nDEL key\n", f.password)
-	client.requireLines("-ERR unsupported .*", "-NOAUTH .*", "-NOAUTH .*", inTransaction, `\+OK`, "-NOAUTH .*", `\+OK`, wrongDatabase)
+	client.requireLines("-ERR unsupported .*", "-NOAUTH .*", "-NOAUTH .*", inTransaction, "-NOAUTH .*", "-NOAUTH .*", `\+OK`, wrongDatabase)
 	client.sendInput("RESET\nPING\n%s", strings.Repeat("RESET\n", 2*maxUnauthenticatedCommands))
 	client.requireLines(`\+RESET`, "-NOAUTH .*")
 	for range maxUnauthenticatedCommands - 2 {
-		client.requireLines(`\+RESET`)
+		client.requireLines("-NOAUTH .*")
 	}
 	client.requireEOF()
 }

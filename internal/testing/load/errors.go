@@ -57,8 +57,9 @@ func classifyError(err error) errorClass {
 
 // convertRESPError wraps the error of the class that a reply's prefix names.
 func convertRESPError(err error) error {
+	prefix, _, _ := strings.Cut(err.Error(), " ")
 	for _, class := range errorClasses[1:] {
-		if errors.As(err, new(redis.Error)) && strings.HasPrefix(err.Error(), class.prefix+" ") {
+		if errors.As(err, new(redis.Error)) && strings.TrimSuffix(prefix, ":") == class.prefix {
 			return fmt.Errorf("%w: %w", class.err, err)
 		}
 	}

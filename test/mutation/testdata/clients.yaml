@@ -16,3 +16,15 @@
   replacement: 'true'
   package: network/resp
   test: TestBackloggedWriteWithHiddenCloseDoesNotStart
+- name: go_redis_resends_no_pipeline
+  file: network/resp/libraries.go
+  text: 'return resendsPipeline'
+  replacement: 'return resendsSafely'
+  package: network/resp
+  test: TestGoRedisResendsNoPipeline
+- name: go_redis_reads_a_whole_transaction
+  file: network/resp/session.go
+  text: 'c.isGoRedis() && c.authenticated'
+  replacement: 'false'
+  package: network/resp
+  test: TestGoRedisLearnsOfRefusedMultiFromExec

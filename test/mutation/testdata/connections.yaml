@@ -6,7 +6,7 @@
   test: TestIncident42ClockCountsSuspension
 - name: refused_multi_blocks_commands
   file: network/resp/session.go
-  text: 's.hasRefusedMulti && scope < scopeAlways'
+  text: 's.hasRefusedMulti && scope < scopeTransactionEnd'
   replacement: 'false'
   package: network/resp
   test: TestIncident55NothingRunsAfterRefusedMulti

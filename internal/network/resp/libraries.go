@@ -1,0 +1,51 @@
+package resp
+
+import (
+	"slices"
+	"strings"
+)
+
+// Some libraries take a reply for a statement about other commands. Their connections get a form that they cannot misread.
+
+// isGoRedis reports whether the client may be go-redis. Its early versions and DisableIdentity send no library name, but
+// all write their commands as arrays, in lower case.
+func (s *session) isGoRedis() bool {
+	return strings.HasPrefix(s.labels.libraryName, "go-redis") || s.labels.libraryName == "" && s.hasLowerCaseCommand
+}
+
+// resendRule says after which errors a library's resend would repeat or reorder other commands.
+type resendRule uint8
+
+const (
+	resendsSafely resendRule = iota
+	// resendsPipeline: go-redis repeats a whole pipeline whose first reply is READONLY or TRYAGAIN. That reply can precede the
+	// arrival of the second command, so the rule covers single commands too.
+	resendsPipeline
+	// resendsAfterPipeline: the asynchronous cluster client of redis-py repeats each TRYAGAIN after the pipeline's other commands.
+	resendsAfterPipeline
+)
+
+func (s *session) getResendRule() resendRule {
+	switch {
+	case s.isGoRedis():
+		return resendsPipeline
+	case strings.HasPrefix(s.labels.libraryName, "redis-py"):
+		return resendsAfterPipeline
+	}
+	return resendsSafely
+}
+
+// preventResend puts a colon after the prefix of the reply output[start:], if the command's library must not resend it.
+// Libraries match a prefix with the space after it.
+func (c *command) preventResend(output []byte, start int) []byte {
+	const prefixSize = len("-TRYAGAIN")
+	if c.resendRule == resendsSafely || len(output) <= start+prefixSize {
+		return output
+	}
+	prefix, isFollowed := output[start:start+prefixSize+1], c.mayHaveSuccessor || c.next != nil
+	if string(prefix) == "-TRYAGAIN " && (c.resendRule == resendsPipeline || isFollowed) ||
+		string(prefix) == "-READONLY " && c.resendRule == resendsPipeline {
+		return slices.Insert(output, start+prefixSize, ':')
+	}
+	return output
+}
