@@ -79,6 +79,10 @@ func (r *Replica) decideWrite(write *waitingWrite, options *wire.Options, curren
 	if write.operation == wire.OperationExpire && !current.Exists {
 		result.Verdict = wire.VerdictFails
 	}
+	if result.Verdict != wire.VerdictHolds && write.mayBeRevived {
+		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the seal that voids an earlier attempt is not on two disks yet"})
+		return
+	}
 	if result.Verdict != wire.VerdictHolds {
 		r.finishRead(write.caller, r.grantBallot, current.Decree, result, nil)
 		return

@@ -12,8 +12,8 @@ import (
 // followerState is the state of a backup or a learner.
 type followerState struct {
 	primary model.Copy
-	// grantLSN locates the state that a learner stored with its grant. It sends nothing before that is
-	// durable, so a primary never starts to wait for a stuck disk.
+	// grantLSN locates the record of the grant, or the state that a learner stored after it. The follower sends nothing before
+	// that is durable, so each Ack shows the seal to be on its disk, and a primary never starts to wait for a stuck disk.
 	grantLSN wal.LSN
 	// next holds the flags and the check number of the next Ack, which is due if pending is set.
 	next    wire.Ack
@@ -23,7 +23,7 @@ type followerState struct {
 }
 
 func (r *Replica) becomeFollower() {
-	r.follower = &followerState{primary: *r.record.FindServer()}
+	r.follower = &followerState{primary: *r.record.FindServer(), grantLSN: r.outcomes.grantLSN}
 	if r.grant.Role == model.RoleLearner {
 		// A learner is no witness until it holds every committed entry, whatever its log lost before.
 		r.tailEpoch = r.env.Identity.TailEpoch
@@ -84,6 +84,9 @@ func (r *Replica) HandlePrepare(from model.NodeID, run model.RunID, prepare *wir
 	}
 	if !r.env.HasSpace() {
 		return
+	}
+	if len(prepare.Entries) == 0 {
+		r.syncGrant()
 	}
 	if prepare.Checkpoint != nil {
 		if prepare.Checkpoint.Position.Decree > r.log.getIntactEnd() {

@@ -38,6 +38,8 @@ type progress struct {
 	// offersChanged is set when the next Prepare must list the offers.
 	offersChanged bool
 	fetched       []uint64
+	// hasAcknowledged is set by the first Ack, which shows that the follower has synced a record of this ballot.
+	hasAcknowledged bool
 	// suspected is set once the primary asks to drop the follower.
 	suspected bool
 	// advancedAt is when the follower last advanced or had nothing to do. probedAt is the last probe.
@@ -160,6 +162,7 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 		return
 	}
 	follower := r.primary.followers[index]
+	follower.hasAcknowledged = true
 	if ack.Prepared > follower.prepared || ack.Check > follower.check {
 		follower.advancedAt = r.env.Now()
 	}
@@ -216,6 +219,7 @@ func (r *Replica) isPromotable(follower *progress) bool {
 
 // maybeCommit commits the entries that the primary and every awaited follower hold durably (I1).
 func (r *Replica) maybeCommit() {
+	r.updateDurableBallot()
 	decree := r.prepared
 	for _, follower := range r.primary.followers {
 		if follower.awaited {

@@ -54,6 +54,7 @@ type Replica struct {
 	isContradicted bool
 	// lostWrites awaits quarantineLostWrites.
 	lostWrites []lostWrite
+	outcomes   outcomeState
 }
 
 // New returns an empty replica.
@@ -103,6 +104,7 @@ func (r *Replica) ApplyRecord(record *model.Record) {
 	if r.record == nil || r.record.Revision != record.Revision {
 		r.recordLSN = r.appendRecord(&model.LogHeader{Record: record}, nil)
 	}
+	r.noteReplicatedEntries()
 	previous := r.record
 	r.record = record
 	grant := r.getRecordedGrant()
@@ -152,6 +154,7 @@ func (r *Replica) getRecordedGrant() model.Copy {
 
 func (r *Replica) takeRole(wasAssembled bool) {
 	r.grantBallot, r.promised = r.record.Ballot, r.record.Ballot
+	r.outcomes.grantLSN, r.outcomes.isSyncRequested = r.recordLSN, false
 	if !r.grant.Role.IsMember() || !wasAssembled {
 		// The tables that the copy fetched under an earlier role may have gone bad since.
 		r.env.Tables.MarkUnverified(r.partition, r.log.manifest)
@@ -174,6 +177,7 @@ func (r *Replica) takeRole(wasAssembled bool) {
 func (r *Replica) dropRole() {
 	if r.primary != nil {
 		r.endRequests()
+		r.outcomes.primaryEnd = r.log.getLast()
 	}
 	r.cancelFetches()
 	r.grant, r.grantBallot, r.isDeleted = model.Copy{}, 0, false

@@ -59,6 +59,9 @@ func (r *Replica) resolveRetry(caller Caller, request *wire.Request) (finding mo
 	}
 	index := r.updateReceiptIndex()
 	if receipt, found := index.receipts[request.Write]; found {
+		if r.primary == nil && receipt.Decree > r.getReplicatedPosition().Decree {
+			return model.FindingNone, false // The receipt waits until the partition opens with a second copy.
+		}
 		r.awaitCommit(pendingWrite{caller, receipt.Ballot, receipt.Decree, receipt.Existed, receipt.Previous})
 		return model.FindingNone, true
 	}

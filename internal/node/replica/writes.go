@@ -21,6 +21,8 @@ type waitingWrite struct {
 	options   *wire.Options
 	// stored is nil unless the key has just been read from the tables.
 	stored *storedVersion
+	// mayBeRevived is set if an earlier attempt is void only by a seal that fewer than two disks are known to hold.
+	mayBeRevived bool
 }
 
 func (w *waitingWrite) isPlainSet() bool { return w.operation == wire.OperationSet && w.options == nil }
@@ -78,8 +80,8 @@ func (r *Replica) HandleRequest(caller Caller, request *wire.Request) {
 
 // RefuseNewWork answers a valid request with refusal, unless it is the retry of a write that has a decree.
 func (r *Replica) RefuseNewWork(caller Caller, request *wire.Request, refusal wire.Response) {
-	var isAnswered bool
-	if refusal.Finding, isAnswered = r.resolveRetry(caller, request); !isAnswered {
+	if finding, isAnswered := r.resolveRetry(caller, request); !isAnswered {
+		refusal.Finding = r.getFinalFinding(request.Retry, finding)
 		r.env.Respond(caller, refusal)
 	}
 }
@@ -107,6 +109,8 @@ func (r *Replica) startWrite(caller Caller, request *wire.Request) {
 		r.refuseWrite(&write, wire.Response{Status: wire.StatusTryAgain, Detail: "the primary cannot tell the fate of an earlier attempt"})
 		return
 	}
+	write.finding = r.getFinalFinding(request.Retry, finding)
+	write.mayBeRevived = write.finding != finding
 	write.entry = model.Entry{Kind: model.EntrySet, Key: request.Key, Value: request.Value, Write: request.Write, Lag: request.Lag}
 	if write.isPlainSet() {
 		write.entry = r.log.cloneEntry(&write.entry)
