@@ -143,14 +143,14 @@ func (e *Exporter) exportCopy(n *Node, manifest *model.Manifest, entries ExportP
 // exportTables omits the keys of each bad block, and never gives an older value in their place.
 func (e *Exporter) exportTables(n *Node, manifest *model.Manifest, page ExportPage) error {
 	lost := n.env.Tables.GetLostBlocks(page.Partition, manifest)
-	readable := table.HideLostBlocks(manifest, lost)
+	readable := table.HideLostBlocks(manifest, lost, table.GapDeleted)
 	for start, isDone := []byte(nil), false; !isDone; {
 		entries, next, err := n.store.ExportKeys(page.Partition, readable, start)
 		if corruption := table.AsCorruption(err); corruption != nil {
 			if block := findLostBlock(n.store, corruption); !slices.ContainsFunc(lost, isSameBlock(block)) {
 				lost = append(lost, block)
 				slices.SortFunc(lost, model.LostBlock.Compare)
-				readable = table.HideLostBlocks(manifest, lost)
+				readable = table.HideLostBlocks(manifest, lost, table.GapDeleted)
 				continue
 			}
 		}

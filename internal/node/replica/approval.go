@@ -90,6 +90,7 @@ func (r *Replica) isSwitching() bool {
 func (r *Replica) newDeletion(blocks []model.LostBlock) *model.Deletion {
 	deletion := &model.Deletion{
 		Sequence: r.record.GetNextDeletionSequence(), Blocks: blocks, Checkpoint: r.log.manifest.GetDigest(), Through: r.log.getBase(),
+		UsesFilter: r.env.Identity.Definition.HasVersion(3),
 	}
 	for len(model.Append(nil, deletion)) > maxDeletionSize {
 		deletion.Blocks = deletion.Blocks[:len(deletion.Blocks)/2]

@@ -29,7 +29,7 @@ func (r *Replica) maybeStartCompaction() {
 	primary, state := r.primary, &r.primary.checkpoints
 	r.endExcessiveProtections()
 	request := engine.CompactionRequest{
-		Manifest: r.log.manifest, Accepted: r.record.AcceptedBlocks, Protected: r.listProtectedFiles(),
+		Manifest: r.log.manifest, Protected: r.listProtectedFiles(),
 		IsDiskFull:  r.FindFullMember() != "",
 		GarbageSize: r.getGarbageSize(), Unfinished: state.merges.unfinished, ClusterTime: r.env.CommittedTime,
 	}

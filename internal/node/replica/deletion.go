@@ -24,6 +24,14 @@ type deletion struct {
 	through model.Decree
 	// isApplicable is set if the checkpoint shows which keys are deleted.
 	isApplicable bool
+	kind         table.GapKind
+}
+
+func getGapKind(stored *model.Deletion) table.GapKind {
+	if stored.UsesFilter {
+		return table.GapDeleted
+	}
+	return table.GapRangeDeleted
 }
 
 // deletionCache holds the deletions of record that manifest does not include.
@@ -40,7 +48,7 @@ func (r *Replica) listDeletions() []deletion {
 		*cache = deletionCache{record: r.record, manifest: own}
 		for _, stored := range r.record.Deletions {
 			if stored.Sequence > own.DeletionSequence {
-				cache.deletions = append(cache.deletions, deletion{stored.Blocks, stored.Through, stored.Checkpoint == own.GetDigest()})
+				cache.deletions = append(cache.deletions, deletion{stored.Blocks, stored.Through, stored.Checkpoint == own.GetDigest(), getGapKind(&stored)})
 			}
 		}
 	}
@@ -65,7 +73,7 @@ func (r *Replica) appendUnrecordedDeletions(deletions []deletion, installed *mod
 		} else if !isApplicable {
 			block.Keys.End = bytes.Repeat([]byte{0xff}, model.MaxKeySize)
 		}
-		deletions = append(deletions, deletion{[]model.LostBlock{block}, installed.Position.Decree, isApplicable})
+		deletions = append(deletions, deletion{[]model.LostBlock{block}, installed.Position.Decree, isApplicable, table.GapRangeDeleted})
 	}
 	return deletions
 }
@@ -92,7 +100,7 @@ func (r *Replica) getReadManifest() *model.Manifest {
 	manifest := r.log.manifest
 	for _, pending := range r.listDeletions() {
 		if pending.isApplicable {
-			manifest = table.HideLostBlocks(manifest, slices.DeleteFunc(slices.Clone(pending.blocks), hasUnknownKeys))
+			manifest = table.HideLostBlocks(manifest, slices.DeleteFunc(slices.Clone(pending.blocks), hasUnknownKeys), pending.kind)
 		}
 	}
 	return manifest
@@ -103,7 +111,7 @@ func (r *Replica) excludeDeletedKeys(older *model.Manifest) *model.Manifest {
 	result := older
 	for _, stored := range r.record.Deletions {
 		if stored.Checkpoint == older.GetDigest() {
-			result = table.HideLostBlocks(result, stored.Blocks)
+			result = table.HideLostBlocks(result, stored.Blocks, getGapKind(&stored))
 		} else if stored.Sequence > older.DeletionSequence {
 			result = table.LoseRanges(result, stored.Blocks, model.FileID{})
 		}
@@ -142,6 +150,9 @@ func (r *Replica) applyDeletions(request *engine.BuildRequest) {
 	for _, pending := range r.listDeletions() {
 		if pending.isApplicable || !r.log.hasDataThrough(pending.through) {
 			request.Accepted = append(request.Accepted, pending.blocks...)
+			if pending.kind == table.GapRangeDeleted {
+				request.WholeRanges = append(request.WholeRanges, pending.blocks...)
+			}
 			continue
 		}
 		request.Base = table.LoseRanges(request.Base, pending.blocks, request.GetUnusedID())

@@ -23,6 +23,8 @@ type BuildRequest struct {
 	// Accepted lists the blocks of Base whose keys become absent, even if they can be read. A block of a file may
 	// lack its Keys.
 	Accepted []model.LostBlock
+	// WholeRanges lists those of Accepted that also delete the older keys of their range that their file's filter excludes.
+	WholeRanges []model.LostBlock
 	// Protected is as in CompactionRequest.
 	Protected map[model.FileID]bool
 	// ClusterTime is a committed time. The records that have expired by then are not written.
@@ -85,15 +87,16 @@ func (e *Engine) newBuild(partition model.PartitionID, request BuildRequest, don
 	return b
 }
 
-// rewriteFiles replaces the accepted and the lost blocks of files by gaps, and then calls next.
+// rewriteFiles replaces the accepted and the lost blocks of files by gaps, and then calls next. It starts with the
+// oldest, because a rewrite reads the files below its gaps.
 func (b *build) rewriteFiles(files []model.TableFile, next func()) {
 	if len(files) == 0 {
 		next()
 		return
 	}
-	e := b.engine
+	e, last := b.engine, len(files)-1
 	job := &mergeJob{
-		merge: e.Store.NewMerge(b.partition.id, b.manifest, files[:1], b.rewriteID),
+		merge: e.Store.NewMerge(b.partition.id, b.manifest, files[last:], b.rewriteID),
 		pool:  &e.buildPool, gapPolicy: allowAllGaps,
 		done: func(result table.Compaction, err error) {
 			if err != nil {
@@ -102,16 +105,22 @@ func (b *build) rewriteFiles(files []model.TableFile, next func()) {
 			}
 			b.manifest, _ = result.Apply(b.manifest)
 			b.rewriteID.Part += uint32(len(result.Output))
-			b.rewriteFiles(files[1:], next)
+			b.rewriteFiles(files[:last], next)
 		},
 	}
-	b.locateAcceptedBlocks(files[0], func(accepted []model.LostBlock, err error) {
+	job.merge.GapID = b.request.GetUnusedID()
+	job.merge.GapID.Part = uint32(len(files))
+	b.locateAcceptedBlocks(files[last], func(accepted []model.LostBlock, err error) {
 		if err != nil {
 			b.done(err)
 			return
 		}
 		for _, block := range accepted {
-			job.merge.AddGap(block, true)
+			kind := table.GapDeleted
+			if table.ContainsBlock(b.request.WholeRanges, block) {
+				kind = table.GapRangeDeleted
+			}
+			job.merge.AddGap(block, kind)
 		}
 		e.runMerge(job)
 	})

@@ -23,8 +23,6 @@ type CompactionRequest struct {
 	Manifest *model.Manifest
 	// ID starts transfer.ReservedSequenceCount sequences that no other request uses.
 	ID model.FileID
-	// Accepted lists the lost blocks that may become gaps although a holder is unreachable.
-	Accepted []model.LostBlock
 	// Protected holds the files that may not be merged.
 	Protected map[model.FileID]bool
 	// GarbageSize estimates the bytes that a full merge would free.
@@ -68,7 +66,7 @@ func (r CompactionRequest) pickInputs(isUnavailable func(*model.TableFile) bool)
 }
 
 // Compact merges the files that are due, or one step of them. Builds leave those files alone until the partition's
-// next Compact. A lost block becomes a gap only if it is accepted or every holder has answered. If nothing
+// next Compact. A file that has lost records stays as it is. If nothing
 // can be merged now, the result is the zero Compaction, after a delay.
 func (e *Engine) Compact(partition model.PartitionID, request CompactionRequest, done func(table.Compaction, error)) {
 	p := e.getPartition(partition)
@@ -110,13 +108,8 @@ func (e *Engine) Compact(partition model.PartitionID, request CompactionRequest,
 // planCompaction returns a job without its done, or nil. It estimates the size of the job's output.
 func (e *Engine) planCompaction(p *partitionState, request CompactionRequest) (job *mergeJob, inputs []model.TableFile, outputSize int64) {
 	manifest := request.Manifest
-	// Only a merge of whole runs carries a lost block forward.
-	hasLostFile := slices.ContainsFunc(manifest.Files, func(file model.TableFile) bool { return e.FindLostFile(p.id, &file) != nil })
-	if hasLostFile {
-		request.Unfinished = nil
-	}
 	inputs, isStep := request.pickInputs(func(file *model.TableFile) bool {
-		return slices.Contains(p.flushInputs, *file) || e.FindLostFile(p.id, file).MayReturn(request.Accepted)
+		return slices.Contains(p.flushInputs, *file) || e.FindLostFile(p.id, file).HasLostRecords()
 	})
 	if len(inputs) == 0 {
 		return nil, nil, 0
@@ -124,15 +117,15 @@ func (e *Engine) planCompaction(p *partitionState, request CompactionRequest) (j
 	var full *table.FullMerge
 	if isStep {
 		full = request.Unfinished.AdaptStepSize(manifest)
-	} else if len(inputs) == len(manifest.Files) && !hasLostFile {
+	} else if len(inputs) == len(manifest.Files) {
 		full = e.Store.StartFullMerge(manifest)
 	}
-	job = &mergeJob{pool: &e.compactionPool, accepted: request.Accepted}
+	job = &mergeJob{pool: &e.compactionPool, gapPolicy: allowNoGaps}
 	if full != nil {
-		job.merge, job.gapPolicy, outputSize = e.Store.NewStep(p.id, manifest, full, request.ID), allowNoGaps, full.EstimateStepSize()
+		job.merge, outputSize = e.Store.NewStep(p.id, manifest, full, request.ID), full.EstimateStepSize()
 		outputSize -= int64(float64(outputSize) * float64(request.GarbageSize) / float64(manifest.GetSize()))
 	} else {
-		job.merge, job.gapPolicy = e.Store.NewMerge(p.id, manifest, inputs, request.ID), allowConfirmedGaps
+		job.merge = e.Store.NewMerge(p.id, manifest, inputs, request.ID)
 		outputSize = (&model.Manifest{Files: inputs}).GetSize()
 	}
 	job.merge.Time = request.ClusterTime

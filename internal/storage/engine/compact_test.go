@@ -11,7 +11,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 )
 
-func TestCompactionWaitsForHoldersThenCarriesGap(t *testing.T) {
+func TestCompactionLeavesAFileWithLostRecordsAlone(t *testing.T) {
 	deletion := []model.Entry{{Kind: model.EntryDelete, Key: []byte("key00000001")}}
 	runs := [][]model.Entry{enginetest.GenerateEntries(80, 20, 1), enginetest.GenerateEntries(80, 60, 2), enginetest.GenerateEntries(1, 10, 3), deletion}
 	image, manifest := enginetest.BuildImage(t, enginetest.BlockSize, runs...)
@@ -32,14 +32,13 @@ func TestCompactionWaitsForHoldersThenCarriesGap(t *testing.T) {
 
 	c.Nodes[1].Isolated = false
 	c.RunFor(2 * transfer.LostRetryInterval)
-	manifest, applied = n.CompactManifest(manifest).Apply(manifest)
-	require.True(t, applied)
-	n.Retain(enginetest.Partition, []*model.Manifest{manifest})
-	require.Len(t, n.ListFiles(), 1)
+	_, applied = n.CompactManifest(manifest).Apply(manifest)
+	require.False(t, applied)
+	require.Len(t, n.ListFiles(), len(manifest.Files))
 
 	n = n.Restart()
-	require.Equal(t, lost, n.GetLostBlocks(enginetest.Partition, manifest))
 	require.EqualValues(t, 1, n.ScrubManifest(manifest, false).Unrepairable)
+	require.Equal(t, lost, n.GetLostBlocks(enginetest.Partition, manifest))
 	damagedKeys := n.RequireValuesOrDamage(manifest, content)
 	require.Equal(t, "key00000002", damagedKeys[0], "newer writes inside the range are served")
 	_, found, err := n.GetValue(manifest, "key00000001")
@@ -53,6 +52,8 @@ func TestCompactionWaitsForHoldersThenCarriesGap(t *testing.T) {
 	for _, key := range damagedKeys {
 		delete(content, key)
 	}
+	n.RequireContent(manifest, content)
+	manifest, _ = n.CompactManifest(manifest).Apply(manifest)
 	n.RequireContent(manifest, content)
 	require.Empty(t, manifest.Gaps)
 }

@@ -4,26 +4,23 @@ import (
 	"errors"
 	"log/slog"
 
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 )
 
-// gapPolicy tells which lost blocks a merge may turn into gaps. A gap is permanent: the block's file is
-// deleted, so a holder that returns can no longer repair it.
+// gapPolicy tells whether a merge may turn lost blocks into gaps. A gap is permanent: the block's file is deleted, so a
+// holder that returns can no longer repair it, and its filter no longer shows that a key is absent. Only the
+// deletion or the salvage of a block of the same file justifies that.
 type gapPolicy uint8
 
 const (
 	allowNoGaps gapPolicy = iota
-	// allowConfirmedGaps requires that each lost block is accepted, or that every holder has answered.
-	allowConfirmedGaps
 	allowAllGaps
 )
 
 type mergeJob struct {
 	merge     *table.Merge
 	pool      *transfer.WorkerPool
-	accepted  []model.LostBlock
 	gapPolicy gapPolicy
 	// done receives table.ErrDamaged if gapPolicy forbids a gap that the merge needs.
 	done func(table.Compaction, error)
@@ -58,16 +55,13 @@ func (e *Engine) skipLostBlocks(job *mergeJob, cause error) {
 	partition, file := corruption.Partition, &corruption.File
 	e.VerifyAndRepair(job.pool, partition, *file, e.FindLostFile(partition, file).GetSpans(), func(_ transfer.Verification, err error) {
 		lost := e.FindLostFile(partition, file)
-		if err == nil && job.gapPolicy == allowConfirmedGaps && lost.MayReturn(job.accepted) {
-			err = cause
-		}
 		if err != nil {
 			e.abortMerge(job, err)
 			return
 		}
 		mayAdvance := !lost.HasBlock(corruption.Block)
 		for _, block := range lost.GetLocatedBlocks() {
-			mayAdvance = job.merge.AddGap(block, false) || mayAdvance
+			mayAdvance = job.merge.AddGap(block, table.GapDamaged) || mayAdvance
 		}
 		if !mayAdvance {
 			e.abortMerge(job, corruption)

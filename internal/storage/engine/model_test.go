@@ -87,7 +87,7 @@ func (m *referenceModel) runUnmergedBuild(t *rapid.T) {
 
 func (m *referenceModel) runCompaction(*rapid.T) {
 	if m.compaction == nil {
-		compaction := m.cluster.Nodes[0].CompactManifest(m.manifest, m.accepted...)
+		compaction := m.cluster.Nodes[0].CompactManifest(m.manifest)
 		m.compaction = &compaction
 		return
 	}
@@ -138,8 +138,29 @@ func (m *referenceModel) acceptLoss(t *rapid.T) {
 	for key := range m.content {
 		m.approved[key] = m.approved[key] || enginetest.IsInLostRange([]model.LostBlock{block}, key)
 	}
+	readable := m.listReadableKeys(lost)
 	m.install(primary.BuildManifest(m.manifest, nil, m.accepted...))
+	require.Subset(t, m.listReadableKeys(nil), readable, "a deletion has hidden a readable key")
 	require.False(t, table.ContainsBlock(primary.GetLostBlocks(enginetest.Partition, m.manifest), block))
+}
+
+// listReadableKeys returns the keys that the primary finds. It returns none if one of lost holds a part of an index or
+// a filter, which a merge needs to keep those keys.
+func (m *referenceModel) listReadableKeys(lost []model.LostBlock) (keys []string) {
+	for _, file := range m.manifest.Files {
+		if slices.ContainsFunc(lost, func(block model.LostBlock) bool {
+			return block.File == file.ID && enginetest.GetLayout(file).AffectsAllKeys(block.Block)
+		}) {
+			return nil
+		}
+	}
+	for _, key := range enginetest.GetSortedKeys(m.content) {
+		// A range cannot end at the empty key, so the range of that key includes the next one.
+		if _, found, _ := m.cluster.Nodes[0].GetValue(m.manifest, key); found && key != "\x00" {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 func (m *referenceModel) saveOlderCopy(*rapid.T) { m.olderCopy = m.manifest }
@@ -153,7 +174,9 @@ func (m *referenceModel) salvageLoss(t *rapid.T) {
 	}
 	entries := m.entries[m.olderCopy.Position.Decree:]
 	entries = entries[:len(entries)-rapid.IntRange(0, len(entries)).Draw(t, "missedCount")]
+	readable := m.listReadableKeys(primary.GetLostBlocks(enginetest.Partition, m.manifest))
 	m.install(primary.SalvageManifest(m.manifest, m.olderCopy, entries))
+	require.Subset(t, m.listReadableKeys(nil), readable, "a salvage has hidden a readable key")
 }
 
 func (m *referenceModel) checkGet(t *rapid.T) {

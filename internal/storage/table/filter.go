@@ -93,12 +93,23 @@ func (s *Store) mayContain(partition model.PartitionID, file *model.TableFile, k
 	if file.Format < formatWithHeaders {
 		return true, nil
 	}
+	return s.testFilter(file, keyHash, func(index int64) (segment []byte, err error) {
+		err = s.useFile(partition, file, false, func(h *handle) (err error) {
+			segment, err = h.readFilterSegment(index)
+			return err
+		})
+		return segment, err
+	})
+}
+
+// testFilter is mayContain for a file of format 2. It calls readSegment unless the key's segment is cached.
+func (s *Store) testFilter(file *model.TableFile, keyHash uint64, readSegment func(index int64) ([]byte, error)) (bool, error) {
 	_, segmentCount := getFilterExtent(file)
 	key := pageKey{file.Digest, getSegmentIndex(keyHash, segmentCount)}
 	segment, isCached := s.filterSegments.Get(key)
 	if !isCached {
 		var err error
-		if segment, err = s.readFilterSegment(partition, file, key.block); err != nil {
+		if segment, err = readSegment(key.block); err != nil {
 			return false, err
 		}
 		s.filterSegments.Add(key, segment)
@@ -113,15 +124,13 @@ func (s *Store) mayContain(partition model.PartitionID, file *model.TableFile, k
 
 // readFilterSegment reads a segment that fails its checksum again through the digest tree, which uses the mirror or
 // names the bad block.
-func (s *Store) readFilterSegment(partition model.PartitionID, file *model.TableFile, index int64) ([]byte, error) {
-	segment := make([]byte, filterSegmentSize)
+func (h *handle) readFilterSegment(index int64) ([]byte, error) {
+	file, segment := &h.descriptor, make([]byte, filterSegmentSize)
 	offset, _ := getFilterExtent(file)
 	offset += index * filterSegmentSize
-	return segment, s.useFile(partition, file, false, func(h *handle) error {
-		_, err := h.file.ReadAt(segment, offset)
-		if err == nil && binary.LittleEndian.Uint64(segment[filterBitsSize:]) == computeSegmentChecksum(segment, file.FilterSeed, index) {
-			return nil
-		}
-		return payload{h}.ReadAt(context.Background(), segment, offset)
-	})
+	_, err := h.file.ReadAt(segment, offset)
+	if err == nil && binary.LittleEndian.Uint64(segment[filterBitsSize:]) == computeSegmentChecksum(segment, file.FilterSeed, index) {
+		return segment, nil
+	}
+	return segment, payload{h}.ReadAt(context.Background(), segment, offset)
 }

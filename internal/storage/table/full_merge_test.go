@@ -57,7 +57,7 @@ func TestStepDoesNotApplyAcrossAGap(t *testing.T) {
 	merge := store.NewStep(testPartition, manifest, store.StartFullMerge(manifest), model.FileID{Ballot: 1})
 	runMerge(t, merge, manifest)
 	file := &manifest.Files[1]
-	_, applies := merge.GetResult().Apply(HideLostBlocks(manifest, []model.LostBlock{{File: file.ID, Keys: GetFileKeys(file)}}))
+	_, applies := merge.GetResult().Apply(HideLostBlocks(manifest, []model.LostBlock{{File: file.ID, Keys: GetFileKeys(file)}}, GapRangeDeleted))
 	require.False(t, applies)
 }
 

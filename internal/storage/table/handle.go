@@ -24,6 +24,7 @@ type handle struct {
 	// dirtyBytes is the part of unsyncedBytes that only the page cache has.
 	unsyncedBytes, dirtyBytes atomic.Int64
 	reader                    atomic.Pointer[sstable.Reader]
+	sstableFilter             atomic.Pointer[[]byte]
 }
 
 func (h *handle) release() {

@@ -5,11 +5,20 @@ import "github.com/pinecrest-freight/salvor/internal/model"
 // interval is the keys from lower up to, and not including, upper.
 type interval struct{ lower, upper string }
 
+func (i interval) isEmpty() bool { return i.lower >= i.upper }
+
+func (i interval) intersect(other interval) interval {
+	return interval{max(i.lower, other.lower), min(i.upper, other.upper)}
+}
+
 // getSuccessor returns the smallest key after key.
 func getSuccessor(key string) string { return key + "\x00" }
 
 // getInterval returns the keys that the layer covers. A gap's range always has an End.
 func (l layer) getInterval() interval {
+	if l.bounds != nil {
+		return *l.bounds
+	}
 	if l.file != nil {
 		return interval{l.file.SmallestKey, getSuccessor(l.file.LargestKey)}
 	}

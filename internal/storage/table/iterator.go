@@ -19,6 +19,8 @@ type source struct {
 	upper   string
 	// rank is lower for a newer source.
 	rank int
+	// filtered holds the newer gaps that hide only some keys of their range.
+	filtered []*model.Gap
 
 	// key is the lower bound until the source is positioned.
 	positioned bool
@@ -45,23 +47,46 @@ type mergingIterator struct {
 // addLayers adds those of keys that no newer gap hides. An empty keys.upper means no bound. If failAtGaps is
 // set, reaching a gap that is not accepted is an error.
 func (it *mergingIterator) addLayers(layers []layer, keys interval, failAtGaps bool) {
-	var gaps []interval
+	var gaps []iteratedGap
 	for rank, layer := range layers {
 		whole := layer.getInterval()
 		if layer.file != nil || failAtGaps && !layer.gap.Accepted {
 			bounded := interval{whole.lower, min(whole.upper, cmp.Or(keys.upper, whole.upper))}
 			parts := subtractInterval([]interval{bounded}, interval{upper: keys.lower})
+			var filtered []*model.Gap
 			for _, gap := range gaps {
-				parts = subtractInterval(parts, gap)
+				switch {
+				case gap.keys.intersect(whole).isEmpty():
+				case gap.hidesWholeRange || layer.file != nil && layer.file.ID == gap.Lost.File:
+					parts = subtractInterval(parts, gap.keys)
+				default:
+					filtered = append(filtered, gap.Gap)
+				}
 			}
 			for _, part := range parts {
-				heap.Push(&it.sources, &source{layer: layer, record: record{key: []byte(part.lower)}, upper: part.upper, rank: rank})
+				heap.Push(&it.sources, &source{layer: layer, record: record{key: []byte(part.lower)}, upper: part.upper, rank: rank, filtered: filtered})
 			}
 		}
 		if layer.gap != nil {
-			gaps = append(gaps, whole)
+			gaps = append(gaps, iteratedGap{layer.gap, whole, hidesWholeRange(layer.gap)})
 		}
 	}
+}
+
+type iteratedGap struct {
+	*model.Gap
+	keys            interval
+	hidesWholeRange bool
+}
+
+// isHidden reports whether a newer gap hides the record of s.
+func (it *mergingIterator) isHidden(s *source) (bool, error) {
+	for _, gap := range s.filtered {
+		if isHidden, err := it.store.hidesKey(it.partition, gap, s.key); isHidden || err != nil {
+			return isHidden, err
+		}
+	}
+	return false, nil
 }
 
 // addEntries adds the entries from start on, as newer than every layer. Their keys are sorted and unique.
@@ -78,8 +103,13 @@ func (it *mergingIterator) findNext() (*source, error) {
 	for len(it.sources) > 0 {
 		top := it.sources[0]
 		if top.positioned && (!it.hasLastKey || !bytes.Equal(top.key, it.lastKey)) {
-			it.hasLastKey, it.lastKey = true, append(it.lastKey[:0], top.key...)
-			return top, nil
+			isHidden, err := it.isHidden(top)
+			if err != nil {
+				return nil, err
+			}
+			if it.hasLastKey, it.lastKey = true, append(it.lastKey[:0], top.key...); !isHidden {
+				return top, nil
+			}
 		}
 		valid, err := it.advanceSource(top)
 		if err != nil {

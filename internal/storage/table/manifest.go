@@ -11,6 +11,8 @@ import (
 type layer struct {
 	file *model.TableFile
 	gap  *model.Gap
+	// bounds, if set, limits a merge to these keys of file.
+	bounds *interval
 }
 
 // iterateLayers yields a manifest's files and gaps, newest first.
@@ -114,13 +116,18 @@ func (s *Store) TrackDeletes(manifest *model.Manifest, keepsDeletes bool) {
 	}
 }
 
-// HideLostBlocks returns a copy of manifest in which the keys that need one of lost read as absent.
-func HideLostBlocks(manifest *model.Manifest, lost []model.LostBlock) *model.Manifest {
+// HideLostBlocks returns a copy of manifest that reads like the result of AddGap with kind for each of lost. It is not for storing.
+func HideLostBlocks(manifest *model.Manifest, lost []model.LostBlock, kind GapKind) *model.Manifest {
 	var hidden Compaction
+	layers, filters := slices.Collect(iterateLayers(manifest)), gapFilters{}
 	for _, block := range lost {
-		hidden.gaps = append(hidden.gaps, model.Gap{Lost: block})
+		if file := findFile(layers, block.File); file == nil || kind == GapRangeDeleted {
+			hidden.gaps = append(hidden.gaps, model.Gap{Lost: block})
+		} else if filter := filters.addBlock(file, block.Block); !HoldsOnlyFilter(file, block.Block) {
+			hidden.gaps = append(hidden.gaps, model.Gap{Lost: block, Filter: filter})
+		}
 	}
-	return AcceptGaps(replaceLayers(manifest, hidden.insertGaps(slices.Collect(iterateLayers(manifest)))), lost)
+	return AcceptGaps(replaceLayers(manifest, hidden.insertGaps(layers)), lost)
 }
 
 func newFileLayers(files []model.TableFile) []layer {
@@ -137,6 +144,8 @@ type Compaction struct {
 	inputs []model.TableFile
 	// gaps holds the ranges that could not be read from inputs.
 	gaps []model.Gap
+	// unreadable holds the parts of accepted gaps in which older records could not be read or proven current.
+	unreadable []model.Gap
 	// isFlush is set when Output holds log entries, which are newer than every layer.
 	isFlush bool
 	// full is the full merge of which this is a step, or nil.
@@ -176,9 +185,14 @@ func (c Compaction) Apply(manifest *model.Manifest) (*model.Manifest, bool) {
 		return manifest, false
 	}
 	replacement := newFileLayers(c.listReplacement())
+	for index := range c.unreadable {
+		replacement = append(replacement, layer{gap: &c.unreadable[index]})
+	}
 	for _, input := range c.insertGaps(layers[start:end]) {
 		if input.gap != nil {
-			replacement = append(replacement, input)
+			stored := *input.gap
+			stored.Filter = nil
+			replacement = append(replacement, layer{gap: &stored})
 		}
 	}
 	result := replaceLayers(manifest, slices.Replace(layers, start, end, replacement...))

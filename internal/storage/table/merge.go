@@ -18,6 +18,8 @@ const mergeStepSize = 32 << 20
 type Merge struct {
 	// Time is a committed cluster time, or 0. A record that has expired by then counts as a delete.
 	Time model.ClusterTime
+	// GapID is the File of the gaps that are no block of an input. No file may have it.
+	GapID model.FileID
 
 	store     *Store
 	partition model.PartitionID
@@ -28,6 +30,13 @@ type Merge struct {
 	unsorted []model.Entry
 	entries  []*model.Entry
 	layers   []layer
+	// olderLayers lies below layers, and olderGaps holds its lost blocks. The merge reads it only within the ranges of its own gaps.
+	olderLayers []layer
+	olderGaps   []model.Gap
+	// skipped holds the blocks of all calls of AddGap.
+	skipped    []model.LostBlock
+	filters    gapFilters
+	hasStarted bool
 	// isOldest is set when no layer is older than the inputs.
 	isOldest bool
 	// keepsDeletesFrom, if nonzero, is the lowest decree of the deletes that stay even then.
@@ -91,7 +100,7 @@ func (s *Store) newMerge(partition model.PartitionID, manifest *model.Manifest, 
 	}
 	merge := &Merge{
 		store: s, partition: partition, format: s.getFormat(), layers: layers[start:end], isOldest: end == len(layers),
-		fileSize: s.targetFileSize, nextID: id, result: result,
+		fileSize: s.targetFileSize, nextID: id, result: result, olderLayers: layers[end:], filters: gapFilters{},
 	}
 	if manifest.KeepsDeletes {
 		merge.keepsDeletesFrom = manifest.ErasedBelow
@@ -120,33 +129,13 @@ func (m *Merge) TakeByteCounts() (readBytes, writtenBytes int64) {
 	return readBytes, writtenBytes
 }
 
-// AddGap makes the merge skip a lost block of an input, and hide the block's keys in older layers. It
-// reports false if that was already so.
-func (m *Merge) AddGap(lost model.LostBlock, accepted bool) bool {
-	if slices.ContainsFunc(m.result.gaps, func(gap model.Gap) bool { return gap.Lost.Compare(lost) == 0 }) {
-		return false
-	}
-	// Where two gaps of one file overlap, the one that is not accepted must come first.
-	index := 0
-	if accepted {
-		index = len(m.result.gaps)
-	}
-	gap := model.Gap{Lost: lost, Accepted: accepted, Through: m.through}
-	// The merge may have dropped the newer tombstones of the keys that it has passed.
-	if m.keys.lower <= string(lost.Keys.Start) {
-		inputs := m.result.inputs
-		gap.Through = inputs[slices.IndexFunc(inputs, func(file model.TableFile) bool { return file.ID == lost.File })].Through
-	}
-	m.result.gaps = slices.Insert(m.result.gaps, index, gap)
-	return true
-}
-
 // Advance runs one step, and reports whether all output is durable. After a CorruptionError the caller
 // repairs the block or calls AddGap, and calls Advance again. After another error it calls Abort.
 func (m *Merge) Advance() (finished bool, err error) {
 	err = m.store.runOpen(func() error {
-		if m.unsorted != nil {
-			m.entries, m.unsorted = sortWrites(listWrites(m.unsorted)), nil
+		if !m.hasStarted {
+			m.entries, m.unsorted, m.hasStarted = sortWrites(listWrites(m.unsorted)), nil, true
+			m.keepOlderGapsDamaged()
 		}
 		if finished, err = m.copyRecords(); err != nil || !finished {
 			return err
@@ -168,7 +157,7 @@ func (m *Merge) copyRecords() (finished bool, err error) {
 		}
 	}()
 	layers := m.result.insertGaps(m.layers)
-	iterator.addLayers(layers, m.keys, m.failsAtGaps)
+	iterator.addLayers(slices.Concat(layers, m.listLayersBelowGaps()), m.keys, m.failsAtGaps)
 	iterator.addEntries(m.entries, m.keys.lower)
 	gaps := slices.DeleteFunc(layers, func(l layer) bool { return l.gap == nil })
 	for size := 0; size < mergeStepSize; {

@@ -56,7 +56,15 @@ func (s *Store) findRecord(partition model.PartitionID, manifest *model.Manifest
 		case !layer.covers(key):
 			continue
 		case layer.gap != nil && layer.gap.Accepted:
-			return nil
+			var isHidden bool
+			err := s.runOpen(func() (err error) {
+				isHidden, err = s.hidesKey(partition, layer.gap, key)
+				return err
+			})
+			if isHidden || err != nil {
+				return err
+			}
+			continue
 		case layer.gap != nil:
 			return newGapError(layer.gap)
 		}

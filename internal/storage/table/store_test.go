@@ -211,8 +211,8 @@ func TestFlushDoesNotMergeLargeFiles(t *testing.T) {
 	}
 }
 
-// A merge of the oldest file drops tombstones, so a copy from before them must not fill a gap that it has passed.
-func TestGapBehindAMergeTakesItsPosition(t *testing.T) {
+// A merge of the oldest file drops tombstones, so a copy from before them must not fill a gap over the keys that it has passed.
+func TestGapExcludesTheKeysThatAMergeHasPassed(t *testing.T) {
 	store := openStore(t, vfs.NewMemory(), Options{})
 	older := flushEntries(t, store, &model.Manifest{Position: model.Position{Decree: 100}}, generateEntries(0, 100, 256, 1), 1)
 	newer := flushEntries(t, store, &model.Manifest{Position: model.Position{Decree: 101}, Files: older.Files},
@@ -220,12 +220,12 @@ func TestGapBehindAMergeTakesItsPosition(t *testing.T) {
 	lost := model.LostBlock{File: older.Files[0].ID, Keys: GetFileKeys(&older.Files[0])}
 
 	ahead := store.NewMerge(testPartition, newer, newer.Files, model.FileID{Sequence: 3})
-	ahead.AddGap(lost, false)
+	ahead.AddGap(lost, GapDamaged)
 	require.Equal(t, older.Position, runMerge(t, ahead, newer).Gaps[0].Through)
 
 	behind := store.NewMerge(testPartition, newer, newer.Files, model.FileID{Sequence: 4})
 	_, err := behind.Advance()
 	require.NoError(t, err)
-	behind.AddGap(lost, false)
-	require.Equal(t, newer.Position, runMerge(t, behind, newer).Gaps[0].Through)
+	behind.AddGap(lost, GapDamaged)
+	require.Empty(t, runMerge(t, behind, newer).Gaps)
 }

@@ -96,7 +96,7 @@ func readArchivedBlocks(source *archive.Archive, request *wire.BlockRequest, rep
 
 // maybeAddArchive reports whether it has made the archive a holder of p, because every node has answered or is unreachable.
 func (m *Manager) maybeAddArchive(p *pull, now time.Duration) bool {
-	settled, _ := p.checkSilence(now)
+	settled := p.checkSilence(now)
 	if !settled || p.findHolder(model.ArchiveNode) != nil || m.FindArchive(p.partition) == nil {
 		return false
 	}

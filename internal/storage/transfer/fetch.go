@@ -89,7 +89,7 @@ type fileFetch struct {
 	state     fetchState
 	passCount int
 	pull      *pull
-	missing   []missingBlock
+	missing   []int64
 }
 
 // Fetch copies the blocks of manifest that this node lacks, from source first and then from any holder. It

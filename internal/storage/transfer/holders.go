@@ -129,21 +129,17 @@ func (m *Manager) selectHolder(p *pull, span *pendingSpan) *holder {
 	return best
 }
 
-// checkSilence reports whether every holder has answered or is unreachable, and whether any is unreachable.
-func (p *pull) checkSilence(now time.Duration) (settled, someUnreachable bool) {
+// checkSilence reports whether every holder has answered or is unreachable.
+func (p *pull) checkSilence(now time.Duration) bool {
 	timeout := backgroundSilenceTimeout
 	if p.urgency == Recovery {
 		timeout = urgentSilenceTimeout
 	}
 	for _, h := range p.holders {
-		switch {
-		case p.hasAbandoned(h):
-		case h.answered:
-			continue
-		case !h.probing || now-max(h.firstProbeTime, h.peer.lastReplyTime) < timeout:
-			return false, false
+		isAwaited := !h.answered && !p.hasAbandoned(h)
+		if isAwaited && (!h.probing || now-max(h.firstProbeTime, h.peer.lastReplyTime) < timeout) {
+			return false
 		}
-		someUnreachable = true
 	}
-	return true, someUnreachable
+	return true
 }

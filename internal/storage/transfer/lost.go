@@ -26,8 +26,6 @@ type lostBlock struct {
 	// isLocated is unset if the file's index was unreadable. keys is then the range of the whole file, which may be
 	// wider than the range that another copy has reported.
 	isLocated bool
-	// mayReturn is set if some holder was unreachable during the last attempt.
-	mayReturn bool
 }
 
 // GetLostBlocks returns the lost blocks that are known in manifest's files, and its gaps that are not
@@ -88,11 +86,9 @@ func (f *LostFile) GetLocatedBlocks() []model.LostBlock {
 	return slices.DeleteFunc(f.getLostBlocks(), func(lost model.LostBlock) bool { return !f.blocks[lost.Block].isLocated })
 }
 
-// MayReturn reports whether an unreachable holder may have a lost block that is not accepted.
-func (f *LostFile) MayReturn(accepted []model.LostBlock) bool {
-	return slices.ContainsFunc(f.getLostBlocks(), func(lost model.LostBlock) bool {
-		return f.blocks[lost.Block].mayReturn && !table.ContainsBlock(accepted, lost)
-	})
+// HasLostRecords reports whether a merge of the file needs a lost block.
+func (f *LostFile) HasLostRecords() bool {
+	return slices.ContainsFunc(f.getBlocks(), func(block int64) bool { return !table.HoldsOnlyFilter(&f.file, block) })
 }
 
 // HasBlock reports whether block is lost.
@@ -111,14 +107,11 @@ func (m *Manager) FindLostFile(partition model.PartitionID, file *model.TableFil
 func (m *Manager) isLost(key blockKey) bool { return m.lostFiles[key.file].HasBlock(key.block) }
 
 // recordMissingBlocks records blocks as lost. Until locateBlocks has run, a new one has the keys of the whole file.
-func (m *Manager) recordMissingBlocks(partition model.PartitionID, file model.TableFile, layout table.Layout, missing []missingBlock) {
-	for _, entry := range missing {
-		blocks := m.getLostFile(partition, file, layout).blocks
-		lost, isKnown := blocks[entry.block]
-		if !isKnown {
-			lost = lostBlock{keys: table.GetFileKeys(&file), isLocated: layout.AffectsAllKeys(entry.block)}
+func (m *Manager) recordMissingBlocks(partition model.PartitionID, file model.TableFile, layout table.Layout, missing []int64) {
+	for _, block := range missing {
+		if f := m.getLostFile(partition, file, layout); !f.HasBlock(block) {
+			f.blocks[block] = lostBlock{keys: table.GetFileKeys(&file), isLocated: layout.AffectsAllKeys(block)}
 		}
-		blocks[entry.block] = lostBlock{lost.keys, lost.isLocated, entry.mayReturn}
 	}
 }
 
@@ -131,8 +124,8 @@ func (m *Manager) locateBlocks(f *LostFile, done func()) {
 	}
 	m.FindKeyRanges(f.key.Partition, f.file, blocks, func(ranges []model.KeyRange, _ error) {
 		for index, keys := range ranges {
-			if lost, isLost := f.blocks[blocks[index]]; isLost {
-				f.blocks[blocks[index]] = lostBlock{keys, true, lost.mayReturn}
+			if f.HasBlock(blocks[index]) {
+				f.blocks[blocks[index]] = lostBlock{keys, true}
 			}
 		}
 		done()

@@ -60,23 +60,17 @@ type request struct {
 	timeoutCount int
 }
 
-type missingBlock struct {
-	block int64
-	// mayReturn is set if some holder was unreachable.
-	mayReturn bool
-}
-
-func newBlockSet(missing []missingBlock) map[int64]bool {
+func newBlockSet(missing []int64) map[int64]bool {
 	blocks := map[int64]bool{}
-	for _, entry := range missing {
-		blocks[entry.block] = true
+	for _, block := range missing {
+		blocks[block] = true
 	}
 	return blocks
 }
 
 type pullResult struct {
 	// missing lists the blocks that no holder supplied.
-	missing []missingBlock
+	missing []int64
 	// incomplete is set if other blocks were not stored either: their page was unavailable, or the pull
 	// was stopped.
 	incomplete, isStopped bool
@@ -250,12 +244,11 @@ func (m *Manager) handleUnavailableSpan(p *pull, span *pendingSpan, now time.Dur
 		}
 		return false
 	}
-	settled, someUnreachable := p.checkSilence(now)
-	if !settled {
+	if !p.checkSilence(now) {
 		return false
 	}
 	for block := span.First; block < span.GetEnd(); block++ {
-		p.result.missing = append(p.result.missing, missingBlock{block, someUnreachable})
+		p.result.missing = append(p.result.missing, block)
 	}
 	p.remainingBytes -= span.Count * p.layout.BlockSize
 	span.Count = 0

@@ -121,19 +121,28 @@ func TestFormerCopySalvagesALostBlock(t *testing.T) {
 	})
 }
 
-// C answers that it lacks the table, so compaction turns the block into a gap before C has caught up.
+// The deletion of one block finds a second lost block in the same table, and turns it into a gap.
 func TestFormerCopySalvagesAGap(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		s.missCheckpoints()
-		s.loseBlock(10) // Block 0 is in the primary's cache, from which a compaction would restore it.
-		interceptMessages(s, s.a.Address(), s.c.Address(), sim.Drop, func(*wire.Replication) bool { return true })
+		s.loseBlock(20)
+		s.damageBlock(s.getManifest().Files[len(s.getManifest().Files)-1], 10)
+		approved := s.diagnosePartition(0).Loss.KeyRanges
+		require.Len(s.t, approved, 1)
+		s.approveLostBlocks()
+		require.True(s.t, slices.ContainsFunc(s.getManifest().Gaps, func(gap model.Gap) bool { return !gap.Accepted }))
+
 		s.startNodes(s.c)
-		for round := 0; len(s.getManifest().Gaps) == 0; round++ {
-			require.Less(s.t, round, 20, "no compaction made a gap")
-			s.writeTable(50)
+		s.waitForSalvage(s.c)
+		s.Run(2 * observationPeriod)
+		require.Zero(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
+		approvedCount := 0
+		for index := range s.keyCount {
+			if key := fmt.Sprintf("parcel-%05d", index); string(approved[0].Start) <= key && key <= string(approved[0].End) {
+				approvedCount++
+			}
 		}
-		s.restoreNetwork()
-		s.verifySalvage(s.c)
+		s.verifyRecovery(approvedCount)
 	})
 }
 

@@ -53,11 +53,11 @@
   package: storage/engine
   test: TestSalvageKeepsAGapThatTheOlderCopyHasToo
 - name: salvage_after_dropped_tombstone
-  file: storage/table/merge.go
-  text: 'm.keys.lower <= string(lost.Keys.Start)'
-  replacement: 'true'
+  file: storage/table/merge_gaps.go
+  text: 'max(string(lost.Keys.Start), m.keys.lower)'
+  replacement: 'string(lost.Keys.Start)'
   package: storage/table
-  test: TestGapBehindAMergeTakesItsPosition
+  test: TestGapExcludesTheKeysThatAMergeHasPassed
 - name: salvage_excludes_deleted_ranges
   file: node/replica/deletion.go
   text: 'table.LoseRanges(result, stored.Blocks, model.FileID{})'
@@ -78,7 +78,7 @@
   test: TestScrubFindsDamageInAnOfferedTable
 - name: export_skips_lost_blocks
   file: node/quarantine_export.go
-  text: 'table.HideLostBlocks(truncation.Manifest, lost)'
+  text: 'table.HideLostBlocks(truncation.Manifest, lost, table.GapDeleted)'
   replacement: 'truncation.Manifest'
   package: testing/incident
   test: TestQuarantineExportOmitsLostBlocks
@@ -192,8 +192,8 @@
   test: TestPendingInstallDoesNotUndoAnApproval
 - name: flush_deletes_readable_blocks
   file: storage/engine/build.go
-  text: 'job.merge.AddGap(block, true)'
-  replacement: '_ = block'
+  text: 'job.merge.AddGap(block, kind)'
+  replacement: '_ = kind'
   package: testing/incident
   test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables
 - name: flush_hides_an_inapplicable_deletion

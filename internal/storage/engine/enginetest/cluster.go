@@ -259,9 +259,9 @@ func (n *Node) BuildRuns(runs ...[]model.Entry) *model.Manifest {
 	return manifest
 }
 
-func (n *Node) CompactManifest(manifest *model.Manifest, accepted ...model.LostBlock) (compaction table.Compaction) {
+func (n *Node) CompactManifest(manifest *model.Manifest) (compaction table.Compaction) {
 	n.Cluster.RunCall(func(finish func()) {
-		request := engine.CompactionRequest{Manifest: manifest, ID: n.Cluster.AllocateID(), Accepted: accepted, Unfinished: n.unfinishedMerge}
+		request := engine.CompactionRequest{Manifest: manifest, ID: n.Cluster.AllocateID(), Unfinished: n.unfinishedMerge}
 		n.Compact(Partition, request, func(result table.Compaction, err error) {
 			require.NoError(n.Cluster.T, err)
 			compaction, n.unfinishedMerge = result, result.GetUnfinishedMerge()

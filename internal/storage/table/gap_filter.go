@@ -1,0 +1,121 @@
+package table
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/zeebo/xxh3"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// A lost block affects only the keys of its range that its table may contain. For every other key, the table's filter
+// proves that the older record is current, so neither a merge nor a deletion may hide that record.
+
+// HoldsOnlyFilter reports whether every record of file can be read without block.
+func HoldsOnlyFilter(file *model.TableFile, block int64) bool {
+	return file.Format >= formatWithHeaders && getAffectedSpan(file, block).First*file.BlockSize >= file.SSTableSize
+}
+
+// getAffectedSpan returns the payload blocks that cannot be read without block, or all if file has no such block.
+func getAffectedSpan(file *model.TableFile, block int64) Span {
+	layout, err := NewLayout(file)
+	if err != nil || !layout.ContainsSpan(Span{First: block, Count: 1}) {
+		return Span{Count: maxPayloadSize}
+	}
+	return layout.getPayloadSpan(block)
+}
+
+// gapFilters holds the filter of each table that has gaps.
+type gapFilters map[model.FileID]*model.GapFilter
+
+// addBlock notes that block of file is lost, and returns the file's filter.
+func (f gapFilters) addBlock(file *model.TableFile, block int64) *model.GapFilter {
+	if f[file.ID] == nil {
+		f[file.ID] = &model.GapFilter{File: *file}
+	}
+	filter := f[file.ID]
+	if getAffectedSpan(file, block).GetEnd()*file.BlockSize > file.DataSize {
+		filter.LostBlocks = append(filter.LostBlocks, block)
+	}
+	return filter
+}
+
+// isExtentLost reports whether one lost block of filter covers size bytes of the payload from offset on.
+func isExtentLost(filter *model.GapFilter, offset, size int64) bool {
+	file := &filter.File
+	return slices.ContainsFunc(filter.LostBlocks, func(block int64) bool {
+		span := getAffectedSpan(file, block)
+		return span.Contains(offset/file.BlockSize) && span.Contains((offset+size-1)/file.BlockSize)
+	})
+}
+
+// hidesWholeRange reports whether no filter can exclude a key from gap.
+func hidesWholeRange(gap *model.Gap) bool {
+	if gap.Filter == nil {
+		return true
+	}
+	if gap.Filter.File.Format < formatWithHeaders {
+		return len(gap.Filter.LostBlocks) > 0
+	}
+	offset, segmentCount := getFilterExtent(&gap.Filter.File)
+	return isExtentLost(gap.Filter, offset, segmentCount*filterSegmentSize)
+}
+
+// hidesKey reports whether gap hides the older records of key. It runs within runOpen.
+func (s *Store) hidesKey(partition model.PartitionID, gap *model.Gap, key []byte) (bool, error) {
+	if isCovered := (layer{gap: gap}).covers(key); !isCovered || hidesWholeRange(gap) {
+		return isCovered, nil
+	}
+	file, keyHash := &gap.Filter.File, xxh3.Hash(key)
+	if file.Format >= formatWithHeaders && isSegmentLost(gap.Filter, keyHash) {
+		return true, nil
+	}
+	h, err := s.acquireHandle(partition, file, false)
+	if err != nil {
+		return false, err
+	}
+	defer h.release()
+	if file.Format >= formatWithHeaders {
+		return s.testFilter(file, keyHash, h.readFilterSegment)
+	}
+	filter, err := h.getSSTableFilter()
+	return len(filter) == 0 || filterPolicy.MayContain(sstable.TableFilter, filter, encodeKey(nil, key)), err
+}
+
+// isSegmentLost reports whether a lost block holds a part of the segment of keyHash.
+func isSegmentLost(filter *model.GapFilter, keyHash uint64) bool {
+	start, segmentCount := getFilterExtent(&filter.File)
+	start += getSegmentIndex(keyHash, segmentCount) * filterSegmentSize
+	for offset := start; offset < start+filterSegmentSize; offset += filter.File.BlockSize {
+		if isExtentLost(filter, offset, 1) {
+			return true
+		}
+	}
+	return false
+}
+
+// getSSTableFilter returns the filter of a file of format 1. It is empty if the file has none.
+func (h *handle) getSSTableFilter() ([]byte, error) {
+	if filter := h.sstableFilter.Load(); filter != nil {
+		return *filter, nil
+	}
+	reader, err := h.getReader()
+	if err != nil {
+		return nil, err
+	}
+	layout, err := reader.Layout()
+	if err != nil {
+		return nil, err
+	}
+	var filter []byte
+	if len(layout.Filter) > 0 { // Package sstable never compresses it.
+		filter = make([]byte, layout.Filter[0].Length)
+		if err := (payload{h}).ReadAt(context.Background(), filter, int64(layout.Filter[0].Offset)); err != nil {
+			return nil, err
+		}
+	}
+	h.sstableFilter.Store(&filter)
+	return filter, nil
+}

@@ -1,0 +1,30 @@
+- name: compaction_makes_no_gap
+  file: storage/engine/compact.go
+  text: 'gapPolicy: allowNoGaps'
+  replacement: 'gapPolicy: allowAllGaps'
+  package: storage/engine
+  test: TestCompactionLeavesAFileWithLostRecordsAlone
+- name: gap_keeps_proven_records
+  file: storage/table/merge.go
+  text: 'slices.Concat(layers, m.listLayersBelowGaps())'
+  replacement: 'layers'
+  package: testing/incident
+  test: TestApprovalKeepsTheReadableKeysOfALostRange
+- name: gap_hides_unproven_records
+  file: storage/table/iterator.go
+  text: 'filtered = append(filtered, gap.Gap)'
+  replacement: ''
+  package: storage/engine
+  test: TestDeletionKeepsTheKeysThatTheFilterExcludes
+- name: deletion_spares_older_damage
+  file: storage/table/merge_gaps.go
+  text: 'gap.Accepted && !hidesWholeRange(gap)'
+  replacement: 'false'
+  package: storage/engine
+  test: TestDeletionLeavesAnOlderLostBlockDamaged
+- name: stored_deletion_keeps_its_range
+  file: node/replica/deletion.go
+  text: 'if stored.UsesFilter {'
+  replacement: 'if true {'
+  package: testing/incident
+  test: TestStoredDeletionKeepsItsWholeRangeAbsent
