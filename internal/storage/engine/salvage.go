@@ -55,7 +55,9 @@ func (r *SalvageRequest) findEntries(through model.Position) (entries []model.En
 
 // ListSalvageInputs returns the files of request.Base that a Salvage reads, or nil if it can replace no lost block.
 func (e *Engine) ListSalvageInputs(partition model.PartitionID, request SalvageRequest) *model.Manifest {
-	unreadable := e.GetLostBlocks(partition, request.Base)
+	unreadable := slices.DeleteFunc(e.GetLostBlocks(partition, request.Base), func(lost model.LostBlock) bool {
+		return lost.IsIn(request.Base.AcceptedBlocks)
+	})
 	gaps := slices.DeleteFunc(e.ListLostRanges(partition, request.Target), func(gap model.Gap) bool {
 		_, reaches := request.findEntries(gap.Through)
 		return !reaches || slices.ContainsFunc(unreadable, func(lost model.LostBlock) bool { return lost.Keys.Overlaps(gap.Lost.Keys) })
