@@ -103,9 +103,11 @@ type fileCheck struct {
 	// err is the first failure.
 	err                         error
 	lacksIdentity, lacksLogFile bool
+	// restoreErr is the failure to replace the log's catalog or a spare.
+	restoreErr error
 }
 
-// checkFiles opens the node's files for writing, and writes nothing. It runs off the event loop.
+// checkFiles opens the node's files for writing, and replaces those that hold no record. It runs off the event loop.
 func (n *Node) checkFiles() (result fileCheck) {
 	file, identityErr := n.options.FS.Open(identityFile)
 	if result.lacksIdentity = errors.Is(identityErr, fs.ErrNotExist); result.lacksIdentity {
@@ -115,20 +117,24 @@ func (n *Node) checkFiles() (result fileCheck) {
 	}
 	_, quarantineErr := quarantine.List(n.options.FS)
 	logErr := n.log.CheckFiles()
+	result.restoreErr = n.log.RestoreCatalogAndSpares()
 	result.lacksLogFile = identityErr == nil && isLocalError(logErr) && !errors.Is(logErr, fs.ErrPermission)
 	result.err = cmp.Or(identityErr, logErr, quarantineErr)
 	return result
 }
 
 func (n *Node) handleFileCheck(result fileCheck) {
+	n.noteWriteError(result.restoreErr)
 	if result.err != nil && !isLocalError(result.err) {
 		return // The check has shown nothing.
 	}
+	// After a repair the identity names a record that only the rewritten log has, in case the former files return, as on a remount.
+	isRepaired := n.files.checkErr != nil
 	n.files.checkErr = result.err
 	// The log's records are all in memory, so a rewrite replaces a file that was deleted or truncated.
 	n.log.damaged = n.log.damaged || result.lacksLogFile
 	lacksDefinition := n.files.syncedDefinition.GetRevision() != n.identity.current.Definition.GetRevision() && !n.identity.writing && n.HasSpace()
-	if (result.lacksIdentity || lacksDefinition) && result.err == nil && n.isActive() {
+	if (result.lacksIdentity || lacksDefinition || isRepaired) && result.err == nil && n.isActive() {
 		n.writeIdentity(func() {})
 	}
 }

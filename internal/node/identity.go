@@ -155,13 +155,16 @@ func storeIdentity(fileSystem vfs.FS, identity *model.Identity, storedDefinition
 	return err
 }
 
-// runDiskWork runs work in the background, and then done. It repeats work that lacks descriptors or memory. Any
-// other failure takes the node out of service.
+// runDiskWork runs work in the background, and then done. It repeats work that lacks descriptors or memory, and
+// in an active run also work that meets a full disk or a local error. Any other failure takes the node out of service.
 func (n *Node) runDiskWork(description string, work func() error, done func()) {
 	var err error
 	n.driver.Go(func() { err = work() }, func() {
 		switch {
 		case n.exited:
+		case n.isActive() && n.stopDeadline == 0 && (vfs.IsFull(err) || isLocalError(err)):
+			n.noteWriteError(fmt.Errorf("%s: %w", description, err))
+			fallthrough
 		case vfs.IsExhausted(err):
 			n.options.Logger.Warn("failed to "+description, "error", err)
 			n.driver.RunAfter(logRetryInterval, func() { n.runDiskWork(description, work, done) })

@@ -100,6 +100,7 @@ func (f *processFlags) runProcess(
 		defer layer.Close()
 		process.FS, process.WrapConn, process.GetClockOffset = layer.FS(), layer.WrapConn, layer.GetClockOffset
 	}
+	process.FS = lock.BindFS(process.FS)
 
 	if f.cpuProfile != "" {
 		profile, err := os.Create(f.cpuProfile)

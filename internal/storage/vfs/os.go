@@ -3,7 +3,6 @@ package vfs
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -34,7 +33,7 @@ func OpenOSReadOnly(directory string) (FS, error) {
 
 // LockDirectory takes an exclusive lock on an existing directory. The lock is held until Close or
 // process exit; the caller must keep the result reachable.
-func LockDirectory(directory string) (io.Closer, error) {
+func LockDirectory(directory string) (*DirectoryLock, error) {
 	file, err := os.Open(directory)
 	if err != nil {
 		return nil, err
@@ -45,13 +44,21 @@ func LockDirectory(directory string) (io.Closer, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("lock directory %s: %w", directory, err), file.Close())
 	}
-	return directoryLock{file}, nil
+	lock := &DirectoryLock{file: file}
+	if err := unix.Fstat(int(file.Fd()), &lock.status); err != nil {
+		return nil, errors.Join(&fs.PathError{Op: "stat", Path: directory, Err: err}, lock.Close())
+	}
+	return lock, nil
 }
 
-type directoryLock struct{ file *os.File }
+// DirectoryLock is an exclusive lock on a directory. Its descriptor keeps the directory's inode number from being reused.
+type DirectoryLock struct {
+	file   *os.File
+	status unix.Stat_t
+}
 
 // Close unlocks explicitly, because a child between fork and exec shares the descriptor.
-func (l directoryLock) Close() error {
+func (l *DirectoryLock) Close() error {
 	return errors.Join(unix.Flock(int(l.file.Fd()), unix.LOCK_UN), l.file.Close())
 }
 
@@ -67,6 +74,24 @@ func (o *osFS) openFile(name string, flags int) (File, error) {
 		return nil, err
 	}
 	return NewFile(osFile{file}), nil
+}
+
+func (o *osFS) Stat(name string) (FileInfo, error) {
+	status, err := statPath(o.getPath(name))
+	if err == nil && status.Mode&unix.S_IFMT == unix.S_IFDIR {
+		err = unix.EISDIR
+	}
+	if err != nil {
+		return FileInfo{}, &fs.PathError{Op: "stat", Path: o.getPath(name), Err: err}
+	}
+	return FileInfo{Inode: status.Ino, Size: status.Size}, nil
+}
+
+func statPath(path string) (status unix.Stat_t, err error) {
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		err = unix.Stat(path, &status)
+	}
+	return status, err
 }
 
 func (o *osFS) Remove(name string) error { return os.Remove(o.getPath(name)) }

@@ -22,6 +22,8 @@ func (r readOnlyFS) Open(name string) (File, error) {
 	return readOnlyFile{File: file, name: name}, nil
 }
 
+func (r readOnlyFS) Stat(name string) (FileInfo, error) { return r.base.Stat(name) }
+
 func (r readOnlyFS) List(directory string) ([]string, error) { return r.base.List(directory) }
 
 func (readOnlyFS) Create(name string) (File, error) { return nil, newReadOnlyError("create", name) }

@@ -25,6 +25,8 @@ type FS interface {
 	Create(name string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(name string) (File, error)
+	// Stat identifies the file that has name now. It needs no descriptor, and fails with EISDIR for a directory.
+	Stat(name string) (FileInfo, error)
 	Remove(name string) error
 	// Rename replaces newName atomically. Both names are in one directory.
 	Rename(oldName, newName string) error

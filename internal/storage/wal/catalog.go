@@ -138,7 +138,11 @@ func (l *Log) storeCatalog(added ...fileName) error {
 	for _, name := range retired {
 		stored.retired = append(stored.retired, name.getRetiredName())
 	}
-	return vfs.OverwriteMirrored(l.fs, catalogPath, stored.encode(), l.catalogLayout)
+	err := vfs.OverwriteMirrored(l.fs, catalogPath, stored.encode(), l.catalogLayout)
+	if l.catalogInfo = (vfs.FileInfo{}); err == nil {
+		l.catalogInfo, _ = l.fs.Stat(catalogPath) // After a failure, RestoreCatalogAndSpares stores the catalog again.
+	}
+	return err
 }
 
 // SeparateCatalogCopies gives the catalog the layout vfs.MirrorSeparated, which later runs keep. After an error the

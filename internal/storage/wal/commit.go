@@ -105,7 +105,15 @@ func (l *Log) applyRotation() int {
 	return int(l.rotations[0] - l.written - 1)
 }
 
+// writeStep makes step durable in a file that the next start will find.
 func (l *Log) writeStep(step commitStep) error {
+	if err := l.writeStepSectors(step); err != nil {
+		return err
+	}
+	return l.restoreSegmentName(step.segment)
+}
+
+func (l *Log) writeStepSectors(step commitStep) error {
 	file, number := step.segment.file, step.segment.name.number
 	copyHeader := sectorHeader{number, l.synced.copyStart, step.prepared, l.synced}
 	frameHeader := sectorHeader{number, step.frame.dataStart, step.prepared, step.frame}

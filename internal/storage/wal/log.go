@@ -17,6 +17,8 @@ type logFile struct {
 	last LSN
 	// damaged excludes a file with a bad sector from reuse. Log.reclaimMutex guards it.
 	damaged bool
+	// inode is that of the file that this process has written or first seen under name, or 0. Log.mutex guards it.
+	inode uint64
 }
 
 func newLogFile(name fileName) logFile { return logFile{name: name, gap: gap{0, name.sectorCount}} }
@@ -50,9 +52,11 @@ type Log struct {
 	// reclaimMutex keeps Reclaim from removing a file that Verify reads.
 	reclaimMutex sync.Mutex
 	// allocationMutex serializes the changes to the catalog, so that spares are used in number order. It
-	// guards catalogLayout, free and obsolete.
+	// guards catalogLayout, catalogInfo, free and obsolete.
 	allocationMutex sync.Mutex
 	catalogLayout   vfs.MirrorLayout
+	// catalogInfo identifies the catalog's file as the log last stored or read it.
+	catalogInfo vfs.FileInfo
 	// free is the reclaimed files that can become spares, and obsolete is the files to remove. The stored
 	// catalog may still list them until finishRetirement has succeeded.
 	free, obsolete []fileName

@@ -62,6 +62,7 @@ func (l *Log) recoverState(replayed *replayer) error {
 		return err
 	}
 	replayed.ID, l.writer.id = l.id, l.id
+	l.catalogInfo, _ = l.fs.Stat(catalogPath) // As in storeCatalog.
 	if last != nil {
 		if err := l.activateSegment(&last.logFile); err != nil {
 			return err

@@ -289,12 +289,18 @@ func (l *Log) useSpare(requiredSectorCount int) (segment *logFile) {
 }
 
 func (l *Log) activateSegment(segment *logFile) error {
+	// In this order, a replacement between the two calls causes a needless rewrite, and is never missed.
+	info, err := l.fs.Stat(segment.name.getPath())
+	if err != nil {
+		return err
+	}
 	file, err := l.fs.Open(segment.name.getPath())
 	if err != nil {
 		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	segment.inode = info.Inode
 	err = l.deactivateSegment()
 	l.active = &activeSegment{logFile: segment, file: vfs.UseDirectWrites(file), unallocated: segment.gap}
 	return err

@@ -72,7 +72,7 @@ func (l *Log) verifyFile(reader *sectorReader, target *logFile) (checked, damage
 	return checked, damaged, err
 }
 
-// CheckFiles returns an error that names a side file or segment that is missing, truncated or inaccessible.
+// CheckFiles returns an error that names a side file or segment that is missing, truncated, replaced or inaccessible.
 // It reads no sector. It returns nil at once while a Reclaim or a Verify is running.
 func (l *Log) CheckFiles() error {
 	if !l.reclaimMutex.TryLock() {
@@ -85,7 +85,7 @@ func (l *Log) CheckFiles() error {
 			return err
 		}
 		size, err := file.Size()
-		if err := cmp.Or(err, file.Close(), checkSize(used.name, size)); err != nil {
+		if err := cmp.Or(err, file.Close(), checkSize(used.name, size), l.checkInode(used)); err != nil {
 			return err
 		}
 	}

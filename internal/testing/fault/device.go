@@ -26,25 +26,12 @@ const (
 type backend interface {
 	vfs.FS
 	Link(oldName, newName string) error
-	Stat(name string) (vfs.FileInfo, error)
 }
 
 // osBackend takes absolute paths.
 type osBackend struct{ vfs.FS }
 
 func (osBackend) Link(oldName, newName string) error { return os.Link(oldName, newName) }
-
-func (osBackend) Stat(name string) (vfs.FileInfo, error) {
-	var status syscall.Stat_t
-	err := syscall.Stat(name, &status)
-	if err == nil && status.Mode&syscall.S_IFMT == syscall.S_IFDIR {
-		err = syscall.EISDIR
-	}
-	if err != nil {
-		return vfs.FileInfo{}, &fs.PathError{Op: "stat", Path: name, Err: err}
-	}
-	return vfs.FileInfo{Inode: status.Ino, Size: status.Size}, nil
-}
 
 // device is everything of a disk that outlives a process.
 type device struct {

@@ -161,6 +161,14 @@ func (f *faultFS) openFile(name string) (*faultFile, error) {
 	return &faultFile{owner: f, name: name, base: base, inode: inode}, nil
 }
 
+func (f *faultFS) Stat(name string) (info vfs.FileInfo, err error) {
+	err = f.runOperation(operationStat, name, func() (err error) {
+		info, err = f.device.Stat(f.device.getDataPath(name))
+		return err
+	})
+	return info, err
+}
+
 func (f *faultFS) Remove(name string) error {
 	return f.runNameOperation(operationUpdate, name, func() error {
 		filePath := f.device.getDataPath(name)

@@ -5,6 +5,7 @@ type operation string
 
 const (
 	operationOpen          operation = "open" // Open, List
+	operationStat          operation = "stat"
 	operationCreate        operation = "create"
 	operationUpdate        operation = "update" // Remove, Rename, MakeDirectory
 	operationSyncDirectory operation = "sync directory"
@@ -23,14 +24,16 @@ func (o operation) isWrite() bool { return o == operationWrite || o == operation
 func (o operation) isSync() bool { return o == operationSync || o == operationSyncDirectory }
 
 // isMutation reports whether the operation changes or syncs anything.
-func (o operation) isMutation() bool { return o != operationOpen && o != operationQuery && !o.isRead() }
+func (o operation) isMutation() bool {
+	return o != operationOpen && o != operationStat && o != operationQuery && !o.isRead()
+}
 
 // resolvesName reports whether the operation looks up a name, which needs access to the directories above it.
 func (o operation) resolvesName() bool {
-	return o == operationOpen || o == operationCreate || o == operationUpdate || o == operationSyncDirectory
+	return o == operationOpen || o == operationStat || o == operationCreate || o == operationUpdate || o == operationSyncDirectory
 }
 
 // needsDescriptor reports whether the operation opens its file or directory.
 func (o operation) needsDescriptor() bool {
-	return o.resolvesName() && o != operationUpdate || o == operationReadDirect || o == operationWriteDirect
+	return o.resolvesName() && o != operationUpdate && o != operationStat || o == operationReadDirect || o == operationWriteDirect
 }

@@ -34,3 +34,33 @@
   replacement: '//'
   package: testing/incident
   test: TestShortLogIsUnheardInARebuildAfterAnyRestart
+- name: commit_checks_the_segment_name
+  file: storage/wal/commit.go
+  text: 'l.restoreSegmentName(step.segment)'
+  replacement: 'nil'
+  package: testing/incident
+  test: TestWriteAfterAReplacedActiveSegmentIsDurable
+- name: file_check_compares_inodes
+  file: storage/wal/verify.go
+  text: ', l.checkInode(used)'
+  replacement: ''
+  package: testing/incident
+  test: TestOlderCopyOfAnIdleSegmentIsRewritten
+- name: catalog_and_spares_are_restored
+  file: node/files.go
+  text: 'n.log.RestoreCatalogAndSpares()'
+  replacement: 'nil'
+  package: testing/incident
+  test: TestLostCatalogOrSpareIsRewritten
+- name: file_system_belongs_to_the_locked_directory
+  file: storage/vfs/bound.go
+  text: ' && status.Ino == l.status.Ino'
+  replacement: ''
+  package: storage/vfs
+  test: TestBoundFSUsesOnlyTheLockedDirectory
+- name: identity_follows_a_rewritten_log
+  file: node/files.go
+  text: 'n.files.checkErr != nil'
+  replacement: 'false'
+  package: testing/incident
+  test: TestLogFromBeforeARewriteIsNoWitness

@@ -1,0 +1,124 @@
+package incident
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+)
+
+// fileCheckPeriod is the simulated time in which a running node checks and rewrites its files.
+const fileCheckPeriod = 5 * time.Second
+
+// fileChange is what another program does to the file name, which earlier had the content older.
+type fileChange func(fileSystem vfs.FS, name string, older []byte) error
+
+func deleteFile(fileSystem vfs.FS, name string, _ []byte) error { return fileSystem.Remove(name) }
+
+func replaceWithCopy(fileSystem vfs.FS, name string, _ []byte) error {
+	content, err := vfs.ReadFile(fileSystem, name)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteAtomic(fileSystem, name, content)
+}
+
+// changeActiveSegments applies change to the active segment of each node. The older content lacks an acknowledged write.
+func (s *scenario) changeActiveSegments(change fileChange) {
+	s.waitForIdleDisks()
+	older := map[*sim.Node]fileTree{}
+	for _, target := range s.Nodes {
+		older[target] = s.readTree(target)
+	}
+	write := s.writeKey()
+	s.waitForIdleDisks()
+	for _, target := range s.Nodes {
+		name := s.findLogSectors(target, write.Key)[0].File
+		require.NoError(s.t, change(target.Disk.FS(), name, older[target][name]))
+		require.NoError(s.t, target.Disk.FS().SyncDirectory("log"))
+	}
+}
+
+func (s *scenario) verifyRecoveryFromPowerCut() {
+	s.t.Helper()
+	s.cutPower(s.Nodes...)
+	s.startNodes(s.Nodes...)
+	s.verifyLosslessRecovery()
+}
+
+func TestWriteAfterAReplacedActiveSegmentIsDurable(t *testing.T) {
+	changes := map[string]fileChange{"identical copy": replaceWithCopy, "older copy": vfs.WriteAtomic, "deleted": deleteFile}
+	runVariants(t, withoutRemoteMarks, changes, func(s *scenario, change fileChange) {
+		s.changeActiveSegments(change)
+		s.writeKey()
+		s.verifyRecoveryFromPowerCut()
+	})
+}
+
+func TestOlderCopyOfAnIdleSegmentIsRewritten(t *testing.T) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
+		s.Run(fileCheckPeriod)
+		s.changeActiveSegments(vfs.WriteAtomic)
+		s.Run(fileCheckPeriod)
+		s.verifyRecoveryFromPowerCut()
+	})
+}
+
+func TestLostCatalogOrSpareIsRewritten(t *testing.T) {
+	suffixes := map[string]string{"catalog": "catalog", "spare": ".segment"}
+	runVariants(t, sim.Options{}, suffixes, func(s *scenario, suffix string) {
+		s.Run(fileCheckPeriod)
+		for index, change := range []fileChange{deleteFile, vfs.WriteAtomic} {
+			target := s.Nodes[index]
+			names := slices.DeleteFunc(s.listFiles(target, "log"), func(name string) bool { return !strings.HasSuffix(name, suffix) })
+			require.NoError(s.t, change(target.Disk.FS(), "log/"+names[len(names)-1], nil))
+			require.NoError(s.t, target.Disk.FS().SyncDirectory("log"))
+		}
+		s.requireNever(fileCheckPeriod, "a node without its role", func() bool { return !s.IsHealthy() })
+		s.verifyRecoveryFromPowerCut()
+	})
+}
+
+func TestNewDefinitionEndsNoNodeWithALocalError(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.a.Disk.SetDenial(fault.Denial{Paths: []string{"."}})
+		s.waitForWriteSet(s.b, s.c)
+		require.NoError(s.t, s.SetSettings("replace_after=30m"))
+		s.requireNever(fileCheckPeriod, "an exit", func() bool { return !s.a.IsRunning() })
+		s.a.Disk.SetDenial(fault.Denial{})
+		s.verifyLosslessRecovery()
+		s.cutPower(s.a)
+		inspection, err := s.a.Inspect()
+		require.NoError(s.t, err)
+		require.Equal(s.t, 30*time.Minute, inspection.Identity.Definition.Settings.ReplaceAfter)
+	})
+}
+
+// The directory log is a mount point of its own, whose disk is unmounted until the next boot.
+func TestLogFromBeforeARewriteIsNoWitness(t *testing.T) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
+		s.Run(fileCheckPeriod)
+		pair, unmounted := []*sim.Node{s.a, s.b}, []fileTree{s.readTree(s.a), s.readTree(s.b)}
+		for _, target := range pair {
+			for _, name := range s.listFiles(target, "log") {
+				require.NoError(s.t, target.Disk.FS().Remove("log/"+name))
+			}
+		}
+		s.Run(2 * fileCheckPeriod)
+		s.waitUntilHealthy()
+		s.writeKey()
+		s.cutPower(s.Nodes...)
+		for index, target := range pair {
+			generation := s.getGeneration(target)
+			s.restoreFiles(target, "log", unmounted[index])
+			s.startNodes(target)
+			require.Greater(s.t, s.getGeneration(target), generation)
+		}
+	})
+}
