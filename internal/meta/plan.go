@@ -39,6 +39,12 @@ func (l *Leader) handleChangeRequest(session *session, request wire.ChangeReques
 			return
 		}
 		request.Node, request.Since = session.node, sender.Since
+	case wire.ChangeApprovalEnded:
+		if request.Deletion != nil && sender.Role.IsServer() {
+			state.ApprovalEnd = new(request)
+			l.markDirty(request.Partition)
+		}
+		return
 	case wire.ChangeLimit:
 		l.handleLimitRequest(record, sender, request)
 		return

@@ -72,7 +72,7 @@ func (l *Leader) Recover(partition *model.PartitionID, done func(admin.Recovery,
 			if !wasViewCurrent {
 				result.InProgress = max(result.InProgress, 1)
 			}
-			if partition != nil && err == nil && len(result.Unrecovered) == 0 && len(l.getRecord(first).AcceptedBlocks) > 0 {
+			if partition != nil && err == nil && len(result.Unrecovered) == 0 && (len(l.getRecord(first).AcceptedBlocks) > 0 || l.hasLostBlocks(first)) {
 				l.checkApprovedBlocks(first, result, done)
 			} else {
 				done(result, err)

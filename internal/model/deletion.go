@@ -31,11 +31,14 @@ func (r *Record) GetNextDeletionSequence() uint64 {
 }
 
 // HasApprovalWithoutDeletion reports whether Deletions lacks an approved block, as it does those of cluster version 1.
-func (r *Record) HasApprovalWithoutDeletion() bool {
+func (r *Record) HasApprovalWithoutDeletion() bool { return len(r.ListApprovalsWithoutDeletion()) > 0 }
+
+// ListApprovalsWithoutDeletion returns a copy of AcceptedBlocks without the blocks of Deletions.
+func (r *Record) ListApprovalsWithoutDeletion() []LostBlock {
 	var deleted []LostBlock
 	for _, deletion := range r.Deletions {
 		deleted = append(deleted, deletion.Blocks...)
 	}
 	slices.SortFunc(deleted, LostBlock.Compare)
-	return slices.ContainsFunc(r.AcceptedBlocks, func(block LostBlock) bool { return !block.IsIn(deleted) })
+	return slices.DeleteFunc(slices.Clone(r.AcceptedBlocks), func(block LostBlock) bool { return block.IsIn(deleted) })
 }

@@ -131,6 +131,7 @@ func (p *Planner) Plan(view View) *Actions {
 	} else {
 		p.planServing(view.Record)
 	}
+	p.planApprovalEnd(view.Record)
 	return &p.actions
 }
 

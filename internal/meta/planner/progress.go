@@ -54,6 +54,8 @@ type Progress struct {
 	ChangedAt time.Duration
 	// Requests holds the replicas' requests that the record does not reflect yet.
 	Requests []Request
+	// ApprovalEnd is the server's last request of the kind ChangeApprovalEnded, or nil. It holds only for the epoch Since.
+	ApprovalEnd *wire.ChangeRequest
 	// Round collects the evidence of the current epoch, or is nil.
 	Round *Round
 	// inheritedLimit is the decree limit before a recovery. It reflects the partition's load, so the writes that have queued

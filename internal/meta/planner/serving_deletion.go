@@ -8,8 +8,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// maxEarlierDeletionSize is the encoded size above which a record's deletions before the newest become one summary.
-const maxEarlierDeletionSize = 16 << 10
+// maxEarlierDeletionSize bounds the encoded deletions before the newest. With that one and the most accepted blocks, a record
+// still fits in one record of a node's log.
+const maxEarlierDeletionSize = 1 << 20
 
 // planDeletion stores the deletion of approved blocks that the primary asks for, and reports whether it did.
 func (p *Planner) planDeletion(record *model.Record, primary *model.Copy) bool {
@@ -24,22 +25,41 @@ func (p *Planner) planDeletion(record *model.Record, primary *model.Copy) bool {
 	return true
 }
 
-// summarizeDeletions returns a copy of deletions, or their summary if they are too large. Only a copy that has missed
-// one of them reads the summary, and for it the whole range of the summary is a lost block.
-func summarizeDeletions(deletions []model.Deletion) []model.Deletion {
-	size := 0
-	for index := range deletions {
-		size += len(model.Append(nil, &deletions[index]))
+// planApprovalEnd removes the approvals that the server has found to be unnecessary, unless the step has another change.
+func (p *Planner) planApprovalEnd(record *model.Record) {
+	request := p.ApprovalEnd
+	if request == nil || request.Since != record.Epoch {
+		p.ApprovalEnd = nil
+		return
 	}
-	if size <= maxEarlierDeletionSize {
+	if p.actions.Change.Record != nil || p.actions.ChangesLimit || !record.Sealed && p.Round != nil {
+		return
+	}
+	next := metastate.NewEpoch(record)
+	next.AcceptedBlocks = slices.DeleteFunc(slices.Clone(record.AcceptedBlocks), func(block model.LostBlock) bool {
+		return block.IsIn(request.Deletion.Blocks)
+	})
+	p.proposeRecord(next, nil)
+}
+
+// summarizeDeletions returns a copy of deletions in which one summary replaces the oldest, if they are too large. Only a copy
+// that has missed one of those reads the summary, and for it the whole range of the summary is a lost block.
+func summarizeDeletions(deletions []model.Deletion) []model.Deletion {
+	count := len(deletions)
+	for size := 0; count > 0; count-- {
+		if size += len(model.Append(nil, &deletions[count-1])); size > maxEarlierDeletionSize {
+			break
+		}
+	}
+	if count == 0 {
 		return slices.Clone(deletions)
 	}
-	last := deletions[len(deletions)-1]
+	last := deletions[count-1]
 	summary, covering := model.Deletion{Sequence: last.Sequence}, last.Blocks[0]
-	for _, deletion := range deletions {
+	for _, deletion := range deletions[:count] {
 		summary.Through = max(summary.Through, deletion.Through)
 		covering = metastate.CoverBlocks(covering, deletion.Blocks)
 	}
 	summary.Blocks = []model.LostBlock{covering}
-	return []model.Deletion{summary}
+	return append([]model.Deletion{summary}, deletions[count:]...)
 }

@@ -12,14 +12,14 @@ import (
 func TestDeletionsAreBoundedAndCoverEveryRange(t *testing.T) {
 	var record model.Record
 	var keys [][]byte
-	for index := range 2000 {
-		key := fmt.Appendf(nil, "key%04d", index*7%2000)
+	for index := range 400 {
+		key := fmt.Appendf(nil, "key%04d%2000s", index*7%400, "")
 		keys = append(keys, key)
 		record.Deletions = append(summarizeDeletions(record.Deletions), model.Deletion{
 			Sequence: record.GetNextDeletionSequence(), Checkpoint: model.Digest{1}, Through: model.Decree(index),
 			Blocks: []model.LostBlock{{Block: int64(index), Keys: model.KeyRange{Start: key, End: key}}},
 		})
-		require.Less(t, len(model.Append(nil, &record)), maxEarlierDeletionSize+1024)
+		require.Less(t, len(model.Append(nil, &record)), maxEarlierDeletionSize+4*len(key)+1024)
 	}
 	summary := record.Deletions[0]
 	require.Zero(t, summary.Checkpoint)

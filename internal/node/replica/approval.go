@@ -37,8 +37,8 @@ func (r *Replica) listApprovedBlocks() []model.LostBlock {
 	if len(r.record.AcceptedBlocks) == 0 {
 		return nil
 	}
-	lost := r.env.Tables.GetLocatedBlocks(r.partition, r.log.manifest)
-	return slices.DeleteFunc(lost, func(block model.LostBlock) bool { return !r.record.IsAccepted(block) })
+	lost, ended := r.env.Tables.GetLocatedBlocks(r.partition, r.log.manifest), r.listEndedApprovals()
+	return slices.DeleteFunc(lost, func(block model.LostBlock) bool { return !r.record.IsAccepted(block) || block.IsIn(ended) })
 }
 
 // advanceApproval takes the next step of a primary without a flush or an uncommitted install. It reports whether an

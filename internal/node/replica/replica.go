@@ -293,6 +293,7 @@ func (r *Replica) Tick(now time.Duration) {
 		r.tickDamage()
 	}
 	r.maybeDeleteRetiredCopy()
+	r.tickApprovalEnd()
 	switch {
 	case r.primary != nil:
 		r.tickApproval(now)
@@ -326,6 +327,9 @@ func (r *Replica) AppendChanges(changes []wire.ChangeRequest) []wire.ChangeReque
 	}
 	if r.grant.Role != model.RoleNone && r.hasLostBlocks() {
 		add(wire.ChangeRequest{Kind: wire.ChangeLostBlocks})
+	}
+	if ended := r.listEndedApprovals(); len(ended) > 0 && r.grant.Role.IsServer() {
+		add(wire.ChangeRequest{Kind: wire.ChangeApprovalEnded, Since: r.record.Epoch, Deletion: &model.Deletion{Blocks: ended}})
 	}
 	if r.isVerified() {
 		add(wire.ChangeRequest{Kind: wire.ChangeVerified, Since: r.verification.epoch})

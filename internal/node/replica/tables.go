@@ -38,8 +38,9 @@ type install struct {
 // manifest and the entries after it, so it switches only once it holds a committed manifest's tables.
 type tableState struct {
 	// installs lists the install entries that have not been applied, in decree order.
-	installs  []install
-	deletions deletionCache
+	installs    []install
+	deletions   deletionCache
+	approvalEnd approvalEndState
 	// installing fetches the tables of the newest committed install.
 	installing *tableFetch
 	// checkpoint fetches another copy's checkpoint, to replace entries that no copy has any more.

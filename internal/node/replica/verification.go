@@ -59,7 +59,17 @@ func (r *Replica) isVerified() bool {
 func (r *Replica) maybeDeleteRetiredCopy() {
 	if r.grant.Role == model.RoleRetired && !r.isDeleted && r.env.HasLease() {
 		r.isDeleted = true
-		r.discardLog(model.Truncation{Retired: true})
+		mayHoldDeletedKeys := r.hasMissedApproval(&r.log) || r.tables.replaced != nil && r.hasMissedApproval(&r.tables.replaced.entryLog)
+		if mayHoldDeletedKeys {
+			r.env.RaiseAlarm(r.describeDisplacedData())
+		}
+		r.discardLog(model.Truncation{Retired: !mayHoldDeletedKeys})
 		r.env.ScheduleChanges(r)
 	}
+}
+
+// hasMissedApproval reports whether source may have the last values of an approved block. The members' verification says
+// nothing about those, so they go to quarantine.
+func (r *Replica) hasMissedApproval(source *entryLog) bool {
+	return r.needsSalvage(source, &model.Manifest{Position: source.getLast(), AcceptedBlocks: r.record.AcceptedBlocks})
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -185,6 +186,33 @@ func (m *Manager) RetryLostBlocks(partition model.PartitionID, manifest *model.M
 		}
 	}
 	m.RunLater(finish)
+}
+
+// VerifyListedBlocks reads those of blocks that are in manifest's files from the device, and repairs them or records them as lost.
+func (m *Manager) VerifyListedBlocks(partition model.PartitionID, manifest *model.Manifest, blocks []model.LostBlock, done func(error)) {
+	unpin := m.PinManifest(partition, manifest)
+	var firstError error
+	runningCount := 1
+	finish := func(_ Verification, err error) {
+		firstError = cmp.Or(firstError, err)
+		if runningCount--; runningCount == 0 {
+			done(firstError)
+			unpin()
+		}
+	}
+	for _, file := range manifest.Files {
+		var indexes []int64
+		for _, block := range blocks {
+			if block.File == file.ID {
+				indexes = append(indexes, block.Block)
+			}
+		}
+		if len(indexes) > 0 {
+			runningCount++
+			m.VerifyAndRepair(&m.MaintenancePool, partition, file, groupBlocks(indexes), finish)
+		}
+	}
+	m.RunLater(func() { finish(Verification{}, nil) })
 }
 
 // clearLostBlocks forgets the lost blocks of a file that isReadable selects.

@@ -28,3 +28,27 @@
   replacement: 'if true {'
   package: testing/incident
   test: TestStoredDeletionKeepsItsWholeRangeAbsent
+- name: approval_ends_with_its_incident
+  file: node/replica/replica.go
+  text: 'r.tickApprovalEnd()'
+  replacement: ''
+  package: testing/incident
+  test: TestApprovalEndsWhenItsBlockIsRepaired
+- name: approval_ends_only_for_a_readable_block
+  file: node/replica/approval_end.go
+  text: 'r.partition, manifest, blocks,'
+  replacement: 'r.partition, manifest, nil,'
+  package: testing/incident
+  test: TestApprovalOutlastsAFailover
+- name: retired_copy_keeps_approved_keys
+  file: node/replica/verification.go
+  text: 'Retired: !mayHoldDeletedKeys'
+  replacement: 'Retired: true'
+  package: testing/incident
+  test: TestRetiredCopyOfAnApprovedBlockIsQuarantined
+- name: missed_deletions_stay_exact
+  file: meta/planner/serving_deletion.go
+  text: 'maxEarlierDeletionSize = 1 << 20'
+  replacement: 'maxEarlierDeletionSize = 16 << 10'
+  package: testing/incident
+  test: TestMissedDeletionsAffectOnlyApprovedKeys
