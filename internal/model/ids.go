@@ -19,6 +19,13 @@ const ReplicaCount = 3
 // MinDecreeLead is the least by which a new decree limit leads the last assigned decree (I4).
 const MinDecreeLead = 64
 
+// A primary projects its latest write rate, measured over at least MinRateDecreeCount decrees, into a lead of at most
+// MaxProjectedDecreeLead. A larger lead needs decrees that were really used.
+const (
+	MinRateDecreeCount     = 16
+	MaxProjectedDecreeLead = 1024
+)
+
 // BallotsPerTerm is the number of ballots that one metadata leader can issue for one partition.
 const BallotsPerTerm = 1_000_000
 

@@ -23,6 +23,9 @@ import (
 const (
 	scriptTimeout = 2 * time.Minute
 	checkHistory  = `salvor check history.jsonl --cluster "$SALVOR_CLUSTER"` + "\n"
+	reportFailure = `trap 'echo "exit code $? from: $BASH_COMMAND" >&2' ERR` + "\n"
+	// failureContextSize is the number of final output bytes that a failure prints first.
+	failureContextSize = 600
 )
 
 // expectation is what must hold after a section's commands.
@@ -72,15 +75,18 @@ func runScript(t *testing.T, directory, script string) string {
 	output, err := os.CreateTemp(directory, "output")
 	require.NoError(t, err)
 	defer output.Close()
-	command := exec.CommandContext(ctx, "bash", "-eu", "-c", script)
+	command := exec.CommandContext(ctx, "bash", "-Eeu", "-c", reportFailure+script)
 	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = directory, output, output, &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(t, command.Start())
 	runErr := command.Wait()
 	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // The group is empty unless the script failed.
 	text, err := os.ReadFile(output.Name())
 	require.NoError(t, err)
+	if runErr != nil {
+		t.Fatalf("the script failed (%v, context error %v), and its output ends with:\n%s\nWhole output:\n%s",
+			runErr, ctx.Err(), text[max(0, len(text)-failureContextSize):], text)
+	}
 	t.Log(string(text))
-	require.NoError(t, runErr)
 	return strings.Join(strings.Fields(string(text)), " ")
 }
 

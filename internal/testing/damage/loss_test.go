@@ -163,7 +163,7 @@ func (r *lossRun) compareWithReceipts(loss *admin.Loss) (measured lossMeasuremen
 }
 
 // getMaxExcessCount returns by how much a report of a failure at this moment may exceed the lost writes: by the
-// unacknowledged ones, and the writes of two isolation timeouts or model.MinDecreeLead.
+// unacknowledged ones, and the writes of two isolation timeouts, their projection or model.MinDecreeLead.
 func (r *lossRun) getMaxExcessCount() int {
 	acknowledged := r.listAcknowledged()
 	_, end := acknowledged[len(acknowledged)-1].GetWallTimes()
@@ -171,7 +171,19 @@ func (r *lossRun) getMaxExcessCount() int {
 		sentAt, _ := write.GetWallTimes()
 		return end.Sub(sentAt) <= 2*r.Config.Settings.IsolationTimeout
 	})
-	return len(r.writes) - len(acknowledged) + max(model.MinDecreeLead, len(acknowledged)-firstRecent)
+	return len(r.writes) - len(acknowledged) + max(model.MinDecreeLead, len(acknowledged)-firstRecent, r.projectPeakRate(acknowledged[firstRecent:]))
+}
+
+// projectPeakRate returns the decrees of two isolation timeouts at the highest rate that a primary can have measured
+// over writes, up to model.MaxProjectedDecreeLead.
+func (r *lossRun) projectPeakRate(writes []*sim.Call) int {
+	var peakRate float64
+	for index := model.MinRateDecreeCount; index < len(writes); index++ {
+		start, _ := writes[index-model.MinRateDecreeCount].GetWallTimes()
+		end, _ := writes[index].GetWallTimes()
+		peakRate = max(peakRate, model.MinRateDecreeCount/end.Sub(start).Seconds())
+	}
+	return int(min(model.MaxProjectedDecreeLead, peakRate*2*r.Config.Settings.IsolationTimeout.Seconds()))
 }
 
 func TestLossReportsCoverEveryLostWrite(t *testing.T) {

@@ -117,8 +117,8 @@ func (c *lossComparer) compareReceipts(approval *admin.Approval, writes *partiti
 	return err
 }
 
-// checkExcess requires that the report ends within two isolation timeouts of traffic, or model.MinDecreeLead, of the last
-// decree that was used, and calls no unused decree committed.
+// checkExcess requires that the report ends within two isolation timeouts of traffic, or the least lead for that traffic,
+// of the last decree that was used, and calls no unused decree committed.
 func (c *lossComparer) checkExcess(approval *admin.Approval, writes *partitionWrites) error {
 	loss := approval.Loss
 	earlier := slices.DeleteFunc(slices.Clone(writes.acknowledged), func(write *history.Operation) bool {
@@ -129,7 +129,11 @@ func (c *lossComparer) checkExcess(approval *admin.Approval, writes *partitionWr
 		lastUsed = max(lastUsed, earlier[len(earlier)-1].Receipt.Decree)
 	}
 	lastUsed += model.Decree(writes.unknownCount + maxTrailingInstallCount)
-	switch maxLast := lastUsed + max(model.MinDecreeLead, lastUsed-c.findDecreeBeforeWindow(earlier)); {
+	usedCount, minLead := lastUsed-c.findDecreeBeforeWindow(earlier), model.Decree(model.MinDecreeLead)
+	if usedCount >= model.MinRateDecreeCount {
+		minLead = model.MaxProjectedDecreeLead
+	}
+	switch maxLast := lastUsed + max(minLead, usedCount); {
 	case loss.CommittedThrough > lastUsed:
 		return fmt.Errorf("calls decree %d committed, and the clients can have used %d", loss.CommittedThrough, lastUsed)
 	case loss.LastDecree > maxLast:

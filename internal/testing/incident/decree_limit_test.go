@@ -51,8 +51,11 @@ func TestDecreeLimitFollowsRisingAndFallingUse(t *testing.T) {
 		requests := interceptMessages(s, s.a.Address(), sim.Meta, sim.Deliver, selectChange(wire.ChangeLimit))
 		require.LessOrEqual(s.t, s.getLead(), model.MinDecreeLead)
 		for range burstWriteCount {
-			decree := s.writeKey().Response.Decree
-			require.LessOrEqual(s.t, s.getLead(), max(model.MinDecreeLead, int(decree)))
+			maxLead := model.MaxProjectedDecreeLead
+			if s.writeKey().Response.Decree <= model.MinRateDecreeCount {
+				maxLead = model.MinDecreeLead
+			}
+			require.LessOrEqual(s.t, s.getLead(), maxLead)
 		}
 		require.Greater(s.t, s.getLead(), model.MinDecreeLead)
 		s.Run(s.getUsageWindow() + time.Second)
@@ -61,6 +64,14 @@ func TestDecreeLimitFollowsRisingAndFallingUse(t *testing.T) {
 		requestCount := len(requests.matches)
 		s.Run(s.getUsageWindow())
 		require.Len(s.t, requests.matches, requestCount, "an idle partition asks for nothing")
+	})
+}
+
+func TestBurstIsNotProjected(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		s.waitForAcknowledgements(s.sendWrites(s.a, burstWriteCount))
+		s.Run(observationPeriod)
+		require.LessOrEqual(s.t, s.getLead(), burstWriteCount)
 	})
 }
 
@@ -121,7 +132,7 @@ func TestBurstWaitsForOneMetadataCommit(t *testing.T) {
 
 func TestRecoveredPartitionResumesItsTrafficWithoutAHigherLimit(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		s.waitForAcknowledgements(s.sendWrites(s.a, burstWriteCount))
+		s.writeKeys(burstWriteCount)
 		s.Run(quietPeriod)
 		s.cutPower(s.a, s.b, s.c)
 		s.startNodes(s.a, s.b, s.c)
@@ -130,4 +141,38 @@ func TestRecoveredPartitionResumesItsTrafficWithoutAHigherLimit(t *testing.T) {
 		s.writeKeys(model.MinDecreeLead + 1)
 		require.False(s.t, requests.hasMatched())
 	})
+}
+
+// writeAtFixedRate writes for duration, at up to 40 writes a second. Every write must be acknowledged.
+func (s *scenario) writeAtFixedRate(duration time.Duration) {
+	s.t.Helper()
+	const interval = 25 * time.Millisecond
+	for end := s.Now() + duration; s.Now() < end; s.Run(interval) {
+		s.writeKey()
+	}
+}
+
+func TestRecentTrafficContinuesWithoutMetadataCommits(t *testing.T) {
+	for name, prepare := range map[string]func(*scenario){
+		"new partition": func(*scenario) {},
+		"after a lower rate": func(s *scenario) {
+			for range 20 {
+				s.writeKey()
+				s.Run(s.getUsageWindow() / 10)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+				prepare(s)
+				s.writeAtFixedRate(time.Second)
+				s.HoldCommits(true)
+				s.writeAtFixedRate(min(10*time.Second, s.Config.Settings.IsolationTimeout*3/4))
+				require.LessOrEqual(s.t, s.getLead(), model.MaxProjectedDecreeLead)
+				s.HoldCommits(false)
+				s.Run(s.getUsageWindow() + time.Second)
+				require.Equal(s.t, model.MinDecreeLead, s.getLead())
+			})
+		})
+	}
 }

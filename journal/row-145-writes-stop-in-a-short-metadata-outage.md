@@ -1,0 +1,28 @@
+# Writes stop in a short metadata outage (row 145)
+
+**Found by** CI: `TestInstalledBinary/Grow_to_five_metadata_members` counted 26 `UNAVAILABLE` after an election of over 1.5 s.
+
+**Cause.** The least lead of the decree limit had gone from 1,024 to 64. Beyond that the lead was the primary's own past use, so traffic
+or a primary that was two seconds old had a lead for one or two seconds. The procedure moves every primary and then restarts the members.
+
+114 plain repeats passed, since the outage lasted at most 1.1 s where it was timed. A pause before the members' start shows it. Errors at 500 operations/s, one run each:
+
+| Pause | 877d2b1 | Before | After |
+| --- | --- | --- | --- |
+| 3 s | 0 | 499 | 0 |
+| 6 s | 0 | 1,566 | 0 |
+| 9 s | 0 | 2,507 | 0 |
+
+Why that one election was slow is not known; CI kept no logs. With three of five members, it needs every vote and every disk.
+
+**Fix.** The primary measures its rate over at least 16 decrees and 250 ms, and projects it onto two isolation timeouts, up to 1,024 decrees.
+A return to a fixed 1,024 lost, because it pads the report of every quiet partition again (row 114). Inheriting the predecessor's lead lost too:
+a load that is five seconds old still has only five seconds. An unlimited projection would let a burst pad a report by millions of decrees.
+
+**Tests.** `TestRecentTrafficContinuesWithoutMetadataCommits` fails without the fix. `TestBurstIsNotProjected` keeps the former bound for a burst.
+
+Four checks asserted the rule that caused the bug, and now assert the new one: `TestDecreeLimitFollowsRisingAndFallingUse`, the excess in
+`TestLossReportsCoverEveryLostWrite` (from the clients' peak rate), the drills' `checkExcess`, and
+`TestRecoveredPartitionResumesItsTrafficWithoutAHigherLimit`, whose traffic before the power cut is now the same as after it.
+
+**Cost.** In the first minute of steady traffic, a loss report's proven bound is up to 1,024 decrees beyond the last write, as in 877d2b1.
