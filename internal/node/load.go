@@ -77,7 +77,7 @@ func (n *Node) finishReplay(found *diskFindings) {
 	log.damaged, log.identity = replay.DamageFound, found.logged
 	n.identity.stored, n.identity.unidentifiedLoss = *stored, replay.UnidentifiedLoss
 	n.identity.current = deriveIdentity(stored, &found.logged, &n.options, replay, found.highestTailEpoch)
-	if stored.Definition.HasVersion(model.MarkVersion) {
+	if stored.Definition.HasVersion(model.MarkVersion) || found.stored.Definition.HasVersion(model.MarkVersion) {
 		n.identity.current.LastRunEnd = uint64(replay.LastLSN)
 	}
 }

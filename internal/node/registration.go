@@ -106,6 +106,9 @@ func (n *Node) sendRegistration() {
 		FollowsStop: n.identity.stored.Stopped && n.identity.phase == phaseRegistering,
 	}
 	request.Address.Run, request.LastRunEnd = identity.Run, identity.LastRunEnd
+	if identity.Definition.HasVersion(3) {
+		request.ShortRun, request.ShortLSN = identity.ShortRun, identity.ShortLSN
+	}
 	n.driver.SendMeta(request)
 }
 

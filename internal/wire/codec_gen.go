@@ -5215,8 +5215,8 @@ func (z *Refusals) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -5251,6 +5251,12 @@ func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Origin)
 	o = msgp.AppendBool(o, z.FollowsStop)
 	o = msgp.AppendUint64(o, z.LastRunEnd)
+	o, err = z.ShortRun.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ShortRun")
+		return
+	}
+	o = msgp.AppendUint64(o, z.ShortLSN)
 	return
 }
 
@@ -5377,6 +5383,22 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ShortRun.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShortRun")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ShortLSN, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShortLSN")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -5391,7 +5413,7 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Register) Msgsize() (s int) {
-	s = 1 + z.Address.Msgsize() + z.LastRun.Msgsize() + z.Replaces.Msgsize() + msgp.BoolSize + z.Newest.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size + z.Software.Msgsize() + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.Address.Msgsize() + z.LastRun.Msgsize() + z.Replaces.Msgsize() + msgp.BoolSize + z.Newest.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size + z.Software.Msgsize() + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.ShortRun.Msgsize() + msgp.Uint64Size
 	return
 }
 

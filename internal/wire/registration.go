@@ -33,6 +33,9 @@ type Register struct {
 	FollowsStop bool
 	// LastRunEnd is as in model.Identity.
 	LastRunEnd uint64
+	// ShortRun and ShortLSN are as in model.Identity. They need cluster version 3.
+	ShortRun model.RunID
+	ShortLSN uint64
 }
 
 // Registered answers Register, and a Heartbeat of a run that is not the registered one.

@@ -11,7 +11,8 @@ import (
 const maxFormerDiskCount = 8
 
 // GetGeneration is the compare-and-swap of I5. It returns the generation of request's disk, and whether request
-// replaces the registered run. A disk whose last run ended a generation continues that generation.
+// replaces the registered run. A disk whose last run ended a generation continues that generation, unless its log is
+// known to be short.
 func (n *NodeRecord) GetGeneration(request *wire.Register) (generation model.Generation, takesEffect bool) {
 	switch {
 	case n.Address.Run == request.Address.Run:
@@ -20,7 +21,7 @@ func (n *NodeRecord) GetGeneration(request *wire.Register) (generation model.Gen
 		return n.Generation, true
 	}
 	for _, former := range n.FormerDisks {
-		if former.LastRun == request.LastRun {
+		if former.LastRun == request.LastRun && request.LastRunEnd >= former.MinEnd {
 			return former.Generation, true
 		}
 	}
@@ -34,7 +35,7 @@ func (s *State) applyRegistration(request *wire.Register) {
 		return
 	}
 	if generation != node.Generation && node.Address.Run != 0 {
-		disks := append(slices.Clone(node.FormerDisks), FormerDisk{node.Generation, node.Address.Run})
+		disks := append(slices.Clone(node.FormerDisks), FormerDisk{Generation: node.Generation, LastRun: node.Address.Run})
 		newest := slices.Clone(disks[max(0, len(disks)-maxFormerDiskCount):])
 		node.FormerDisks = slices.DeleteFunc(disks, func(disk FormerDisk) bool {
 			member := model.Member{Node: request.Address.Node, Generation: disk.Generation}
@@ -44,6 +45,15 @@ func (s *State) applyRegistration(request *wire.Register) {
 	node.HighestGeneration = max(node.HighestGeneration, node.Generation, generation)
 	node.Address, node.Generation, node.Software, node.Index = request.Address, generation, request.Software, s.Applied.Index
 	node.RecordRunEnd(request)
+	node.recordShortRun(request)
+}
+
+// recordShortRun keeps the known end of a former disk's log, which the node loses in a reboot and a restore.
+func (n *NodeRecord) recordShortRun(request *wire.Register) {
+	if index := slices.IndexFunc(n.FormerDisks, func(disk FormerDisk) bool { return disk.LastRun == request.ShortRun }); index >= 0 {
+		n.FormerDisks = slices.Clone(n.FormerDisks)
+		n.FormerDisks[index].MinEnd = max(n.FormerDisks[index].MinEnd, request.ShortLSN)
+	}
 }
 
 func (s *State) isInAnyWriteSet(member model.Member) bool {

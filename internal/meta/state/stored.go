@@ -59,6 +59,8 @@ type NodeZone struct {
 type FormerDisk struct {
 	Generation model.Generation
 	LastRun    model.RunID
+	// MinEnd is an LSN that the log of LastRun reached, and that an image of it did not, or 0.
+	MinEnd uint64
 }
 
 // UnheardDisks is what the last metadata rebuild lacks.

@@ -769,10 +769,11 @@ func (z *Command) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z FormerDisk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendUint64(o, uint64(z.LastRun))
+	o = msgp.AppendUint64(o, z.MinEnd)
 	return
 }
 
@@ -809,6 +810,14 @@ func (z *FormerDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MinEnd, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -823,7 +832,7 @@ func (z *FormerDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z FormerDisk) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1021,10 +1030,11 @@ func (z *NodeRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.HighestGeneration))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
 	for za0001 := range z.FormerDisks {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint32(o, uint32(z.FormerDisks[za0001].Generation))
 		o = msgp.AppendUint64(o, uint64(z.FormerDisks[za0001].LastRun))
+		o = msgp.AppendUint64(o, z.FormerDisks[za0001].MinEnd)
 	}
 	o, err = z.Software.MarshalMsg(o)
 	if err != nil {
@@ -1175,6 +1185,14 @@ func (z *NodeRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0007--; zb0007 == 0 {
 					break
 				}
+				z.FormerDisks[za0001].MinEnd, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerDisks", za0001, "MinEnd")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
 				for ; zb0007 > 0; zb0007-- {
 					bts, err = model.SkipZeroField(bts)
 					if err != nil {
@@ -1259,7 +1277,7 @@ func (z *NodeRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeRecord) Msgsize() (s int) {
-	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FormerDisks) * (20 + msgp.Uint32Size + msgp.Uint64Size)) + z.Software.Msgsize() + msgp.StringPrefixSize + len(z.Zone) + msgp.ArrayHeaderSize
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FormerDisks) * (27 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + z.Software.Msgsize() + msgp.StringPrefixSize + len(z.Zone) + msgp.ArrayHeaderSize
 	for za0002 := range z.MarkedRuns {
 		s += z.MarkedRuns[za0002].Msgsize()
 	}
@@ -1413,10 +1431,11 @@ func (z *ReturnedDisk) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Node))
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Disk.Generation))
 	o = msgp.AppendUint64(o, uint64(z.Disk.LastRun))
+	o = msgp.AppendUint64(o, z.Disk.MinEnd)
 	o = msgp.AppendInt(o, z.Quorum)
 	return
 }
@@ -1473,6 +1492,14 @@ func (z *ReturnedDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0003--; zb0003 == 0 {
 				break
 			}
+			z.Disk.MinEnd, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disk", "MinEnd")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
 			for ; zb0003 > 0; zb0003-- {
 				bts, err = model.SkipZeroField(bts)
 				if err != nil {
@@ -1506,7 +1533,7 @@ func (z *ReturnedDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReturnedDisk) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.IntSize
+	s = 1 + msgp.Uint32Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize
 	return
 }
 

@@ -77,6 +77,10 @@ func TestShortImageIsNoWitnessAfterASecondRestore(t *testing.T) {
 	variants := map[string]func(*scenario, *sim.Node){
 		"registered":   func(s *scenario, target *sim.Node) { s.startNodes(target) },
 		"unregistered": func(s *scenario, target *sim.Node) { s.runUnregistered(target, (*scenario).killNodes) },
+		"registered and rebooted": func(s *scenario, target *sim.Node) {
+			s.startNodes(target)
+			s.cutPower(target)
+		},
 	}
 	runVariants(t, withoutRemoteMarks, variants, func(s *scenario, runOnImage func(*scenario, *sim.Node)) {
 		s.restoreImagesTwice(func(target *sim.Node) { runOnImage(s, target) })

@@ -64,3 +64,9 @@
   replacement: 'false'
   package: testing/incident
   test: TestLogFromBeforeARewriteIsNoWitness
+- name: former_disk_must_reach_its_end
+  file: meta/state/generations.go
+  text: ' && request.LastRunEnd >= former.MinEnd'
+  replacement: ''
+  package: testing/incident
+  test: TestShortImageIsNoWitnessAfterASecondRestore
