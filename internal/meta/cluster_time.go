@@ -21,7 +21,29 @@ const (
 	timeCommitInterval = 20 * time.Millisecond
 	// maxClockError is the error of a wall clock that raises an alarm. No delay of a heartbeat explains it.
 	maxClockError = time.Minute
+	// maxElectionRewind bounds how far an election sets the cluster time back.
+	maxElectionRewind = time.Second
+	// maxReadingDelay bounds how far late readings put the cluster time behind, and so how early a relative expiry passes.
+	maxReadingDelay = 750 * time.Millisecond
 )
+
+// sentRenewals holds the latest renewals of one node, indexed by their sequence modulo its length.
+type sentRenewals [4]struct {
+	sequence uint64
+	sentAt   time.Duration
+}
+
+func (r *sentRenewals) noteRenewal(sequence uint64, now time.Duration) {
+	if renewal := &r[sequence%uint64(len(r))]; sequence != 0 {
+		renewal.sequence, renewal.sentAt = sequence, now
+	}
+}
+
+// isRecent reports whether a heartbeat that acknowledges the renewal sequence was certainly sent within maxReadingDelay.
+func (r *sentRenewals) isRecent(sequence uint64, now time.Duration) bool {
+	renewal := &r[sequence%uint64(len(r))]
+	return sequence != 0 && renewal.sequence == sequence && now-renewal.sentAt <= maxReadingDelay
+}
 
 // timeState commits the cluster time when a node needs a later one, so a cluster without a due expiry stores nothing.
 type timeState struct {
@@ -39,9 +61,9 @@ func (l *Leader) startClusterTime() {
 	l.handleTimeCommitted()
 }
 
-func (l *Leader) handleTimeReport(session *session, report wire.TimeReport) {
+func (l *Leader) handleTimeReport(session *session, report wire.TimeReport, isRecent bool) {
 	state := &l.time
-	if report.WallTime != 0 {
+	if report.WallTime != 0 && isRecent {
 		state.offsets[session.node] = time.Duration(report.WallTime) - l.now
 	}
 	switch {
@@ -66,7 +88,10 @@ func (l *Leader) advanceClusterTime() {
 		state.clock.Update(l.listClockVotes(own), own)
 		state.nextUpdateAt = l.now + clockUpdateInterval
 	}
-	if current := state.clock.GetTime(l.now); current.HasPassed(state.awaited) && l.now >= state.nextCommitAt && !l.halted {
+	current := state.clock.GetTime(l.now)
+	// The next leader can derive a time that is ahead of the wall clocks only from the last commit.
+	isUnrecoverable := state.clock.IsAgreed() && min(state.clock.GetLead(l.now), l.now-state.nextCommitAt) > maxElectionRewind
+	if (current.HasPassed(state.awaited) || isUnrecoverable) && l.now >= state.nextCommitAt && !l.halted {
 		l.command.Time, state.awaited, state.nextCommitAt = max(l.command.Time, current), 0, l.now+timeCommitInterval
 		state.clock.NoteCommitted(current, l.now)
 	}

@@ -28,7 +28,7 @@ func TestNoMachineHasTwoClockVotes(t *testing.T) {
 			address.Name = address.Address
 			leader.state.Nodes = append(leader.state.Nodes, metastate.NodeRecord{Address: address})
 			leader.sessions = append(leader.sessions, &session{node: model.NodeID(index), health: healthUp})
-			leader.handleTimeReport(leader.sessions[index], wire.TimeReport{WallTime: 1})
+			leader.handleTimeReport(leader.sessions[index], wire.TimeReport{WallTime: 1}, true)
 		}
 		require.Len(t, leader.listClockVotes(time.Hour), test.expectedCount, name)
 	}

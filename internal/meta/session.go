@@ -84,6 +84,7 @@ type session struct {
 	// registeredAt is when this leader stored the run's registration, or 0.
 	registeredAt time.Duration
 	silence      silenceState
+	sentRenewals sentRenewals
 }
 
 func (s *session) addPartition(partition model.PartitionID) {
@@ -246,7 +247,7 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 		l.handleHealthReport(session, heartbeat.Health)
 	}
 	l.handleMarkReport(session, &heartbeat.Marks, heartbeat.Sequence != 0)
-	l.handleTimeReport(session, heartbeat.Time)
+	l.handleTimeReport(session, heartbeat.Time, session.sentRenewals.isRecent(heartbeat.Renewed, l.now))
 	l.handleContradictions(session, heartbeat.Contradictions)
 	for _, change := range heartbeat.Changes {
 		if int(change.Partition) < len(l.partitions) {
@@ -315,6 +316,7 @@ func (l *Leader) flushSession(session *session) {
 			assignment.Health = l.detector.GetCheck(session.node)
 		}
 		assignment.Marks, assignment.Time = l.takeMarkAssignment(session), l.getTimeAssignment()
+		session.sentRenewals.noteRenewal(assignment.Renewal, l.now)
 		assignment.FullNodes = l.listFullNodes()
 		assignment.IsMassRecovery = l.announcesMassRecovery()
 		if session.sent < definition.Revision.Index {

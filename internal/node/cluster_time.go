@@ -12,6 +12,8 @@ const (
 	timeWaitTimeout = time.Second
 	// maxRenewalDelay bounds how far a slow renewal puts the estimate ahead.
 	maxRenewalDelay = time.Second
+	// maxPromptLease is the longest lease whose regular heartbeats follow each renewal closely enough.
+	maxPromptLease = 2 * time.Second
 	// maxEstimatePause is how long the estimate stands still instead of decreasing with a renewal.
 	maxEstimatePause = model.ClusterTime(time.Second / time.Millisecond)
 	// maxWallClockError is the distance from the median wall clock beyond which entries do not take the node's own.
@@ -96,6 +98,10 @@ func (n *Node) applyCommittedTime(committed model.ClusterTime) {
 // applyCurrentTime takes the leader's time from the renewal of the heartbeat of sentAt.
 func (n *Node) applyCurrentTime(assigned wire.TimeAssignment, sentAt time.Duration) {
 	current := assigned.Current
+	// The leader counts a reading of the wall clock only if it closely follows a renewal.
+	if definition := n.identity.current.Definition; definition.HasVersion(model.OptionsVersion) {
+		n.lease.reportDue = n.lease.reportDue || definition.Settings.Lease > maxPromptLease
+	}
 	if current == 0 || n.driver.Now()-sentAt > maxRenewalDelay {
 		return
 	}

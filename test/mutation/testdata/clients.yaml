@@ -28,3 +28,9 @@
   replacement: 'false'
   package: network/resp
   test: TestGoRedisLearnsOfRefusedMultiFromExec
+- name: late_clock_reading_has_no_vote
+  file: meta/cluster_time.go
+  text: ' && isRecent {'
+  replacement: ' {'
+  package: testing/incident
+  test: TestLateHeartbeatsAtANewLeaderShortenNoTTL
