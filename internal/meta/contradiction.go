@@ -22,7 +22,7 @@ const (
 // handleContradictions stores the contradictions that a node reports. The node repeats each until its record has it.
 func (l *Leader) handleContradictions(session *session, reported []model.Contradiction) {
 	for _, found := range reported {
-		if int(found.Partition) >= len(l.partitions) || l.partitions[found.Partition].proposed || l.CheckReady(nil) != nil {
+		if int(found.Partition) >= len(l.partitions) || l.partitions[found.Partition].proposed || l.halted || !l.settled {
 			continue
 		}
 		record := l.getRecord(found.Partition)

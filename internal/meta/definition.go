@@ -22,6 +22,8 @@ type definitionState struct {
 	changedAt   time.Duration
 	survey      contentsSurvey
 	relocations relocationState
+	// expiredTimeouts lists each Definition.FormerIsolationTimeout that this leader has removed.
+	expiredTimeouts []expiredTimeout
 }
 
 // newDefinition returns the definition in file. A node that state has registered keeps its ID, and any other takes

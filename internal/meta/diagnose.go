@@ -136,12 +136,8 @@ func (l *Leader) DiagnoseBriefly(partition *model.PartitionID, done func(admin.D
 
 func (l *Leader) describeFinding(found *finding) admin.PartitionDiagnosis {
 	record, decision := found.record, &found.decision
-	// A node that was wiped or decommissioned has nothing to bring back.
-	waitingFor := slices.DeleteFunc(slices.Clone(decision.WaitingFor), func(node model.NodeID) bool {
-		stored := l.state.GetNode(node)
-		return stored.Decommissioned || decision.GetVerdict() == recovery.VerdictUnproven && !record.Sealed &&
-			!slices.Contains(record.WriteSet, model.Member{Node: node, Generation: stored.Generation})
-	})
+	// A node that is decommissioned, or that last started on an empty mount point, may still have its copy.
+	waitingFor := slices.Clone(decision.WaitingFor)
 	if decision.Loss == nil && len(decision.Survivors) == 0 {
 		for _, holder := range record.Copies {
 			waitingFor = append(waitingFor, holder.Node) // The partition is empty, so any of them can serve it.

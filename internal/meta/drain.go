@@ -75,7 +75,8 @@ func (l *Leader) Drain(name string, done func(admin.DrainState, error)) {
 		}
 		session, _ := l.findNode(name)
 		stored := l.state.GetNode(session.node)
-		if session.isLive() && !l.isDraining(session.node) {
+		// A silent run is marked too, since it may return without a restart.
+		if stored.Address.Run != 0 && !l.isDraining(session.node) {
 			session.drainingRun = stored.Address.Run
 			l.command.Drains = append(l.command.Drains, stored.Address)
 		}
@@ -85,7 +86,7 @@ func (l *Leader) Drain(name string, done func(admin.DrainState, error)) {
 				result.RoleCount++
 			}
 		}
-		result.Done = result.RoleCount == 0 && (!session.isLive() || stored.DrainingRun == stored.Address.Run)
+		result.Done = result.RoleCount == 0 && stored.DrainingRun == stored.Address.Run
 		done(result, nil)
 	})
 }

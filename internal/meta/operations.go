@@ -125,6 +125,8 @@ func (l *Leader) CheckReady(partition *model.PartitionID) error {
 		return fmt.Errorf("the new cluster waits for all its nodes to start: %w", ErrNotLeader)
 	case l.halted || !l.settled || len(l.partitions) == 0:
 		return ErrNotLeader
+	case l.hasPresumedNodes():
+		return ErrNodesUnheard
 	default:
 		return nil
 	}

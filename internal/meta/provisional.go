@@ -92,7 +92,11 @@ func NewProvisional(file *config.Cluster, states []*metastate.State, views []*wi
 			}
 		}
 	}
-	for _, partition := range state.Partitions {
+	for index := range state.Partitions {
+		partition := &state.Partitions[index]
+		if partition.Record.Revision.IsAfter(state.Applied) { // No member has the record.
+			partition.Record = metastate.WidenUnknownLimit(partition.Record, p.evidence[index])
+		}
 		server := partition.Record.FindServer()
 		if server != nil && server.Run == state.GetNode(server.Node).Address.Run && !servesWithoutLeader(partition.Record, viewsByNode) {
 			server.Run = 0

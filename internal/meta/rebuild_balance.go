@@ -35,7 +35,7 @@ func (l *Leader) scheduleBalancing() {
 // them. When there is none and every partition is healthy, it balances the primaries.
 func (l *Leader) planBalance() {
 	state := &l.rebuild.balance
-	if state.dueAt == 0 || l.now < state.dueAt || len(l.dirty) > 0 || l.isRecoveringMany() {
+	if state.dueAt == 0 || l.now < state.dueAt || len(l.dirty) > 0 || l.isRecoveringMany() || l.hasPresumedNodes() {
 		return
 	}
 	// Free disk space or a node's health may permit a move later, without any change of a record.

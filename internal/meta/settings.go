@@ -62,6 +62,9 @@ func (l *Leader) expireFormerPeriods() {
 			*period, hasChanged = 0, true
 		}
 	}
+	if next.FormerIsolationTimeout != stored.FormerIsolationTimeout {
+		l.definition.expiredTimeouts = append(l.definition.expiredTimeouts, expiredTimeout{stored.FormerIsolationTimeout, l.definition.changedAt})
+	}
 	if hasChanged {
 		l.proposeDefinition(&next)
 	}

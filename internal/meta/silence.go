@@ -17,6 +17,9 @@ type silenceState struct {
 	watched, proposed model.RunID
 }
 
+// expiredTimeout is a former isolation timeout, which no renewal after grantedUntil has granted.
+type expiredTimeout struct{ timeout, grantedUntil time.Duration }
+
 // toWallTime converts a time of the leader's monotonic clock.
 func (l *Leader) toWallTime(moment time.Duration) int64 {
 	return l.driver.GetWallTime() + int64(moment-l.driver.Now())
@@ -32,7 +35,13 @@ func (l *Leader) getLastContact(session *session, run model.RunID) time.Duration
 
 // getIsolationTime returns when run stops answering clients, unless it is renewed again.
 func (l *Leader) getIsolationTime(session *session, run model.RunID) time.Duration {
-	return planner.AddDrift(l.getLastContact(session, run), l.cluster.Settings.IsolationTimeout)
+	contact, timeout := l.getLastContact(session, run), l.cluster.Settings.IsolationTimeout
+	for _, expired := range l.definition.expiredTimeouts {
+		if contact <= expired.grantedUntil {
+			timeout = max(timeout, expired.timeout)
+		}
+	}
+	return planner.AddDrift(contact, timeout)
 }
 
 // tickSilences proposes a Silence for each run whose isolation timeout has passed.

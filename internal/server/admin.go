@@ -141,14 +141,17 @@ func (s *metaServer) newAdminHandler() http.Handler {
 
 // checkLeader returns why leader, which is nil on a follower, cannot serve path now.
 func checkLeader(leader *meta.Leader, path string, request *admin.Request) error {
-	isReport := path == admin.PathStatus || path == admin.PathPartitions || path == admin.PathDiagnose
-	if leader == nil || isReport && !leader.IsViewCurrent() {
+	if leader == nil {
 		return meta.ErrNotLeader
 	}
 	if path == admin.PathBootstrap {
 		return nil
 	}
 	err := leader.CheckReady(request.Partition)
+	isReport := path == admin.PathStatus || path == admin.PathPartitions || path == admin.PathDiagnose
+	if isReport && !leader.IsViewCurrent() && !errors.Is(err, meta.ErrNodesUnheard) {
+		return meta.ErrNotLeader
+	}
 	if err == nil && request.PartitionCount != 0 {
 		return leader.CheckPartitionCount(request.PartitionCount)
 	}
@@ -190,7 +193,9 @@ func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, ope
 			case err == nil:
 				admin.WriteJSON(writer, http.StatusOK, result)
 			case errors.Is(err, meta.ErrNotLeader):
-				admin.WriteJSON(writer, http.StatusServiceUnavailable, admin.Error{Message: err.Error(), Leader: s.getOtherLeader()})
+				admin.WriteJSON(writer, http.StatusServiceUnavailable, admin.Error{
+					Message: err.Error(), Leader: s.getOtherLeader(), AwaitsNodes: errors.Is(err, meta.ErrNodesUnheard),
+				})
 			case errors.Is(err, errMalformed):
 				admin.WriteJSON(writer, http.StatusBadRequest, admin.Error{Message: err.Error()})
 			default:

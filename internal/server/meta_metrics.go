@@ -1,8 +1,10 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 
+	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/platform/metrics"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -19,7 +21,7 @@ func (s *metaServer) collectMetrics(snapshot *metrics.Snapshot) {
 	leader := s.service.GetLeader()
 	snapshot.AddFlag(metrics.Leader, leader != nil)
 	snapshot.Add(metrics.AppliedIndex, float64(s.service.GetState().Applied.Index))
-	if leader == nil {
+	if leader == nil || errors.Is(leader.CheckReady(nil), meta.ErrNodesUnheard) {
 		return
 	}
 	status, counts := leader.GetStatus(), leader.CountRecoveries()

@@ -38,6 +38,9 @@ func (p *Planner) planSealed(record *model.Record) {
 	}
 	p.IsRestoring = p.IsRestoring && len(complete) == 0
 	reader := record.FindServer()
+	if reader != nil && p.isPresumed(*reader) {
+		return
+	}
 	isReaderUnusable := reader != nil && p.HasLocalError(reader.Node)
 	if len(complete) == 0 && !isReaderUnusable && !p.isSealReachable(record) {
 		return

@@ -42,6 +42,9 @@ func (p *Planner) planServing(record *model.Record) {
 		p.planRecovery(record, "the last backup "+reason)
 	case len(failed) > 0:
 		p.planDrop(record, failed, append(healthy, primary), failedAt, "the backup "+reason)
+	case slices.ContainsFunc(record.Copies, p.isPresumed):
+		// Each step below counts on the members and learners being alive. A limit is the primary's own request.
+		p.actions.ChangesLimit = p.FindLimitChange(record) != nil
 	case p.planEviction(record, primary), p.planDeletion(record, primary), p.planDrain(record), p.dropLeavingBackups(record):
 	case p.PlanLearners(record):
 	case p.FindLimitChange(record) != nil:
@@ -49,6 +52,12 @@ func (p *Planner) planServing(record *model.Record) {
 	case p.requestHandoff(record, primary):
 		p.planHandoff(record, "planned handoff to the preferred primary")
 	}
+}
+
+// isPresumed reports whether a new leader has neither heard from the run that holds grant, nor declared it down. Either
+// event has the partition planned again.
+func (p *Planner) isPresumed(grant model.Copy) bool {
+	return !p.IsLive(grant.Node) && p.HoldsRole(grant)
 }
 
 // FindFailure returns why a member of the write set must leave it, and since when, or "".

@@ -211,7 +211,8 @@ func listUsefulNodes(record *model.Record, decision *Decision) []model.NodeID {
 		answered := slices.ContainsFunc(decision.Survivors, func(s Survivor) bool { return s.Member.Node == holder.Node })
 		inWriteSet := slices.ContainsFunc(record.WriteSet, func(m model.Member) bool { return m.Node == holder.Node })
 		mayReachSeal := record.Sealed && (holder.Role == model.RoleReader || holder.Role == model.RoleAssembler)
-		if !answered && (inWriteSet || mayReachSeal || record.Rebuilt || decision.GetVerdict() == VerdictDamaged) {
+		mayRepair := decision.GetVerdict() == VerdictDamaged || len(decision.Loss.Blocks) > 0 || len(decision.Loss.Entries) > 0
+		if !answered && (inWriteSet || mayReachSeal || record.Rebuilt || mayRepair) {
 			nodes = append(nodes, holder.Node)
 		}
 	}

@@ -8,7 +8,7 @@ const MaxLostRangeCount = 256
 // readableHistory is a history whose every entry, except those of skipped, is intact on some survivor.
 type readableHistory struct {
 	end model.Position
-	// time is the timestamp of the entry at end.
+	// time is at or before the timestamp of the entry at end.
 	time int64
 	// source is the survivor that holds the entry at end.
 	source  model.NodeID
@@ -39,7 +39,7 @@ func (h readableHistory) extend(survivors []Survivor, skipLimit model.Decree) re
 			}
 			h.skipped = append(h.skipped, model.DecreeRange{First: h.end.Decree + 1, Last: previous})
 		}
-		h.end, h.time, h.source = span.Last, span.Time, donor.Member.Node
+		h.end, h.time, h.source = span.Last, donor.getTimeAtOrBefore(span.Last.Decree), donor.Member.Node
 	}
 }
 

@@ -14,6 +14,21 @@ type Survivor struct {
 	Witness bool
 	// Mark is MarkUnknown unless Witness is set.
 	Mark MarkVerdict
+	// isLastSpanClipped is set if the Time of the last span is that of a removed entry, and so only an upper bound.
+	isLastSpanClipped bool
+}
+
+// getTimeAtOrBefore returns the latest timestamp that the survivor has for an entry up to decree, or 0.
+func (s *Survivor) getTimeAtOrBefore(decree model.Decree) (latest int64) {
+	if s.Checkpoint.Decree <= decree {
+		latest = s.CheckpointTime
+	}
+	for index, span := range s.Spans {
+		if span.Last.Decree <= decree && (!s.isLastSpanClipped || index < len(s.Spans)-1) {
+			latest = span.Time
+		}
+	}
+	return latest
 }
 
 // CountDamagedEntries returns the number of entries whose values are unreadable.
@@ -54,7 +69,7 @@ func clipEvidence(record *model.Record, evidence model.Evidence) Survivor {
 		if span.First <= bound && span.Last.Ballot != seal.Position.Ballot && seal.Pruned != model.PrunedNone {
 			survivor.Spans = append(survivor.Spans, span) // clipUnprovenEntries shortens it.
 		} else if span.First <= bound {
-			span.Last = seal.Position
+			span.Last, survivor.isLastSpanClipped = seal.Position, true
 			survivor.Spans = append(survivor.Spans, span)
 		}
 		break
@@ -77,13 +92,9 @@ func (s *Survivor) clipUnprovenEntries(record *model.Record) {
 	}
 	for len(s.Spans) > 0 && !record.IsValid(s.GetPrepared(), settled.Decree) {
 		span := s.Spans[len(s.Spans)-1]
-		s.Spans = s.Spans[:len(s.Spans)-1]
+		s.Spans, s.isLastSpanClipped = s.Spans[:len(s.Spans)-1], false
 		if span.First <= settled.Decree && settled.Decree < span.Last.Decree {
-			// The time of the entry at settled is unknown, and a loss report needs a lower bound.
-			span.Last, span.Time = settled, s.CheckpointTime
-			if len(s.Spans) > 0 {
-				span.Time = s.Spans[len(s.Spans)-1].Time
-			}
+			span.Last, s.isLastSpanClipped = settled, true
 			s.Spans = append(s.Spans, span)
 		}
 	}

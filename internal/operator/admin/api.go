@@ -69,6 +69,8 @@ type Error struct {
 	Message string `json:"error"`
 	// Leader names the leader, when a member that is not the leader knows it.
 	Leader string `json:"leader,omitempty"`
+	// AwaitsNodes is set by a new leader that answers once it knows which nodes are alive, which can take a lease.
+	AwaitsNodes bool `json:"awaits_nodes,omitempty"`
 }
 
 // Status summarizes the cluster.

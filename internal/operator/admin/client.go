@@ -37,6 +37,9 @@ const ClusterHeader = "Salvor-Cluster"
 // errWrongPeer marks an address at which no member of the cluster listens. A retry would not help.
 var errWrongPeer = errors.New("not a member of this cluster")
 
+// errAwaitsNodes marks an answer with Error.AwaitsNodes. It restarts the timeouts of a call.
+var errAwaitsNodes = errors.New("the new leader does not know yet which nodes are alive")
+
 const (
 	retryInterval = 50 * time.Millisecond
 	// nodeDialTimeout ends a dial or a handshake that outlasts its request.
@@ -54,6 +57,8 @@ type Client struct {
 	// StallTimeout is how long a recovery is followed past its wait while no partition advances, in addition
 	// to the isolation timeout, which an approved recovery may have to wait out.
 	StallTimeout time.Duration
+	// ReadOnlyTimeout is how long a recovery is followed once nothing is dead, for read-only partitions that are about to open.
+	ReadOnlyTimeout time.Duration
 
 	// CredentialName is the name under which approvals are recorded, or empty in a cluster without credentials.
 	CredentialName string
@@ -96,6 +101,7 @@ func NewClient(cluster *config.Cluster) *Client {
 		ElectionTimeout: 10 * time.Second,
 		RequestTimeout:  20 * time.Second,
 		StallTimeout:    30 * time.Second,
+		ReadOnlyTimeout: 10 * time.Second,
 		cluster:         cluster,
 		transport:       &http.Transport{IdleConnTimeout: 5 * time.Second},
 		nodeTransport: &http.Transport{
@@ -107,6 +113,19 @@ func NewClient(cluster *config.Cluster) *Client {
 // callLeader sends the request to all members at once, and decodes the leader's answer. Requests are
 // repeatable and the other members do nothing but decline, so no member's failure can delay the call.
 func callLeader[Response any](ctx context.Context, c *Client, path string, request Request) (*Response, error) {
+	for {
+		response, err := callMembers[Response](ctx, c, path, request)
+		if !errors.Is(err, errAwaitsNodes) {
+			return response, err
+		}
+		if err := sleep.ForDuration(ctx, retryInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// callMembers is one attempt of callLeader, with its own timeouts.
+func callMembers[Response any](ctx context.Context, c *Client, path string, request Request) (*Response, error) {
 	request.PartitionCount = c.cluster.Partitions
 	body, err := json.Marshal(request)
 	if err != nil {
@@ -136,7 +155,7 @@ func callLeader[Response any](ctx context.Context, c *Client, path string, reque
 			}
 			return response, nil
 		}
-		if isRefusal(result.err) {
+		if isRefusal(result.err) || errors.Is(result.err, errAwaitsNodes) {
 			return nil, result.err
 		}
 		failures = append(failures, fmt.Sprintf("%s at %s: %v", result.member.Name, result.member.AdminAddress, result.err))
@@ -159,7 +178,7 @@ func (c *Client) postWithRetries(ctx context.Context, member config.Meta, path s
 	deadline := time.Now().Add(c.ElectionTimeout)
 	for {
 		response, err := c.postRequest(ctx, member, path, body)
-		if err == nil || isRefusal(err) || errors.Is(err, errWrongPeer) {
+		if err == nil || isRefusal(err) || errors.Is(err, errWrongPeer) || errors.Is(err, errAwaitsNodes) {
 			return response, err
 		}
 		if ctx.Err() != nil {
@@ -216,6 +235,9 @@ func decodeFailure(response *http.Response, path string) error {
 	}
 	if response.StatusCode != http.StatusServiceUnavailable {
 		return &RefusalError{StatusCode: response.StatusCode, Message: failure.Message}
+	}
+	if failure.AwaitsNodes {
+		return errAwaitsNodes
 	}
 	if failure.Leader != "" {
 		return fmt.Errorf("%s (it follows %s)", failure.Message, failure.Leader)

@@ -15,7 +15,8 @@ import (
 
 // RecoverAll applies every proven recovery. It returns once nothing is in progress, and either nothing is
 // dead or wait has passed. After wait it also returns, with InProgress above 0, once no partition has
-// advanced for StallTimeout. It outlasts an outage of the metadata service until wait has passed.
+// advanced for StallTimeout. Partitions that serve reads delay it by at most ReadOnlyTimeout.
+// It outlasts an outage of the metadata service until wait has passed.
 //
 // The result merges all answers, and is valid even with an error. progress, which may be nil, receives it
 // after each answer.
@@ -42,6 +43,7 @@ func (c *Client) followRecovery(
 ) (*Recovery, error) {
 	waitDeadline := time.Now().Add(wait)
 	lastAdvance := waitDeadline
+	var completeSince time.Time
 	// Only a new extreme counts as an advance, so partitions that alternate between states cannot extend the loop.
 	mostRecovered, fewestInProgress := 0, math.MaxInt
 	for {
@@ -59,6 +61,13 @@ func (c *Client) followRecovery(
 		if total.InProgress == 0 && (len(total.Unrecovered) == 0 || hasWaited) {
 			return total, nil
 		}
+		if !total.IsComplete() {
+			completeSince = time.Time{}
+		} else if completeSince.IsZero() {
+			completeSince = time.Now()
+		} else if time.Since(completeSince) > c.ReadOnlyTimeout {
+			return total, nil
+		}
 		if hasWaited && (len(total.Recovered) > mostRecovered || total.InProgress < fewestInProgress) {
 			mostRecovered, fewestInProgress = max(mostRecovered, len(total.Recovered)), min(fewestInProgress, total.InProgress)
 			lastAdvance = time.Now()
@@ -71,6 +80,9 @@ func (c *Client) followRecovery(
 		}
 	}
 }
+
+// IsComplete reports whether no partition is dead, and no approval is pending.
+func (r *Recovery) IsComplete() bool { return len(r.Unrecovered) == 0 && !r.ApprovalPending }
 
 // getIsolationTimeout returns the stored setting, or 0 if the leader does not tell it.
 func (c *Client) getIsolationTimeout(ctx context.Context) (timeout time.Duration) {

@@ -46,14 +46,10 @@ The exit code is 3 if a partition is still dead, or the approval is not in effec
 		if err != nil {
 			return err
 		}
-		return printAssessment(o.Command, recovery, isRecoveryComplete(recovery), func(output io.Writer) {
+		return printAssessment(o.Command, recovery, recovery.IsComplete(), func(output io.Writer) {
 			printRecovery(output, recovery, time.Since(start), o.suggester)
 		})
 	})
-}
-
-func isRecoveryComplete(recovery *admin.Recovery) bool {
-	return len(recovery.Unrecovered) == 0 && recovery.InProgress == 0 && !recovery.ApprovalPending
 }
 
 func parseToken(text string) (string, error) {
@@ -113,7 +109,7 @@ func printRecovery(output io.Writer, recovery *admin.Recovery, elapsed time.Dura
 		fmt.Fprintln(output, "The approval is not in effect yet: its keys answer DAMAGED until the partition is writable and has applied it.")
 	}
 	printUnrecovered(output, "Still dead", recovery.Unrecovered, suggest)
-	if isRecoveryComplete(recovery) {
+	if recovery.IsComplete() {
 		suggest.printNextCommand(output, "status")
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/meta/report"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/node"
@@ -142,6 +143,7 @@ func decidePartition(record *model.Record, evidence []model.Evidence, names map[
 	for index := range evidence {
 		evidence[index].Epoch = record.Epoch
 	}
+	record = metastate.WidenUnknownLimit(record, evidence)
 	decision := recovery.Decide(record, 0, evidence)
 	diagnosis := report.DescribeDecision(record, &decision, getNodeName)
 	partition := Partition{

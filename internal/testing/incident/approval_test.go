@@ -155,16 +155,18 @@ func TestIncident08ApprovalRestartsPartitionWithoutCopiesEmpty(t *testing.T) {
 	runVariants(t, sim.Options{Nodes: 6}, map[string]bool{"wiped": true, "decommissioned": false}, func(s *scenario, isWiped bool) {
 		write := s.writeKey()
 		s.cutPower(s.a, s.b, s.c)
+		var unheard []*sim.Node
 		for _, node := range []*sim.Node{s.a, s.b, s.c} {
 			if isWiped {
 				node.Wipe()
 				s.startNodes(node)
 			} else {
 				s.decommissionNode(node)
+				unheard = append(unheard, node)
 			}
 		}
 
-		diagnosis := s.requireUnproven()
+		diagnosis := s.requireUnproven(unheard...)
 		require.Contains(s.t, diagnosis.Reason, "an approval restarts the partition EMPTY")
 		s.requireUnboundedLoss(diagnosis.Loss, 1)
 		s.approveLoss(0, diagnosis.Loss)

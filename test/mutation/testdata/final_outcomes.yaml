@@ -40,3 +40,9 @@
   replacement: ''
   package: testing/incident
   test: TestNewPrimaryFailsNoRetriedConditionBeforeTwoDisksHaveTheSeal
+- name: missed_opening_is_no_contradiction
+  file: node/replica/assembly.go
+  text: 'reply.Checkpoint.Position.Decree > assembly.target.Decree'
+  replacement: 'false'
+  package: testing/incident
+  test: TestAssemblerThatMissesTheOpeningKeepsItsCopy

@@ -1,0 +1,28 @@
+package admin
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCallOutlastsALeaderThatAwaitsNodes(t *testing.T) {
+	awaiting := Error{Message: "not ready", AwaitsNodes: true}
+	client := newTestClient(t, newScriptedMember(notLeader), newScriptedMember(awaiting, awaiting, Status{Leader: "m1"}))
+	client.ElectionTimeout = 0
+	status, err := client.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "m1", status.Leader)
+}
+
+func TestRecoverAllDoesNotAwaitTheSecondCopyOfAReadOnlyPartition(t *testing.T) {
+	client := newTestClient(t, newScriptedMember(Recovery{Recovered: []Recovered{{ID: 1}}, InProgress: 1}))
+	client.ReadOnlyTimeout = 0
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	recovery, err := client.RecoverAll(ctx, time.Hour, nil)
+	require.NoError(t, err)
+	require.True(t, recovery.IsComplete())
+}
