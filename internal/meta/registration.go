@@ -89,7 +89,7 @@ func (l *Leader) handleRegister(connection Connection, request wire.Register) {
 	case request.Address.Run == l.getRun(node):
 		l.answerRegistration(connection.ID, &request)
 	case l.isReturnedDisk(connection, &request):
-		l.driver.SendNode(connection.ID, &wire.Task{Kind: wire.TaskDumpRecords})
+		l.driver.SendNode(connection.ID, newDumpTask())
 	case l.isChallenge(&request):
 		l.handleChallenge(connection, &request)
 	default:

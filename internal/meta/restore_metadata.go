@@ -34,7 +34,7 @@ func (l *Leader) RestoreMetadata(request admin.MetaRebuildRequest, done func(adm
 	l.dumps = dumps
 	connected := slices.Sorted(maps.Keys(l.connections))
 	for _, name := range connected {
-		l.driver.SendNode(l.connections[name], &wire.Task{Kind: wire.TaskDumpRecords})
+		l.driver.SendNode(l.connections[name], newDumpTask())
 	}
 	otherNames := slices.Concat(request.Listed, connected)
 	isSilent := func(name string) bool {
@@ -67,6 +67,10 @@ func (l *Leader) RestoreMetadata(request admin.MetaRebuildRequest, done func(adm
 	}})
 }
 
+func newDumpTask() *wire.Task {
+	return &wire.Task{Kind: wire.TaskDumpRecords, Name: wire.DumpWithEvidence}
+}
+
 // checkNodeNames refuses an unknown name in gone, and a node of definition that is silent.
 func checkNodeNames(definition *model.Definition, gone []string, isSilent func(name string) bool) error {
 	for _, name := range gone {
@@ -83,20 +87,32 @@ func checkNodeNames(definition *model.Definition, gone []string, isSilent func(n
 }
 
 // findNewestDefinition returns the newest definition in the dumps that isEligible accepts, or nil.
-func findNewestDefinition(dumps map[string]*wire.RecordDump, isEligible func(*wire.RecordDump) bool) (newest *model.Definition) {
-	for _, dump := range dumps {
-		if held := dump.Definition; held != nil && isEligible(dump) && (newest == nil || held.Revision.IsAfter(newest.Revision)) {
+func (l *Leader) findNewestDefinition(dumps map[string]*wire.RecordDump, isEligible func(*wire.RecordDump) bool) (newest *model.Definition) {
+	for _, name := range slices.Sorted(maps.Keys(dumps)) {
+		if held := dumps[name].Definition; held != nil && isEligible(dumps[name]) && (newest == nil || l.isNewerDefinition(held, newest)) {
 			newest = held
 		}
 	}
 	return newest
 }
 
-// mergeDefinitions returns the newest definition of the bootstrap that has records, with the longest periods on any node,
-// and with the nodes of otherNames, of the rolled-back state and of the member's file. Disks of format version 1 have none.
+// isNewerDefinition compares the revisions last, because a restored service can give an old definition a new one. The
+// version and the names only grow.
+func (l *Leader) isNewerDefinition(held, other *model.Definition) bool {
+	if order := cmp.Or(cmp.Compare(held.Version, other.Version), cmp.Compare(len(held.NodeNames), len(other.NodeNames))); order != 0 {
+		return order > 0
+	} else if isLost := !l.state.Contains(held.Revision); isLost == l.state.Contains(other.Revision) {
+		return isLost
+	}
+	return held.Revision.IsAfter(other.Revision)
+}
+
+// mergeDefinitions returns the newest definition of the bootstrap that has records, with the longest periods and the
+// relocations on any node, and with the nodes of otherNames, of the rolled-back state and of the member's file. Disks of
+// format version 1 have none.
 func (l *Leader) mergeDefinitions(dumps map[string]*wire.RecordDump, otherNames []string) *model.Definition {
-	origin := findNewestDefinition(dumps, func(dump *wire.RecordDump) bool { return len(dump.Records) > 0 }).GetOrigin()
-	newest := findNewestDefinition(dumps, func(dump *wire.RecordDump) bool { return origin == 0 || dump.Definition.Origin == origin })
+	origin := l.findNewestDefinition(dumps, func(dump *wire.RecordDump) bool { return len(dump.Records) > 0 }).GetOrigin()
+	newest := l.findNewestDefinition(dumps, func(dump *wire.RecordDump) bool { return origin == 0 || dump.Definition.Origin == origin })
 	if newest = cmp.Or(newest, l.state.Definition); newest == nil {
 		newest = newDefinition(l.file, l.state, model.MinClusterVersion)
 	}
@@ -105,6 +121,9 @@ func (l *Leader) mergeDefinitions(dumps map[string]*wire.RecordDump, otherNames 
 		if held := dump.Definition; held != nil {
 			merged.FormerLease = max(merged.FormerLease, held.Settings.Lease, held.FormerLease)
 			merged.FormerIsolationTimeout = max(merged.FormerIsolationTimeout, held.Settings.IsolationTimeout, held.FormerIsolationTimeout)
+			if held.Origin == merged.Origin && !slices.Equal(held.Relocations, merged.Relocations) {
+				merged.Relocations = model.MergeRelocations(merged.Relocations, held.Relocations)
+			}
 		}
 	}
 	names := slices.Clone(l.cluster.NodeNames)
@@ -159,11 +178,13 @@ func checkDumps(definition *model.Definition, dumps []*wire.RecordDump) error {
 	return nil
 }
 
+func isValidRecord(record *model.Record, partitionCount int) bool {
+	return record != nil && int(record.Partition) < partitionCount && len(record.Seals) > 0
+}
+
 // listValidRecords returns the records of dump that belong to a cluster of partitionCount partitions.
 func listValidRecords(dump *wire.RecordDump, partitionCount int) []*model.Record {
-	return slices.DeleteFunc(slices.Clone(dump.Records), func(record *model.Record) bool {
-		return record == nil || int(record.Partition) >= partitionCount || len(record.Seals) == 0
-	})
+	return slices.DeleteFunc(slices.Clone(dump.Records), func(record *model.Record) bool { return !isValidRecord(record, partitionCount) })
 }
 
 // isWholeDisk reports whether dump comes from a disk that has belonged to the cluster, and that is not known to have lost data.
@@ -177,7 +198,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 		Definition: definition, Partitions: make([]metastate.Partition, definition.Partitions), TermOffset: l.state.TermOffset + l.term,
 		Time: l.state.Time,
 	}
-	holders := make([][]model.NodeID, definition.Partitions)
+	copies := make([][]*heldCopy, definition.Partitions)
 	for _, address := range listFileAddresses(l.file, definition) {
 		state.GetOrCreateNode(address.Node).Address = address
 	}
@@ -191,24 +212,24 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 		stored.Address, stored.Generation, stored.Software = dump.Address, dump.Generation, dump.Software
 		state.TermOffset = max(state.TermOffset, dump.HighestTerm)
 		state.Time = max(state.Time, dump.ClusterTime)
-		for _, record := range listValidRecords(dump, definition.Partitions) {
-			holders[record.Partition] = append(holders[record.Partition], model.NodeID(node))
-			partition := &state.Partitions[record.Partition]
-			if partition.Record == nil || record.Revision.IsAfter(partition.Record.Revision) {
-				partition.Record = record
-			}
-			for _, member := range record.WriteSet {
+		for _, held := range l.listHeldCopies(model.NodeID(node), dump, definition.Partitions) {
+			copies[held.record.Partition] = append(copies[held.record.Partition], held)
+			for _, member := range held.record.WriteSet {
 				named := state.GetOrCreateNode(member.Node)
 				named.HighestGeneration = max(named.HighestGeneration, member.Generation)
 			}
 		}
 	}
-	expelReplacedServers(state, dumps)
+	branches := make([]*branch, len(copies))
+	for partition := range copies {
+		branches[partition] = chooseBranch(copies[partition])
+	}
+	images := l.findImages(definition, dumps, branches)
 	unheard := metastate.UnheardDisks{Quorum: definition.GetRelocationQuorum(), DefinitionRevision: definition.Revision}
 	var result admin.MetaRebuild
 	for index := range state.Nodes {
 		stored, isNamed := &state.Nodes[index], index < len(dumps) && definition.NodeNames[index] != ""
-		if isNamed && isWholeDisk(dumps[index], definition) && stored.Generation >= stored.HighestGeneration {
+		if isNamed && isWholeDisk(dumps[index], definition) && stored.Generation >= stored.HighestGeneration && !images[model.NodeID(index)] {
 			continue
 		}
 		// A node that is wiped, gone or on an earlier disk is of no generation that a write set names.
@@ -224,7 +245,8 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 			state.Unheard = unheard
 		}
 	}
-	result.Unproven = restorePartitions(state, holders, &unheard)
+	result.Unproven = restorePartitions(state, branches, &unheard)
+	expelReplacedServers(state, dumps)
 	result.Complete, result.Incomplete = definition.Partitions-len(result.Unproven), len(result.Unproven)
 	return state, result
 }
@@ -241,31 +263,24 @@ func expelReplacedServers(state *metastate.State, dumps []*wire.RecordDump) {
 	}
 }
 
-// restorePartitions replaces each partition's newest known record in state with its successor, and returns the partitions
-// that need an approval. holders lists the nodes that have any record of each partition.
-func restorePartitions(state *metastate.State, holders [][]model.NodeID, unheard *metastate.UnheardDisks) (unproven []model.PartitionID) {
+// restorePartitions gives each partition of state the record that continues its element of branches, and returns the
+// partitions that need an approval.
+func restorePartitions(state *metastate.State, branches []*branch, unheard *metastate.UnheardDisks) (unproven []model.PartitionID) {
 	placements := placePartitions(state)
-	for index := range state.Partitions {
-		record := state.Partitions[index].Record
-		if record == nil {
-			record = &model.Record{Partition: model.PartitionID(index), Seals: []model.Seal{{}}}
+	for index, chosen := range branches {
+		partition := &state.Partitions[index]
+		if chosen == nil {
+			record := &model.Record{Partition: model.PartitionID(index), Seals: []model.Seal{{}}}
 			for _, node := range placements[index] {
 				record.Copies = append(record.Copies, model.Copy{Node: node})
 			}
+			partition.Record = metastate.SuspendRecord(record, unheard)
+		} else if partition.Record = chosen.restoreRecord(unheard, state.Definition); metastate.IsSuspended(partition.Record) {
+			partition.Committed = chosen.getCommittedDecree() // The record of a returning disk must not void it.
 		}
-		lacksRecord := func(holder model.Copy) bool {
-			return !slices.Contains(holders[index], holder.Node) && !slices.Contains(unheard.Nodes, holder.Node)
+		if metastate.IsSuspended(partition.Record) || partition.Record.IsStopped() {
+			unproven = append(unproven, partition.Record.Partition)
 		}
-		switch {
-		case len(holders[index]) == 0 || metastate.IsSuspended(record) || slices.ContainsFunc(record.Copies, lacksRecord):
-			record = metastate.ClearWitnesses(metastate.SuspendRecord(record, unheard))
-		case unheard.MayHoldLaterHistory(record, state.Definition):
-			record = metastate.SuspendRecord(record, unheard)
-		default:
-			state.Partitions[index].Record = metastate.RestoreRecord(record)
-			continue
-		}
-		state.Partitions[index].Record, unproven = record, append(unproven, record.Partition)
 	}
 	return unproven
 }

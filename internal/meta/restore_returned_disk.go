@@ -12,8 +12,10 @@ import (
 // registers, because the first assignment overwrites them.
 
 // isReturnedDisk reports whether request comes from a disk whose records predate the rebuild and have not been merged.
+// The disk that continues the registered run is none: the rebuild or an earlier merge has refused it.
 func (l *Leader) isReturnedDisk(connection Connection, request *wire.Register) bool {
-	return slices.Contains(l.state.Unheard.Nodes, request.Address.Node) && request.Newest.Term != 0 &&
+	isRefused := request.LastRun != 0 && request.LastRun == l.getRun(request.Address.Node)
+	return !isRefused && slices.Contains(l.state.Unheard.Nodes, request.Address.Node) && request.Newest.Term != 0 &&
 		request.Newest.Term <= l.state.TermOffset && l.getSession(request.Address.Node).unusableDump != connection.ID
 }
 
@@ -50,8 +52,8 @@ func (l *Leader) mergeReturnedDisk(connection Connection, session *session, dump
 		if !metastate.IsSuspended(next) || l.partitions[index].proposed {
 			continue // An approval has come first.
 		}
-		if record := held[next.Partition]; record != nil && metastate.GetSource(record).Compare(metastate.GetSource(next)) > 0 {
-			next = metastate.AdoptLaterRecord(next, record, &unheard)
+		if returnedCopy := held[next.Partition]; returnedCopy != nil {
+			next = mergeReturnedCopy(&partition, returnedCopy, &unheard)
 		}
 		if metastate.IsResumable(next) && !unheard.MayHoldLaterHistory(next, &definition) {
 			next = metastate.ResumeRecord(next)
@@ -63,9 +65,33 @@ func (l *Leader) mergeReturnedDisk(connection Connection, session *session, dump
 	}
 }
 
-// indexReturnedRecords returns the records of dump by partition, with the present node IDs. isUsable is false if dump is
+// mergeReturnedCopy returns the suspended record of partition, or the successor that returned calls for.
+func mergeReturnedCopy(partition *metastate.Partition, returned *heldCopy, unheard *metastate.UnheardDisks) *model.Record {
+	next, record := partition.Record, returned.record
+	committed := model.Position{Ballot: next.Ballot, Decree: partition.Committed}
+	keepsCommitted := !record.IsVoid(committed) || record.MayBeApprovedLoss(committed)
+	order := metastate.GetSource(record).Compare(metastate.GetSource(next))
+	isSuccessor := order > 0 && keepsCommitted && metastate.MayFollowSeal(record, next.LastSeal())
+	isPredecessor := order <= 0 && metastate.MayFollowSeal(next, record.LastSeal()) && !metastate.ExcludesWithoutApproval(next, returned.settled)
+	// A record whose ballot is its last fence was sealed, so its history ends at that seal.
+	coversSource := next.Ballot == next.LastSeal().Fence && metastate.CoversEntry(record, next, next.LastSeal().Position)
+	switch {
+	case isPredecessor || !isSuccessor && returned.isCoveredBy(next):
+	case isSuccessor || coversSource || len(next.Copies) == 1 && next.Copies[0].Node == returned.node:
+		next = metastate.AdoptLaterRecord(next, record, unheard)
+	default:
+		// The disk has writes of another branch.
+		diverged := []*heldCopy{returned}
+		conflict := branch{head: &heldCopy{record: next}, foreign: diverged, diverged: diverged}
+		next = metastate.ClearWitnesses(metastate.SuspendRecord(conflict.mergeRecords(nil), unheard))
+		next.Contradictions = slices.Concat(next.Contradictions, conflict.listContradictions())
+	}
+	return next
+}
+
+// indexReturnedRecords returns the copies in dump by partition, with the present node IDs. isUsable is false if dump is
 // not from the disk that the suspended records name, or if it names a node that the rebuild did not count.
-func (l *Leader) indexReturnedRecords(node model.NodeID, dump *wire.RecordDump) (held map[model.PartitionID]*model.Record, isUsable bool) {
+func (l *Leader) indexReturnedRecords(node model.NodeID, dump *wire.RecordDump) (held map[model.PartitionID]*heldCopy, isUsable bool) {
 	names := l.cluster.NodeNames
 	if dump.Definition != nil {
 		names = dump.Definition.NodeNames
@@ -81,9 +107,10 @@ func (l *Leader) indexReturnedRecords(node model.NodeID, dump *wire.RecordDump) 
 			*id = l.nodeIDs[names[*id]]
 		}
 	}
-	held = make(map[model.PartitionID]*model.Record)
-	for _, record := range listValidRecords(dump, len(l.partitions)) {
-		held[record.Partition] = record
+	held = make(map[model.PartitionID]*heldCopy)
+	for _, returned := range l.listHeldCopies(node, dump, len(l.partitions)) {
+		record := returned.record
+		held[record.Partition] = returned
 		for index := range record.Copies {
 			translateID(&record.Copies[index].Node)
 		}
@@ -97,7 +124,9 @@ func (l *Leader) indexReturnedRecords(node model.NodeID, dump *wire.RecordDump) 
 	for _, partition := range l.state.Partitions {
 		record := partition.Record
 		if holder := record.FindCopy(node); holder != nil && holder.Generation != 0 && metastate.IsSuspended(record) {
-			isUsable = isUsable && held[record.Partition] != nil && dump.Generation >= holder.Generation
+			// A disk without the record that made it a member is an image.
+			returned := held[record.Partition]
+			isUsable = isUsable && returned != nil && returned.record.Epoch >= holder.Since && dump.Generation >= holder.Generation
 		}
 	}
 	return held, isUsable

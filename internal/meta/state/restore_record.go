@@ -65,7 +65,7 @@ func SuspendRecord(record *model.Record, unheard *UnheardDisks) *model.Record {
 	}
 	next.WriteSet = nil
 	for index, holder := range next.Copies {
-		next.Copies[index] = model.Copy{Node: holder.Node, Role: model.RoleBackup}
+		next.Copies[index] = model.Copy{Node: holder.Node, Role: model.RoleBackup, Since: holder.Since}
 		next.WriteSet = append(next.WriteSet, model.Member{Node: holder.Node})
 	}
 	next.Copies[0].Role = model.RolePrimary

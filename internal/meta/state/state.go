@@ -78,7 +78,8 @@ func (s *State) applyCommand(revision model.Revision, command *Command, applyCha
 	revision.Term += s.TermOffset
 	revision.Stamp = command.Stamp
 	if len(s.Leaderships) == 0 || s.Applied.Stamp != revision.Stamp {
-		s.Leaderships = append(s.Leaderships, revision)
+		// The previous leadership ends with its last command. The entries of an election reuse the indexes of lost ones.
+		s.Leaderships = append(s.Leaderships, model.Revision{Term: revision.Term, Index: s.Applied.Index + 1, Stamp: revision.Stamp})
 		s.compactLeaderships()
 	}
 	s.Applied, s.Rollback = revision, cmp.Or(s.Rollback, command.Rollback)
@@ -179,8 +180,9 @@ func (s *State) applyChange(change Change) {
 			}
 		}
 	}
+	hasAdoptedSeal := record.Rebuilt && partition.Record != nil && !slices.Equal(record.Seals, partition.Record.Seals)
 	record.Revision, partition.Record = s.Applied, record
-	if record.Sealed || change.Seal != nil {
+	if record.Sealed || change.Seal != nil || hasAdoptedSeal {
 		partition.Committed = record.LastSeal().Position.Decree // An approval lowers it.
 	}
 	if change.Seal != nil {

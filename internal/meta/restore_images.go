@@ -1,0 +1,79 @@
+package meta
+
+import (
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// The registrations, which tell a node's current disk from an image of an earlier run (I5), are lost with the metadata.
+// A rebuild therefore takes no disk's word for its generation where a record or another disk contradicts it.
+
+// findImages returns the nodes whose disks lack a run or a ballot that they are known to have had. dumps is indexed as in
+// mergeDumps, and branches by partition.
+func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDump, branches []*branch) map[model.NodeID]bool {
+	images, knownRuns := make(map[model.NodeID]bool), make(map[model.NodeID]map[model.RunID]bool)
+	for index, dump := range dumps {
+		if dump == nil || len(dump.Runs) == 0 {
+			continue
+		}
+		node := model.NodeID(index)
+		knownRuns[node] = collectRuns(node, dump, definition.Partitions)
+		// A disk that has seen no lost entry has had no later registration than the halted service knows.
+		if id, isKnown := l.nodeIDs[definition.NodeNames[node]]; isKnown && l.state.Contains(dump.Newest) && !knownRuns[node][l.getRun(id)] {
+			images[node] = true
+		}
+	}
+	for _, chosen := range branches {
+		if chosen == nil {
+			continue
+		}
+		for _, grant := range chosen.head.record.Copies {
+			if runs := knownRuns[grant.Node]; runs == nil || runs[grant.Run] || grant.Role == model.RoleRetired {
+				continue
+			}
+			// A disk on another branch may have forgotten the run there, unless it has never left the halted log.
+			held := findHeldCopy(chosen.copies, grant.Node)
+			if held == nil || held.mayPrecede(chosen.head) || chosen.head.isLost && l.state.Contains(dumps[grant.Node].Newest) {
+				images[grant.Node] = images[grant.Node] || dumps[grant.Node].Generation <= grant.Generation
+			}
+		}
+		for _, node := range chosen.listMembersWithoutBallot() {
+			images[node] = true
+		}
+	}
+	return images
+}
+
+// collectRuns returns run 0, and the runs of node that its identity or one of its records names.
+func collectRuns(node model.NodeID, dump *wire.RecordDump, partitionCount int) map[model.RunID]bool {
+	runs := map[model.RunID]bool{0: true}
+	for _, run := range dump.Runs {
+		runs[run] = true
+	}
+	for _, record := range listValidRecords(dump, partitionCount) {
+		if grant := record.FindCopy(node); grant != nil {
+			runs[grant.Run] = true
+		}
+	}
+	return runs
+}
+
+// listMembersWithoutBallot returns the members of the write set that have neither an entry nor the record of a ballot
+// under which the branch has committed. It returns none if the one lying disk of a write set explains that.
+func (b *branch) listMembersWithoutBallot() (nodes []model.NodeID) {
+	ballot := max(b.head.record.LastSeal().Position.Ballot, b.head.settled.Ballot)
+	isVerified := false
+	for _, member := range b.head.record.WriteSet {
+		held := findHeldCopy(b.copies, member.Node)
+		if held == nil || held.log == nil || held.log.Member.Generation != member.Generation || held.log.Tail == model.TailUnbounded {
+			continue
+		}
+		if held.getPrepared().Ballot < ballot && (held.record.Ballot < ballot || !held.mayPrecede(b.head)) {
+			nodes, isVerified = append(nodes, member.Node), isVerified || held.log.Tail == model.TailVerified
+		}
+	}
+	if len(nodes) < 2 && !isVerified {
+		return nil
+	}
+	return nodes
+}

@@ -1,0 +1,55 @@
+# Guards against a metadata history that was rolled back or has branched.
+- name: history_leadership_ends_with_its_last_command
+  file: meta/state/state.go
+  text: 'Index: s.Applied.Index + 1, Stamp'
+  replacement: 'Index: revision.Index, Stamp'
+  package: meta/state
+  test: TestLogLacksLostEntriesAtTheIndexesOfAnElection
+- name: history_logs_decide_between_branches
+  file: meta/restore_branches.go
+  text: '!metastate.ExcludesWithoutApproval(later.record, h.settled)'
+  replacement: 'true'
+  package: testing/incident
+  test: TestRebuildUndoesTheSealOfAStaleCopy
+- name: history_entry_of_the_whole_write_set_is_settled
+  file: meta/restore_branches.go
+  text: 'end.Decree > held.settled.Decree'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRebuildUndoesTheSealOfAStaleCopy
+- name: history_second_branch_is_reported
+  file: meta/restore_branches.go
+  text: '!held.isCoveredBy(head.record)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRebuildReportsTheWritesOfASecondBranch
+- name: history_ballot_needs_common_seals
+  file: meta/state/lineage.go
+  text: 'seal.Fence < position.Ballot && !MayFollowSeal(record, seal)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRebuildReportsTheWritesOfASecondBranch
+- name: history_image_lacks_a_run
+  file: meta/restore_images.go
+  text: 'dumps[grant.Node].Generation <= grant.Generation'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRebuildFindsAnImageByItsMissingRun
+- name: history_image_lacks_a_ballot
+  file: meta/restore_images.go
+  text: 'len(nodes) < 2 && !isVerified'
+  replacement: 'true'
+  package: testing/incident
+  test: TestRebuildTakesNoImageAsAWitness
+- name: history_returned_image_lacks_its_grant
+  file: meta/restore_returned_disk.go
+  text: ' && returned.record.Epoch >= holder.Since'
+  replacement: ''
+  package: testing/incident
+  test: TestImagesThatReturnAfterARebuildAreNoWitnesses
+- name: history_returned_record_keeps_committed_entries
+  file: meta/restore_returned_disk.go
+  text: '!record.IsVoid(committed) ||'
+  replacement: 'true ||'
+  package: testing/incident
+  test: TestReturnedDiskDoesNotImposeTheSealOfAStaleCopy
