@@ -168,17 +168,16 @@ func (b *branch) lacksMember(excused []model.NodeID) bool {
 }
 
 // listContradictions returns the entries of the diverged copies that the record of the head does not report yet.
-func (b *branch) listContradictions() []model.Contradiction {
-	reported := model.Record{Contradictions: slices.Clip(b.head.record.Contradictions)}
+func (b *branch) listContradictions() (list []model.Contradiction) {
 	for _, held := range b.diverged {
 		if held.log == nil {
 			continue
 		}
-		if found := held.describeContradiction(b.head.record); !reported.HasContradiction(found) {
-			reported.Contradictions = append(reported.Contradictions, *found)
+		if found := held.describeContradiction(b.head.record); !b.head.record.HasContradiction(found) {
+			list = append(list, *found)
 		}
 	}
-	return reported.Contradictions[len(b.head.record.Contradictions):]
+	return list
 }
 
 // getCommittedDecree returns the highest decree of the branch that a copy knows to be committed.

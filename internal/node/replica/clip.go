@@ -31,6 +31,8 @@ func (r *Replica) clipLog(previous *model.Record) {
 		count = -1
 	}
 	switch {
+	case r.isOnAbandonedBranch(previous):
+		r.discardLog(model.Truncation{})
 	case count >= 0 && r.record.ConflictsWithSeal(r.log.getPrefixPosition(count)):
 		r.resetDivergedLog(r.log.getPrefixPosition(count).Decree)
 	case count == len(r.log.entries):

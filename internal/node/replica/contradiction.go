@@ -64,3 +64,12 @@ func (r *Replica) countAgreedEntries() int {
 	}
 	return -1
 }
+
+// isOnAbandonedBranch reports whether the record, unlike previous, has a contradiction whose last entry this copy still
+// holds. A metadata rebuild has found it. No seal need void that entry, because two branches can issue the same ballot.
+func (r *Replica) isOnAbandonedBranch(previous *model.Record) bool {
+	return previous != nil && slices.ContainsFunc(r.record.Contradictions, func(found model.Contradiction) bool {
+		return found.Node == r.env.Node && !previous.HasContradiction(&found) &&
+			r.log.getPrefixPosition(r.log.countThrough(found.Last.Decree)) == found.Last
+	})
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
@@ -112,6 +113,9 @@ func (s *scenario) sealStaleCopy(variant restoreVariant, writeCount int) []*sim.
 	s.cutPower(s.a, s.b)
 	s.restoreMetadata(variant, length, s.c)
 	s.waitForReader(s.c)
+	s.stopNodes(s.c) // Its next grant is later than every epoch of the lost branch.
+	s.startNodes(s.c)
+	s.waitForReader(s.c)
 	return writes
 }
 
@@ -189,7 +193,9 @@ func TestRebuildReportsTheWritesOfASecondBranch(t *testing.T) {
 		require.False(s.t, s.a.IsRunning(), "the primary of the second branch is not expelled")
 		s.startNodes(s.a)
 		s.Run(5 * time.Second)
-		s.requireQuarantine(s.a, abandoned...)
+		for _, node := range []*sim.Node{s.a, s.b} {
+			require.True(s.t, slices.ContainsFunc(s.listQuarantine(), func(item admin.QuarantineItem) bool { return item.Node == getName(node) }))
+		}
 	})
 }
 

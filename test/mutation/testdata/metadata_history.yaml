@@ -53,3 +53,9 @@
   replacement: 'true ||'
   package: testing/incident
   test: TestReturnedDiskDoesNotImposeTheSealOfAStaleCopy
+- name: history_abandoned_branch_goes_to_quarantine
+  file: node/replica/clip.go
+  text: 'case r.isOnAbandonedBranch(previous):'
+  replacement: 'case false:'
+  package: testing/incident
+  test: TestRebuildReportsTheWritesOfASecondBranch

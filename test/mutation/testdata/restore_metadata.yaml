@@ -42,7 +42,7 @@
   test: TestIncident59ApprovalAfterARebuildVoidsTheHistoryOfGoneNodes
 - name: returned_disk_supplies_later_records
   file: meta/restore_returned_disk.go
-  text: 'next = metastate.AdoptLaterRecord(next, record, &unheard)'
+  text: 'next = metastate.AdoptLaterRecord(next, record, unheard)'
   replacement: ''
   package: testing/incident
   test: TestIncident59WronglyNamedNodesBringTheLaterHistory
