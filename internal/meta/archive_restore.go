@@ -21,7 +21,7 @@ func (l *Leader) RestoreArchive(request *admin.RestoreRequest, done func(error))
 		if stored.URL != request.Source.URL || stored.Cluster != request.Source.Cluster || stored.Time != request.Source.Time {
 			done(fmt.Errorf("the cluster was already restored from %s with other options; a restore needs a new cluster", stored.URL))
 		} else {
-			done(nil)
+			done(l.checkRestoredPositions(request))
 		}
 		return
 	}
@@ -49,6 +49,23 @@ func (l *Leader) RestoreArchive(request *admin.RestoreRequest, done func(error))
 			}
 		})
 	})
+}
+
+// checkRestoredPositions refuses a repeated request that selects other positions than the restore has sealed.
+func (l *Leader) checkRestoredPositions(request *admin.RestoreRequest) error {
+	source := l.state.Definition.RestoreSource
+	for index, requested := range request.Partitions[:min(len(request.Partitions), len(l.partitions))] {
+		var restored model.Position
+		if record := source.GetSourceRecord(l.getRecord(model.PartitionID(index))); record != nil {
+			restored = record.LastSeal().Position
+		}
+		if restored != requested.Position {
+			return fmt.Errorf("nothing was changed: partition %d was already restored to decree %d, and the archive has changed, so that it now leads "+
+				"to decree %d. `salvor status` shows the progress of the first restore; another restore needs a new cluster",
+				index, restored.Decree, requested.Position.Decree)
+		}
+	}
+	return nil
 }
 
 func (l *Leader) decodeRestoredRecords(request *admin.RestoreRequest) ([]model.Record, error) {

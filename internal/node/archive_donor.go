@@ -22,6 +22,14 @@ func (n *Node) findReplicaArchive(partition model.PartitionID) *archive.Archive 
 	}
 }
 
+// findRestoreSource returns the archive of the cluster that wrote file, or nil if this cluster did.
+func (n *Node) findRestoreSource(file model.FileID) *archive.Archive {
+	if source := n.identity.current.Definition.GetRestoreSource(); source == nil || file.Ballot >= source.Fence {
+		return nil
+	}
+	return n.getSourceArchive()
+}
+
 // archivedHistory is an archive, which may be nil, and the record that clips it.
 type archivedHistory struct {
 	archive *archive.Archive

@@ -59,6 +59,7 @@ func (n *Node) openTables() (err error) {
 	}
 	n.env.Tables = engine.New(replicaHost{n}, n.store)
 	n.env.Tables.FindArchive = n.findReplicaArchive
+	n.env.Tables.FindRestoreSource = n.findRestoreSource
 	return n.loadQuarantine()
 }
 

@@ -16,16 +16,20 @@ func (s *Source) PlanRestore(maxTime int64) (*admin.RestoreRequest, []Gap, error
 		Source: model.RestoreSource{URL: s.URL, Cluster: s.Cluster, Time: maxTime}, Partitions: make([]admin.RestoredPartition, s.PartitionCount),
 	}
 	gaps := make([][]Gap, s.PartitionCount)
-	err := s.visitPartitions(func(partition model.PartitionID, index *archive.Index, damage error) error {
+	lastUploadAt, err := s.archive.ReadLastUploadTime(s.NodeCount)
+	if err != nil {
+		return nil, nil, err
+	}
+	err = s.visitPartitions(func(partition model.PartitionID, index *archive.Index, damage error) error {
 		if damage != nil {
-			gaps[partition] = listGaps(partition, nil, damage)
+			gaps[partition] = listGaps(partition, nil, damage, lastUploadAt)
 			return nil
 		}
 		point, found, err := index.FindPoint(maxTime)
 		if request.Partitions[partition].Position = point.Position; index.GetRecord() != nil {
 			request.Partitions[partition].Record = model.Append(nil, index.GetRecord())
 		}
-		gaps[partition] = slices.DeleteFunc(listGaps(partition, index, nil), func(gap Gap) bool {
+		gaps[partition] = slices.DeleteFunc(listGaps(partition, index, nil, lastUploadAt), func(gap Gap) bool {
 			return gap.From != nil && maxTime <= gap.From.UnixNano() || gap.To != nil && maxTime >= gap.To.UnixNano()
 		})
 		if ranges := index.ListRanges(); !found && len(ranges) > 0 {

@@ -1,11 +1,16 @@
 package archives
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 )
+
+// maxUploadInterval is the 10 s between the batches of an idle node, and the time of an upload. A server that is silent for longer,
+// while other nodes upload, may have acknowledged writes that the archive lacks.
+const maxUploadInterval = int64(15 * time.Second)
 
 // Survey tells which times an archive can restore.
 type Survey struct {
@@ -41,8 +46,9 @@ func convertTime(nanoseconds int64) *time.Time {
 	return new(time.Unix(0, nanoseconds).UTC())
 }
 
-// listGaps omits the time before the first range, which has expired or precedes the archive.
-func listGaps(partition model.PartitionID, index *archive.Index, damage error) (gaps []Gap) {
+// listGaps omits the time before the first range, which has expired or precedes the archive. lastUploadAt is that of the
+// whole cluster, and was read before index.
+func listGaps(partition model.PartitionID, index *archive.Index, damage error, lastUploadAt int64) (gaps []Gap) {
 	if damage != nil {
 		return []Gap{{Partition: partition, Cause: damage.Error()}}
 	}
@@ -50,8 +56,11 @@ func listGaps(partition model.PartitionID, index *archive.Index, damage error) (
 	for next := 1; next < len(ranges); next++ {
 		gaps = append(gaps, Gap{Partition: partition, From: convertTime(ranges[next-1].Last.Time), To: convertTime(ranges[next].First.Time)})
 	}
-	if head, found := index.GetHead(); !found || head.Position.Decree < index.GetEnd().Position.Decree {
+	switch head, found := index.GetHead(); {
+	case !found || head.Position.Decree < index.GetEnd().Position.Decree || index.HasCorruptBatchAtEnd():
 		gaps = append(gaps, Gap{Partition: partition, From: convertTime(head.Time)})
+	case lastUploadAt-index.GetLastUploadTime() > maxUploadInterval:
+		gaps = append(gaps, Gap{Partition: partition, From: convertTime(max(head.Time, index.GetLastUploadTime()-maxUploadInterval))})
 	}
 	return gaps
 }
@@ -60,8 +69,9 @@ func listGaps(partition model.PartitionID, index *archive.Index, damage error) (
 func (s *Source) ReadSurvey() (*Survey, error) {
 	survey := &Survey{Gaps: []Gap{}, Partitions: make([]Partition, s.PartitionCount)}
 	gaps, bounds := make([][]Gap, s.PartitionCount), make([]archive.Range, s.PartitionCount)
+	lastUploadAt, timeErr := s.archive.ReadLastUploadTime(s.NodeCount)
 	err := s.visitPartitions(func(partition model.PartitionID, index *archive.Index, damage error) error {
-		if gaps[partition] = listGaps(partition, index, damage); damage == nil {
+		if gaps[partition] = listGaps(partition, index, damage, lastUploadAt); damage == nil {
 			if head, found := index.GetHead(); found {
 				bounds[partition] = archive.Range{First: index.ListRanges()[0].First, Last: head}
 			}
@@ -75,5 +85,5 @@ func (s *Source) ReadSurvey() (*Survey, error) {
 		survey.Gaps, from, last = append(survey.Gaps, gaps[partition]...), max(from, whole.First.Time), max(last, head.Time)
 	}
 	survey.RestorableFrom, survey.LastWrite = convertTime(from), convertTime(last)
-	return survey, err
+	return survey, cmp.Or(err, timeErr)
 }

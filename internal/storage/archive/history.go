@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"sort"
@@ -27,6 +28,10 @@ type history struct {
 	// extents is in decree order. Neighbors may overlap, or have a gap between them.
 	extents []extent
 	ranges  []Range
+	// corruptBatchAt is the StoredAt of the newest batch with a corrupt envelope that may continue the extents, or 0.
+	corruptBatchAt int64
+	// lastUploadAt is the StoredAt of the newest batch or record of the partition's last server.
+	lastUploadAt int64
 }
 
 // historyBuilder selects the extents of a history. It reads batches only where no segment continues.
@@ -58,7 +63,22 @@ func (a *Archive) readHistory(partition model.PartitionID, known *model.Record, 
 		}
 		start, hasMore = b.findNextStart(end.Position.Decree)
 	}
+	b.lastUploadAt = b.findLastUploadTime()
 	return &b.history, nil
+}
+
+// findLastUploadTime needs the batch listing of the last server, which the search for further extents has read.
+func (b *historyBuilder) findLastUploadTime() int64 {
+	if len(b.records) == 0 {
+		return 0
+	}
+	record := b.records[len(b.records)-1]
+	for _, batch := range slices.Backward(b.batchListings[record.key.Node]) {
+		if batch.key.Run == record.key.Run {
+			return max(record.StoredAt, batch.StoredAt)
+		}
+	}
+	return record.StoredAt
 }
 
 // appendConsecutiveExtents returns the end of the entries that follow the decree start. Without any, that has only a decree.
@@ -76,6 +96,9 @@ func (b *historyBuilder) appendConsecutiveExtents(start model.Decree) (Point, er
 			if next = b.takeLongest(&b.unusedChunks, previous.last.Decree); next == nil {
 				return Point{previous.last, previous.time}, nil
 			}
+		}
+		if next.object.StoredAt > b.corruptBatchAt {
+			b.corruptBatchAt = 0
 		}
 		b.extents, previous = append(b.extents, *next), next
 	}
@@ -137,7 +160,8 @@ func (b *historyBuilder) appendRange(start model.Decree, end Point) error {
 	return nil
 }
 
-// readFollowingBatches adds to unusedChunks the batches between the last segment that is used and the next one.
+// readFollowingBatches adds to unusedChunks the batches between the last segment that is used and the next one. A new
+// server starts its segments at its checkpoint, so an earlier server's batches may lead further than they do.
 func (b *historyBuilder) readFollowingBatches() error {
 	var previous segmentKey
 	for _, used := range slices.Backward(b.extents) {
@@ -152,7 +176,7 @@ func (b *historyBuilder) readFollowingBatches() error {
 	}
 	for index, record := range b.records {
 		writer, endedAt := record.key.Writer, nextStoredAt
-		if writer.Ballot < previous.WriterBallot || len(b.unusedSegments) > 0 && writer.Start >= b.unusedSegments[0].after {
+		if writer.Ballot < previous.Last.Ballot || len(b.unusedSegments) > 0 && writer.Start >= b.unusedSegments[0].after {
 			continue
 		}
 		if writer.Ballot == previous.WriterBallot {
@@ -186,10 +210,11 @@ func (b *historyBuilder) readBatches(writer Writer, storedBy int64) error {
 			batches, b.isBatchRead[batch.Name] = append(batches, batch), true
 		}
 	}
-	extents := make([][]extent, len(batches))
+	extents, isCorrupt := make([][]extent, len(batches)), make([]bool, len(batches))
 	err := b.archive.RunEach(len(batches), func(index int) error {
 		header, err := b.archive.readBatchHeader(batches[index])
 		if err != nil {
+			isCorrupt[index] = errors.Is(err, ErrCorrupt)
 			return ignoreDamage(err)
 		}
 		offset := int64(batches[index].key.HeaderSize)
@@ -205,6 +230,11 @@ func (b *historyBuilder) readBatches(writer Writer, storedBy int64) error {
 		}
 		return nil
 	})
+	for index, batch := range batches {
+		if isCorrupt[index] {
+			b.corruptBatchAt = max(b.corruptBatchAt, batch.StoredAt)
+		}
+	}
 	b.unusedChunks = slices.Concat(b.unusedChunks, slices.Concat(extents...))
 	return err
 }

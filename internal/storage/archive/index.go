@@ -61,6 +61,12 @@ func (x *Index) GetEnd() Point {
 	return x.listedEnd
 }
 
+// HasCorruptBatchAtEnd reports whether an unreadable batch may hold entries beyond GetEnd.
+func (x *Index) HasCorruptBatchAtEnd() bool { return x.current.Load().corruptBatchAt != 0 }
+
+// GetLastUploadTime returns when the partition's last server last reached the store, in Unix nanoseconds of the store's clock.
+func (x *Index) GetLastUploadTime() int64 { return x.current.Load().lastUploadAt }
+
 func (h *history) getEnd() (end Point) {
 	if count := len(h.checkpoints); count > 0 {
 		end = Point{h.checkpoints[count-1].key.Position, h.checkpoints[count-1].key.Time}

@@ -45,7 +45,7 @@ type segmentKey struct {
 	After model.Decree
 	Last  model.Position
 	Time  int64
-	// Later entries are in the batches of WriterRun from NextSequence on, or in those of a later server.
+	// Later entries are in the batches of WriterRun from NextSequence on, or in those of another server at Last.Ballot or above.
 	WriterBallot             model.Ballot
 	WriterRun                model.RunID
 	NextSequence, HeaderSize uint64

@@ -119,6 +119,19 @@ func (a *Archive) isBatchNeeded(sweep *Sweep, batch keyedObject[batchKey]) (bool
 	return false, nil
 }
 
+// ReadLastUploadTime returns the StoredAt of the newest batch of any node, or 0.
+func (a *Archive) ReadLastUploadTime(nodeCount int) (int64, error) {
+	times := make([]int64, nodeCount+1)
+	err := a.RunEach(nodeCount, func(node int) error {
+		batches, err := a.listBatches(model.NodeID(node))
+		if len(batches) > 0 {
+			times[node] = batches[len(batches)-1].StoredAt
+		}
+		return err
+	})
+	return slices.Max(times), err
+}
+
 // ReadClusterTime returns the highest committed cluster time in the newest intact batch of each node.
 func (a *Archive) ReadClusterTime(nodeCount int) (model.ClusterTime, error) {
 	times := make([]model.ClusterTime, nodeCount+1)

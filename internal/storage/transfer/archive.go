@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -63,10 +64,16 @@ func (m *Manager) sendToHolder(node model.NodeID, request *wire.BlockRequest) {
 		m.Host.SendBulk(node, request)
 		return
 	}
-	source := m.FindArchive(request.Partition)
+	sources := m.listArchives(request.Partition, request.File.ID)
 	reply := &wire.BlockReply{ID: request.ID, Digest: request.File.Digest, First: request.First, Count: request.Count}
 	var err error
-	m.Host.Go(func() { err = readArchivedBlocks(source, request, reply) }, func() {
+	m.Host.Go(func() {
+		for _, source := range sources {
+			if err = readArchivedBlocks(source, request, reply); err != nil || reply.Presence == wire.FileComplete {
+				return
+			}
+		}
+	}, func() {
 		if err == nil {
 			m.handleReply(node, reply)
 		} else if now := m.Host.Now(); now >= m.nextArchiveWarningTime { // The request times out, as with a dead node.
@@ -76,12 +83,17 @@ func (m *Manager) sendToHolder(node model.NodeID, request *wire.BlockRequest) {
 	})
 }
 
-// readArchivedBlocks completes reply. source is nil if the archive has been turned off.
+// listArchives returns the archives that may hold file. A restored table may have yet to reach the cluster's own.
+func (m *Manager) listArchives(partition model.PartitionID, file model.FileID) []*archive.Archive {
+	sources := slices.Compact([]*archive.Archive{m.FindArchive(partition), m.FindRestoreSource(file)})
+	return slices.DeleteFunc(sources, func(source *archive.Archive) bool { return source == nil })
+}
+
+// readArchivedBlocks completes reply, unless source lacks the table.
 func readArchivedBlocks(source *archive.Archive, request *wire.BlockRequest, reply *wire.BlockReply) error {
-	if source == nil {
-		return nil
+	if reply.Buffer == nil {
+		reply.Buffer = bufferpool.Get(int(max(request.Count*request.File.BlockSize, 1)))
 	}
-	reply.Buffer = bufferpool.Get(int(max(request.Count*request.File.BlockSize, 1)))
 	switch err := source.ReadBlocks(request.Partition, &request.File, request.First, *reply.Buffer); {
 	case errors.Is(err, archive.ErrNotFound):
 		return nil
@@ -97,7 +109,7 @@ func readArchivedBlocks(source *archive.Archive, request *wire.BlockRequest, rep
 // maybeAddArchive reports whether it has made the archive a holder of p, because every node has answered or is unreachable.
 func (m *Manager) maybeAddArchive(p *pull, now time.Duration) bool {
 	settled := p.checkSilence(now)
-	if !settled || p.findHolder(model.ArchiveNode) != nil || m.FindArchive(p.partition) == nil {
+	if !settled || p.findHolder(model.ArchiveNode) != nil || len(m.listArchives(p.partition, p.file.ID)) == 0 {
 		return false
 	}
 	m.assumeSource(p, model.ArchiveNode)

@@ -76,7 +76,9 @@ type Manager struct {
 	donations     []model.Donation
 
 	// FindArchive returns the archive that may hold a partition's data, or nil.
-	FindArchive            func(model.PartitionID) *archive.Archive
+	FindArchive func(model.PartitionID) *archive.Archive
+	// FindRestoreSource returns the archive of another cluster from which a table was restored, or nil.
+	FindRestoreSource      func(model.FileID) *archive.Archive
 	nextArchiveWarningTime time.Duration
 }
 
@@ -84,14 +86,15 @@ type Manager struct {
 func NewManager(host Host, store *table.Store, scrubFiles ScrubFunc) *Manager {
 	m := &Manager{
 		Host: host, Store: store, scrubFiles: scrubFiles,
-		FindArchive:   func(model.PartitionID) *archive.Archive { return nil },
-		partitions:    map[model.PartitionID]*partitionState{},
-		pullsByID:     map[uint64]*pull{},
-		peers:         map[model.NodeID]*peer{},
-		fileFetches:   map[table.FileKey]*fileFetch{},
-		repairWaiters: map[blockKey][]func(error){},
-		lostFiles:     map[table.FileKey]*LostFile{},
-		access:        accessState{repairing: map[table.FileKey]bool{}},
+		FindArchive:       func(model.PartitionID) *archive.Archive { return nil },
+		FindRestoreSource: func(model.FileID) *archive.Archive { return nil },
+		partitions:        map[model.PartitionID]*partitionState{},
+		pullsByID:         map[uint64]*pull{},
+		peers:             map[model.NodeID]*peer{},
+		fileFetches:       map[table.FileKey]*fileFetch{},
+		repairWaiters:     map[blockKey][]func(error){},
+		lostFiles:         map[table.FileKey]*LostFile{},
+		access:            accessState{repairing: map[table.FileKey]bool{}},
 	}
 	m.urgentPool, m.bulkPool, m.MaintenancePool = m.NewWorkerPool(8), m.NewWorkerPool(8), m.NewWorkerPool(4)
 	return m

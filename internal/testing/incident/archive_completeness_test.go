@@ -1,0 +1,105 @@
+package incident
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+func isBatchUpload(request sim.StoreRequest) bool {
+	return request.Operation != sim.StoreRead && strings.HasSuffix(request.Name, ".batch")
+}
+
+func (s *scenario) countRestoreGaps(maxTime int64) int {
+	_, gaps, err := s.openArchive().PlanRestore(maxTime)
+	require.NoError(s.t, err)
+	return len(gaps)
+}
+
+func TestFailoverHidesNoArchivedBatch(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureArchive}, func(s *scenario) {
+		s.waitUntilRestorable(s.writeTable(5)[4])
+		s.Run(time.Minute) // The backups release the flushed entries.
+		write := s.writeKey()
+		s.waitUntilRestorable(write)
+		segmentCount := len(s.listObjects(".segment"))
+		s.setStoreFate(sim.StoreSucceeds, time.Hour, isBatchUpload)
+		s.dropReplica(s.a)
+		s.waitUntil("the new primary has stored a segment", func() bool { return len(s.listObjects(".segment")) > segmentCount })
+		require.True(s.t, s.isRestorable(write))
+	})
+}
+
+func TestRestoreReportsAServerWhoseUploadsEndedEarly(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureArchive}, func(s *scenario) {
+		early := s.writeKey()
+		s.waitUntilRestorable(early)
+		s.Run(time.Minute)
+		require.Zero(s.t, s.countRestoreGaps(archive.Latest), "an idle partition has no gap")
+
+		s.setStoreFate(sim.StoreFails, 0, func(request sim.StoreRequest) bool { return request.Node == s.a })
+		_, writtenAt := s.writeKey().GetWallTimes()
+		s.Run(30 * time.Second)
+		require.Equal(s.t, 1, s.countRestoreGaps(archive.Latest))
+		require.Equal(s.t, 1, s.countRestoreGaps(writtenAt.UnixNano()))
+		require.Zero(s.t, s.countRestoreGaps(writtenAt.Add(-30*time.Second).UnixNano()))
+
+		s.Store.Filter = nil
+		require.NoError(s.t, s.SyncArchive())
+		require.Zero(s.t, s.countRestoreGaps(archive.Latest))
+	})
+}
+
+func TestRestoreReportsACorruptBatchAfterTheHead(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureArchive}, func(s *scenario) {
+		s.waitUntilRestorable(s.writeKey())
+		earlierBatches := s.listObjects(".batch")
+		s.waitUntilRestorable(s.writeKey())
+		for _, name := range s.listObjects(".batch") {
+			if !slices.Contains(earlierBatches, name) {
+				s.Store.GetContent(name)[0] ^= 1
+			}
+		}
+		s.Run(15 * time.Second)
+		require.Equal(s.t, 1, s.countRestoreGaps(archive.Latest))
+	})
+}
+
+func TestRepeatedRestoreRefusesOtherPositions(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureArchive}, func(s *scenario) {
+		s.writeKey()
+		require.NoError(s.t, s.SyncArchive())
+		target := s.restoreToTime(archive.Latest)
+		target.writeKey()
+		target.getServer().Kill()
+		target.Run(observationPeriod)
+		require.NoError(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)))
+
+		s.writeKey()
+		require.NoError(s.t, s.SyncArchive())
+		require.ErrorContains(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)), "the archive has changed")
+	})
+}
+
+func TestRestoredClusterRepairsABlockFromItsSource(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		writes := s.writeTable(20)
+		require.NoError(s.t, s.SyncArchive())
+		require.NoError(s.t, s.Store.Delete(slices.Concat(s.listObjects(".batch"), s.listObjects(".segment"))))
+		content := s.Store.GetContent(s.listObjects(".table")[0])
+		content[0]++
+		target := s.restoreToTime(archive.Latest)
+		target.Run(observationPeriod)
+		content[0]--
+		target.runTask(wire.TaskScrub)
+		target.Run(observationPeriod)
+		target.requireValues(writes...)
+	})
+}

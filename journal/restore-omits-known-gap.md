@@ -1,0 +1,15 @@
+# A restore omits writes, and names no gap
+
+**Found by** an independent test of the operator's tools, on real processes. With one bit flipped in a batch's envelope, or one node's uploads failing for the cluster's last 17 s,
+`restore --time` exited with 0, and over 300 earlier writes read nil.
+
+**Cause.** A partition's last archived write counted as its state at every later time, unless a later object of that partition was listed.
+
+**Fix.** A corrupt batch that may continue the partition is a gap. So is a server whose last upload precedes the cluster's by over 15 s, since an idle node uploads every 10 s.
+
+**Not detectable.** Uploads that fail for under 15 s before the whole cluster ends look like an idle node. A last batch that is deleted from the
+store looks like one that a sweep removed.
+
+**Tests.** `TestRestoreReportsACorruptBatchAfterTheHead`, `TestRestoreReportsAServerWhoseUploadsEndedEarly`.
+
+**Cost.** One more listing for each node. A partition that was dead for the cluster's last 15 s needs `--allow-gaps`.

@@ -1,0 +1,18 @@
+- name: archive_reads_batches_of_earlier_servers
+  file: storage/archive/history.go
+  text: 'writer.Ballot < previous.Last.Ballot'
+  replacement: 'writer.Ballot < previous.WriterBallot'
+  package: testing/incident
+  test: TestFailoverHidesNoArchivedBatch
+- name: repeated_restore_compares_positions
+  file: meta/archive_restore.go
+  text: 'done(l.checkRestoredPositions(request))'
+  replacement: 'done(nil)'
+  package: testing/incident
+  test: TestRepeatedRestoreRefusesOtherPositions
+- name: restore_source_donates_blocks
+  file: node/archive_donor.go
+  text: 'file.Ballot >= source.Fence'
+  replacement: 'true'
+  package: testing/incident
+  test: TestRestoredClusterRepairsABlockFromItsSource
