@@ -1,6 +1,7 @@
 package table
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -8,7 +9,11 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-const verifyBufferSize = 1 << 20
+const (
+	verifyBufferSize = 1 << 20
+	// maxVerifyPassCount exceeds the height of any digest tree.
+	maxVerifyPassCount = 32
+)
 
 // VerifyBlocks opens the file anew and reads span from the device. It returns the bad blocks in ascending
 // order, with a bad page in place of the blocks below it. It rewrites a bad block of which the mirror or, in
@@ -51,7 +56,27 @@ func (h *handle) verifySpan(span Span, restores bool) (bad, degraded []int64, er
 	if span.Count == h.layout.BlockCount {
 		h.entry.hasLostWrites.Store(false)
 	}
-	suspects, err := h.findBadCopies(span)
+	for range maxVerifyPassCount {
+		suspects, unusablePages, err := h.findBadCopies(span)
+		if err != nil {
+			return nil, nil, err
+		}
+		bad, readable, err := h.classifySuspects(suspects, restores)
+		if err != nil {
+			return nil, nil, err
+		}
+		degraded = append(degraded, readable...)
+		// Each block is either read or below a page in bad. A page that has become readable leaves its blocks unread.
+		if !slices.ContainsFunc(unusablePages, func(page int64) bool { return !slices.Contains(bad, page) }) {
+			slices.Sort(degraded)
+			return bad, slices.Compact(degraded), nil
+		}
+	}
+	return nil, nil, fmt.Errorf("table %v has digest pages that changed in each of %d passes", h.descriptor.ID, maxVerifyPassCount)
+}
+
+// classifySuspects reads suspects again from any local copy. If restores is set, it rewrites the readable ones.
+func (h *handle) classifySuspects(suspects []int64, restores bool) (bad, degraded []int64, err error) {
 	if len(suspects) > 0 {
 		h.entry.repairMutex.Lock()
 		defer h.entry.repairMutex.Unlock()
@@ -86,17 +111,19 @@ func (h *handle) verifySpan(span Span, restores bool) (bad, degraded []int64, er
 }
 
 // findBadCopies returns in ascending order the blocks of span, and the pages above them, that have a bad
-// copy on the device.
-func (h *handle) findBadCopies(span Span) (blocks []int64, err error) {
+// copy on the device. It also returns those pages below which it could not check a block.
+func (h *handle) findBadCopies(span Span) (blocks, unusablePages []int64, err error) {
 	v, layout := verifier{handle: h, readsDevice: true}, h.layout
 	stride := min(span.Count, verifyBufferSize/layout.BlockSize)
 	buffer := vfs.NewAlignedBuffer(int(stride * layout.BlockSize))
 	checkRange := func(first, offset int64) {
 		for ; first < span.GetEnd() && err == nil; first, offset = first+stride, offset+int64(len(buffer)) {
 			chunk := buffer[:min(stride, span.GetEnd()-first)*layout.BlockSize]
-			err = v.readCopies(first, offset, chunk, func(_ int64, _ []byte, err error) error {
+			err = v.readCopies(first, offset, chunk, func(block int64, _ []byte, err error) error {
 				if corruption := AsCorruption(err); corruption != nil {
-					blocks = append(blocks, corruption.Block)
+					if blocks = append(blocks, corruption.Block); corruption.Block != block {
+						unusablePages = append(unusablePages, corruption.Block)
+					}
 					return nil
 				}
 				return err
@@ -107,5 +134,5 @@ func (h *handle) findBadCopies(span Span) (blocks []int64, err error) {
 	firstMirrored := max(span.First, layout.mirrorStart)
 	checkRange(firstMirrored, layout.getMirrorOffset(firstMirrored))
 	slices.Sort(blocks)
-	return slices.Compact(blocks), err
+	return slices.Compact(blocks), slices.Compact(unusablePages), err
 }
