@@ -100,7 +100,7 @@ func TestFormatFollowsTheClusterVersion(t *testing.T) {
 func TestMergePreservesRecordHeaders(t *testing.T) {
 	store := openStore(t, vfs.NewMemory(), Options{})
 	expiring := record{key: []byte("a"), value: []byte("v"), decree: 7, expiresAt: 1_800_000_000_000}
-	writer, err := store.newWriter(testPartition, model.FileID{Sequence: 1}, formatWithHeaders, true)
+	writer, err := store.newWriter(testPartition, model.FileID{Sequence: 1}, formatWithHeaders, true, 0)
 	require.NoError(t, err)
 	require.NoError(t, writer.addRecord(&expiring))
 	file, err := writer.finish()

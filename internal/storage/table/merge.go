@@ -51,6 +51,8 @@ type Merge struct {
 	nextID model.FileID
 	writer *writer
 	result Compaction
+	// longKeySize is the size of the longest key that has filled the index of a file.
+	longKeySize int
 	// mergedBytes counts the keys and values written since the last TakeByteCounts.
 	mergedBytes int64
 }
@@ -70,6 +72,10 @@ func (s *Store) NewFlush(
 ) *Merge {
 	merge := s.newMerge(partition, manifest, Compaction{inputs: inputs, isFlush: true}, id)
 	merge.unsorted, merge.through = entries, manifest.Position
+	// A copy that has the last write can salvage the output, although it lacks a later install entry.
+	for index := len(entries) - 1; index > 0 && !isWrite(&entries[index]); index-- {
+		merge.through = entries[index-1].Position()
+	}
 	return merge
 }
 
@@ -186,7 +192,7 @@ func (m *Merge) mayErase(decree model.Decree) bool {
 
 func (m *Merge) writeRecord(record *source) (err error) {
 	if m.writer == nil {
-		if m.writer, err = m.store.newWriter(m.partition, m.nextID, m.format, m.isOldest); err != nil {
+		if m.writer, err = m.store.newWriter(m.partition, m.nextID, m.format, m.isOldest, max(m.longKeySize, len(record.key))); err != nil {
 			return err
 		}
 		m.nextID.Part++
@@ -194,6 +200,9 @@ func (m *Merge) writeRecord(record *source) (err error) {
 	m.mergedBytes += int64(len(record.key) + len(record.value))
 	if err := m.writer.addRecord(&record.record); err != nil || !m.writer.isFull(m.fileSize) {
 		return err
+	}
+	if m.writer.index.isFull() {
+		m.longKeySize = max(m.longKeySize, len(record.key))
 	}
 	return m.finishFile()
 }

@@ -29,6 +29,7 @@ type writer struct {
 	// keyHashes is the input of the filter of formatWithHeaders.
 	keyHashes []uint64
 	expiries  expiryDistribution
+	index     indexEstimate
 
 	// buffer holds the bytes from flushedSize on, and digests covers the blocks before them.
 	buffer      []byte
@@ -39,9 +40,10 @@ type writer struct {
 	finishing bool
 }
 
-func (s *Store) newWriter(partition model.PartitionID, id model.FileID, format uint8, isOldest bool) (*writer, error) {
+// newWriter prepares the index for keys of about keySize bytes.
+func (s *Store) newWriter(partition model.PartitionID, id model.FileID, format uint8, isOldest bool, keySize int) (*writer, error) {
 	w := &writer{
-		store: s, partition: partition,
+		store: s, partition: partition, index: newIndexEstimate(int(s.blockSize), keySize),
 		descriptor: model.TableFile{ID: id, Format: format, BlockSize: s.blockSize},
 		path:       FileKey{Partition: partition, ID: id}.GetPath(false),
 	}
@@ -50,7 +52,7 @@ func (s *Store) newWriter(partition model.PartitionID, id model.FileID, format u
 		return nil, err
 	}
 	options := sstable.WriterOptions{
-		BlockSize: int(s.blockSize), IndexBlockSize: vfs.SectorSize, Comparer: comparer,
+		BlockSize: int(s.blockSize), IndexBlockSize: w.index.indexBlockSize, Comparer: comparer,
 		Compression: sstable.SnappyCompression, TableFormat: sstable.TableFormatPebblev2,
 	}
 	// A lookup reads such a filter whole, and that of the oldest run would be the largest.
@@ -70,6 +72,7 @@ func (w *writer) addRecord(r *record) error {
 	}
 	w.keyCount++
 	w.expiries.addRecord(r)
+	w.index.addRecord(r)
 	w.lastKey = encodeKey(w.lastKey[:0], r.key)
 	if w.descriptor.Format == formatWithHeaders {
 		w.keyHashes = append(w.keyHashes, xxh3.Hash(r.key))
@@ -79,7 +82,7 @@ func (w *writer) addRecord(r *record) error {
 }
 
 func (w *writer) isFull(fileSize uint64) bool {
-	return w.keyCount >= maxKeysPerFile || w.table.Raw().EstimatedSize() >= fileSize
+	return w.keyCount >= maxKeysPerFile || w.index.isFull() || w.table.Raw().EstimatedSize() >= fileSize
 }
 
 // appendDigests appends the digests of the whole blocks in data, which start at the byte offset.
