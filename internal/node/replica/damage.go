@@ -50,7 +50,7 @@ func (r *Replica) saveDamagedFiles() {
 // tickDamage repairs changed files, reads those that an earlier run listed, stores a changed list, and releases
 // replaced data.
 func (r *Replica) tickDamage() {
-	if r.grant.Role.IsMember() {
+	if r.grant.Role.IsMember() || r.grant.Role == model.RoleReader {
 		r.env.Tables.RepairChangedFiles(r.partition, r.log.manifest)
 	}
 	damage := &r.tables.damage

@@ -21,15 +21,24 @@ func (m *Manager) handleRequest(from model.NodeID, request *wire.BlockRequest) {
 func (m *Manager) newReply(request *wire.BlockRequest) *wire.BlockReply {
 	return &wire.BlockReply{
 		ID: request.ID, Digest: request.File.Digest, First: request.First, Count: request.Count,
-		Presence: m.getPresence(request.Partition, &request.File),
+		Presence: m.getReportedPresence(request.Partition, &request.File),
 	}
+}
+
+// getReportedPresence reports a file with lost blocks as complete, even if it is missing. A fetch then treats the blocks
+// that it lacks as damaged, like those of a truncated file, instead of waiting for them.
+func (m *Manager) getReportedPresence(partition model.PartitionID, file *model.TableFile) wire.Presence {
+	if m.FindLostFile(partition, file) != nil {
+		return wire.FileComplete
+	}
+	return m.getPresence(partition, file)
 }
 
 // serveRequest serves blocks to another node. It does not answer a request that is invalid, that exceeds
 // the queue's bound or that meets a disk failure, because no answer would be evidence about the blocks.
 func (m *Manager) serveRequest(from model.NodeID, request *wire.BlockRequest, receivedAt time.Duration) {
 	partition, file, reply := request.Partition, &request.File, m.newReply(request)
-	if key := table.GetKey(partition, file); reply.Presence != wire.FileComplete && m.fileFetches[key] == nil {
+	if key := table.GetKey(partition, file); m.getPresence(partition, file) != wire.FileComplete && m.fileFetches[key] == nil {
 		m.findRestoredFile(key)
 	}
 	if request.Count == 0 || reply.Presence == wire.FileAbsent {
@@ -55,14 +64,14 @@ func (m *Manager) serveRequest(from model.NodeID, request *wire.BlockRequest, re
 		return err
 	}, func(err error) {
 		// The only corruption that fails the whole read is an absent file.
-		if table.AsCorruption(err) != nil {
+		if isAbsent := table.AsCorruption(err) != nil; isAbsent && m.FindLostFile(partition, file) == nil {
 			reply.Presence = wire.FileAbsent
-		} else if err != nil {
+		} else if err != nil && !isAbsent {
 			slog.Warn("cannot serve table blocks", "table", table.GetKey(partition, file), "error", err)
 			return
 		}
 		// A file that was deleted during the read is not reported as damaged.
-		reply.Presence = min(reply.Presence, m.getPresence(partition, file))
+		reply.Presence = min(reply.Presence, m.getReportedPresence(partition, file))
 		if isPaced && m.budget.SendsTimes {
 			reply.Held = int64(m.Host.Now() - receivedAt)
 		}

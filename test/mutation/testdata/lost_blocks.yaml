@@ -52,3 +52,15 @@
   replacement: 'maxEarlierDeletionSize = 16 << 10'
   package: testing/incident
   test: TestMissedDeletionsAffectOnlyApprovedKeys
+- name: verification_repeats_below_a_repaired_page
+  file: storage/table/verify.go
+  text: 'return !slices.Contains(bad, page)'
+  replacement: 'return false'
+  package: storage/table
+  test: TestVerificationReadsTheBlocksBelowAConcurrentlyRepairedPage
+- name: missing_table_counts_as_damaged
+  file: storage/transfer/serve.go
+  text: 'if m.FindLostFile(partition, file) != nil {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestMissingTableDoesNotPreventARecovery
