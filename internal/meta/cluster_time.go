@@ -2,6 +2,7 @@ package meta
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -48,8 +49,8 @@ func (r *sentRenewals) isRecent(sequence uint64, now time.Duration) bool {
 // timeState commits the cluster time when a node needs a later one, so a cluster without a due expiry stores nothing.
 type timeState struct {
 	clock clustertime.Clock
-	// offsets holds the wall clock of each node that has reported one.
-	offsets map[model.NodeID]clustertime.Offset
+	// readings holds each node's last reported wall clock, and offsets the last one that was certainly not late.
+	readings, offsets map[model.NodeID]clustertime.Offset
 	// awaited is the lowest expiry that one of waiting needs the committed time to pass, or 0.
 	awaited                    model.ClusterTime
 	waiting                    []*session
@@ -58,13 +59,17 @@ type timeState struct {
 
 func (l *Leader) startClusterTime() {
 	l.time.offsets = make(map[model.NodeID]clustertime.Offset)
+	l.time.readings = make(map[model.NodeID]clustertime.Offset)
 	l.handleTimeCommitted()
 }
 
 func (l *Leader) handleTimeReport(session *session, report wire.TimeReport, isRecent bool) {
 	state := &l.time
+	if report.WallTime != 0 {
+		state.readings[session.node] = time.Duration(report.WallTime) - l.now
+	}
 	if report.WallTime != 0 && isRecent {
-		state.offsets[session.node] = time.Duration(report.WallTime) - l.now
+		state.offsets[session.node] = state.readings[session.node]
 	}
 	switch {
 	case report.Awaited == 0:
@@ -84,7 +89,7 @@ func (l *Leader) handleTimeReport(session *session, report wire.TimeReport, isRe
 func (l *Leader) advanceClusterTime() {
 	state := &l.time
 	if len(state.offsets) > 0 && l.now >= state.nextUpdateAt {
-		own := time.Duration(l.driver.GetWallTime()) - l.driver.Now()
+		own := l.getOwnOffset()
 		state.clock.Update(l.listClockVotes(own), own)
 		state.nextUpdateAt = l.now + clockUpdateInterval
 	}
@@ -108,34 +113,58 @@ func (l *Leader) handleTimeCommitted() {
 	l.time.waiting = l.time.waiting[:0]
 }
 
-func (l *Leader) getTimeAssignment() wire.TimeAssignment {
+func (l *Leader) getTimeAssignment(node model.NodeID) wire.TimeAssignment {
 	assignment := wire.TimeAssignment{Committed: l.state.Time}
 	if l.time.clock.IsAgreed() {
 		assignment.Current, assignment.Lead = l.time.clock.GetTime(l.now), model.ClusterTime(l.time.clock.GetLead(l.now).Milliseconds())
+	} else {
+		assignment.Provisional = l.getProvisionalTime(node)
 	}
 	return assignment
 }
 
+// getProvisionalTime returns wire.TimeAssignment.Provisional. It only dates entries, so it counts clocks that may not be independent.
+func (l *Leader) getProvisionalTime(node model.NodeID) model.ClusterTime {
+	reading, isKnown := l.time.readings[node]
+	if !isKnown {
+		return 0
+	}
+	own := l.getOwnOffset()
+	if (reading - own).Abs() <= clustertime.Tolerance {
+		return 0
+	}
+	lower, upper := clustertime.GetMedians(slices.AppendSeq([]clustertime.Offset{own}, maps.Values(l.time.readings)))
+	if median := min(max(own, lower), upper); (reading - median).Abs() > clustertime.Tolerance {
+		return model.ClusterTime((l.now + median).Milliseconds())
+	}
+	return 0
+}
+
+func (l *Leader) getOwnOffset() clustertime.Offset {
+	return time.Duration(l.driver.GetWallTime()) - l.driver.Now()
+}
+
 // listClockVotes returns the median wall clock of the live nodes of each rack, or of each machine in a cluster of one rack.
-// A single vote is joined by the leader's own clock, unless a metadata member shares a machine with its nodes.
+// The only possible vote is joined by the leader's own clock, unless a metadata member shares a machine with its nodes.
 func (l *Leader) listClockVotes(own clustertime.Offset) (votes []clustertime.Offset) {
-	groups := make(map[string][]clustertime.Offset)
+	groups, liveGroups := make(map[string][]clustertime.Offset), make(map[string]bool)
 	var addresses []string
 	for _, session := range l.sessions {
+		if !session.mayBeAlive() {
+			continue
+		}
+		address := &l.state.GetNode(session.node).Address
+		group := address.Rack
+		if !l.hasOtherRack(group) {
+			group = getMachine(address.Address)
+		}
+		liveGroups[group] = true
 		if offset, isKnown := l.time.offsets[session.node]; isKnown && session.isLive() {
-			address := &l.state.GetNode(session.node).Address
-			group := address.Rack
-			if !l.hasOtherRack(group) {
-				group = getMachine(address.Address)
-			}
 			groups[group], addresses = append(groups[group], offset), append(addresses, address.Address)
 		}
 	}
-	for _, offsets := range groups {
-		lower, _ := clustertime.GetMedians(offsets)
-		votes = append(votes, lower)
-	}
-	if len(votes) == 1 && !slices.ContainsFunc(addresses, l.isOnMemberMachine) {
+	votes = clustertime.ListVotes(slices.Collect(maps.Values(groups)))
+	if len(votes) == 1 && len(liveGroups) == 1 && !slices.ContainsFunc(addresses, l.isOnMemberMachine) {
 		votes = append(votes, own)
 	}
 	return votes

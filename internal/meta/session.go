@@ -315,7 +315,7 @@ func (l *Leader) flushSession(session *session) {
 		if definition.HasVersion(wire.HealthVersion) {
 			assignment.Health = l.detector.GetCheck(session.node)
 		}
-		assignment.Marks, assignment.Time = l.takeMarkAssignment(session), l.getTimeAssignment()
+		assignment.Marks, assignment.Time = l.takeMarkAssignment(session), l.getTimeAssignment(session.node)
 		session.sentRenewals.noteRenewal(assignment.Renewal, l.now)
 		assignment.FullNodes = l.listFullNodes()
 		assignment.IsMassRecovery = l.announcesMassRecovery()

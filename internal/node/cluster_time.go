@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -14,6 +16,10 @@ const (
 	maxRenewalDelay = time.Second
 	// maxPromptLease is the longest lease whose regular heartbeats follow each renewal closely enough.
 	maxPromptLease = 2 * time.Second
+	// agreementTimeout and one lease are how long after its first renewal a run expects the wall clocks to agree.
+	agreementTimeout = 2 * time.Second
+	// maxRenewalAge is the age from which the drift allowance of a renewal is replaced by what the wall clock has measured.
+	maxRenewalAge = 20 * time.Second
 	// maxEstimatePause is how long the estimate stands still instead of decreasing with a renewal.
 	maxEstimatePause = model.ClusterTime(time.Second / time.Millisecond)
 	// maxWallClockError is the distance from the median wall clock beyond which entries do not take the node's own.
@@ -30,6 +36,13 @@ type timeState struct {
 	// The leader's time was at most renewal when the node's clock showed renewalSentAt. renewal is 0 until it is known.
 	renewal       model.ClusterTime
 	renewalSentAt time.Duration
+	// renewalOffset is the node's wall clock less its monotonic clock at that renewal.
+	renewalOffset time.Duration
+	// provisional is the wire.TimeAssignment.Provisional that arrived at provisionalAt.
+	provisional   model.ClusterTime
+	provisionalAt time.Duration
+	// agreementDeadline is 0 before the run's first renewal.
+	agreementDeadline time.Duration
 	// lead is how far renewal was ahead of the median wall clock.
 	lead        model.ClusterTime
 	minEstimate model.ClusterTime
@@ -47,7 +60,9 @@ type timeWaiter struct {
 // EstimateClusterTime implements replica.Host.
 func (n *Node) EstimateClusterTime() (estimate model.ClusterTime, isAgreed bool) {
 	state := &n.time
-	if state.renewal == 0 {
+	if state.renewal == 0 && n.driver.Now() < state.agreementDeadline {
+		return math.MaxInt64, false // Any key may be due: the node's wall clock alone does not tell how long it was down.
+	} else if state.renewal == 0 {
 		return max(state.received, model.ClusterTime(n.driver.GetWallTime()/int64(time.Millisecond))), false
 	}
 	elapsed := n.driver.Now() - state.renewalSentAt
@@ -58,11 +73,14 @@ func (n *Node) EstimateClusterTime() (estimate model.ClusterTime, isAgreed bool)
 // GetWallTime replaces a wrong wall clock by the median one. Restores and loss reports select entries by this time.
 func (h replicaHost) GetWallTime() int64 {
 	state, own := &h.time, time.Duration(h.driver.GetWallTime())
+	base, baseAt := state.renewal-state.lead, state.renewalSentAt
 	if state.renewal == 0 {
-		return int64(own)
+		if base, baseAt = state.provisional, state.provisionalAt; base == 0 {
+			return int64(own)
+		}
 	}
-	elapsed := h.driver.Now() - state.renewalSentAt
-	median := time.Duration(state.renewal-state.lead)*time.Millisecond + elapsed
+	elapsed := h.driver.Now() - baseAt
+	median := time.Duration(base)*time.Millisecond + elapsed
 	if (own - median).Abs() > maxWallClockError+elapsed/100*model.MaxClockDriftPercent {
 		return int64(median)
 	}
@@ -102,13 +120,25 @@ func (n *Node) applyCurrentTime(assigned wire.TimeAssignment, sentAt time.Durati
 	if definition := n.identity.current.Definition; definition.HasVersion(model.OptionsVersion) {
 		n.lease.reportDue = n.lease.reportDue || definition.Settings.Lease > maxPromptLease
 	}
+	offset := time.Duration(n.driver.GetWallTime()) - n.driver.Now()
+	n.time.agreementDeadline = cmp.Or(n.time.agreementDeadline, n.lease.expiresAt+agreementTimeout)
 	if current == 0 || n.driver.Now()-sentAt > maxRenewalDelay {
+		n.time.advanceRenewal(sentAt, offset)
 		return
 	}
 	if previous, isAgreed := n.EstimateClusterTime(); isAgreed {
 		n.time.minEstimate = min(previous, current+maxEstimatePause)
 	}
-	n.time.renewal, n.time.renewalSentAt, n.time.lead = current, sentAt, assigned.Lead
+	n.time.renewal, n.time.renewalSentAt, n.time.lead, n.time.renewalOffset = current, sentAt, assigned.Lead, offset
+}
+
+// advanceRenewal follows a renewal without a time. The run then has every time that an earlier server has used, so it keeps only
+// the drift that its wall clock confirms. The rest would lengthen each relative expiry by 2% of a metadata outage.
+func (s *timeState) advanceRenewal(sentAt, offset time.Duration) {
+	if elapsed := sentAt - s.renewalSentAt; s.renewal != 0 && elapsed >= maxRenewalAge {
+		drift := min(max(offset-s.renewalOffset, 0), elapsed*model.MaxClockDriftPercent/100)
+		s.renewal, s.renewalSentAt, s.renewalOffset = s.renewal+model.ClusterTime((elapsed+drift).Milliseconds()), sentAt, offset
+	}
 }
 
 // newRevisionHeader returns the record that shows a later run, and a rebuild of the metadata, what this one has seen.

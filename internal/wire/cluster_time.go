@@ -20,4 +20,6 @@ type TimeAssignment struct {
 	Current model.ClusterTime
 	// Lead is the milliseconds by which Current is ahead of the median wall clock.
 	Lead model.ClusterTime
+	// Provisional is the median of all wall clocks so far, while Current is 0, for a node whose own they contradict. Otherwise it is 0.
+	Provisional model.ClusterTime
 }

@@ -355,21 +355,9 @@ func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Marks")
 		return
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Time.Committed.MarshalMsg(o)
+	o, err = z.Time.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Time", "Committed")
-		return
-	}
-	o, err = z.Time.Current.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Time", "Current")
-		return
-	}
-	o, err = z.Time.Lead.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Time", "Lead")
+		err = msgp.WrapError(err, "Time")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.FullNodes)))
@@ -564,58 +552,24 @@ func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Time.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Time")
 			return
 		}
-		for zb0004 > 0 {
-			bts, err = z.Time.Committed.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Time", "Committed")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			bts, err = z.Time.Current.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Time", "Current")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			bts, err = z.Time.Lead.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Time", "Lead")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			for ; zb0004 > 0; zb0004-- {
-				bts, err = model.SkipZeroField(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "FullNodes")
 			return
 		}
-		if cap(z.FullNodes) >= int(zb0005) {
-			z.FullNodes = (z.FullNodes)[:zb0005]
+		if cap(z.FullNodes) >= int(zb0004) {
+			z.FullNodes = (z.FullNodes)[:zb0004]
 		} else {
-			z.FullNodes = make([]model.NodeID, zb0005)
+			z.FullNodes = make([]model.NodeID, zb0004)
 		}
 		for za0003 := range z.FullNodes {
 			bts, err = z.FullNodes[za0003].UnmarshalMsg(bts)
@@ -673,7 +627,7 @@ func (z *Assignment) Msgsize() (s int) {
 	} else {
 		s += z.Health.Msgsize()
 	}
-	s += z.Marks.Msgsize() + 1 + z.Time.Committed.Msgsize() + z.Time.Current.Msgsize() + z.Time.Lead.Msgsize() + msgp.ArrayHeaderSize
+	s += z.Marks.Msgsize() + z.Time.Msgsize() + msgp.ArrayHeaderSize
 	for za0003 := range z.FullNodes {
 		s += z.FullNodes[za0003].Msgsize()
 	}
@@ -7556,8 +7510,8 @@ func (z *TaskReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TimeAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Committed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Committed")
@@ -7571,6 +7525,11 @@ func (z *TimeAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Lead.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lead")
+		return
+	}
+	o, err = z.Provisional.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Provisional")
 		return
 	}
 	return
@@ -7609,6 +7568,14 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Provisional.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Provisional")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -7623,7 +7590,7 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TimeAssignment) Msgsize() (s int) {
-	s = 1 + z.Committed.Msgsize() + z.Current.Msgsize() + z.Lead.Msgsize()
+	s = 1 + z.Committed.Msgsize() + z.Current.Msgsize() + z.Lead.Msgsize() + z.Provisional.Msgsize()
 	return
 }
 

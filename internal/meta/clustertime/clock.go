@@ -68,8 +68,28 @@ func GetMedians(offsets []Offset) (lower, upper Offset) {
 	return offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
 }
 
+// ListVotes returns the lower median of each of groups, or its upper median if only that agrees with another group.
+func ListVotes(groups [][]Offset) (votes []Offset) {
+	var lowers, uppers []Offset
+	for _, offsets := range groups {
+		lower, upper := GetMedians(offsets)
+		lowers, uppers = append(lowers, lower), append(uppers, upper)
+	}
+	for index, vote := range lowers {
+		isConfirmed := func(offset Offset) bool {
+			isClose := func(other Offset) bool { return (other - offset).Abs() <= Tolerance }
+			return slices.ContainsFunc(lowers[:index], isClose) || slices.ContainsFunc(lowers[index+1:], isClose)
+		}
+		if !isConfirmed(vote) && isConfirmed(uppers[index]) {
+			vote = uppers[index]
+		}
+		votes = append(votes, vote)
+	}
+	return votes
+}
+
 // Update takes one vote for each independent wall clock. The leader's own, which may be the same clock as one of them,
-// can only confirm the lower median, or a step back.
+// can only confirm a step back.
 func (c *Clock) Update(votes []Offset, own Offset) {
 	if len(votes) < 2 {
 		return
@@ -80,7 +100,7 @@ func (c *Clock) Update(votes []Offset, own Offset) {
 	}
 	switch {
 	case !c.isAgreed:
-		isConfirmed := upper-lower <= Tolerance || own != lower && (own-lower).Abs() <= Tolerance
+		isConfirmed := upper-lower <= Tolerance
 		c.offset, c.isAgreed = lower, isConfirmed && (lower-c.offset).Abs() <= maxFirstStep
 	case c.offset < lower:
 		c.offset = lower

@@ -58,6 +58,14 @@ func (r *Replica) computeExpiry(options *wire.Options, current *table.Version) (
 	}
 }
 
+// getLikelyTime returns the time by which background work is planned.
+func (r *Replica) getLikelyTime() model.ClusterTime {
+	if estimate, _ := r.env.EstimateClusterTime(); estimate != math.MaxInt64 {
+		return estimate
+	}
+	return r.env.CommittedTime
+}
+
 // tickExpiry makes a merge reclaim the records that have expired. It has the time committed if that is all a merge lacks.
 func (r *Replica) tickExpiry() {
 	merges, manifest := &r.primary.checkpoints.merges, r.log.manifest
@@ -71,7 +79,7 @@ func (r *Replica) tickExpiry() {
 			r.withdrawOffers([]uint64{job.offer.ID})
 		}
 	}
-	if estimate, _ := r.env.EstimateClusterTime(); table.GetExpiredSize(manifest, estimate) > size {
+	if table.GetExpiredSize(manifest, r.getLikelyTime()) > size {
 		r.env.AwaitClusterTime(r.env.CommittedTime+1, func(bool) {})
 	}
 }

@@ -46,7 +46,7 @@ type Host interface {
 	AddPendingBytes(size int) bool
 
 	// EstimateClusterTime returns a time that is not below any that the metadata service has committed. Unless isAgreed is
-	// set, it follows the node's own wall clock.
+	// set, it is math.MaxInt64 while a new run awaits the agreement, and then follows the node's own wall clock.
 	EstimateClusterTime() (estimate model.ClusterTime, isAgreed bool)
 	// AwaitClusterTime has the time committed. It later calls done with whether Environment.CommittedTime and the
 	// estimate agree on expiresAt.

@@ -35,8 +35,10 @@ func TestKeyExpiresOnTime(t *testing.T) {
 		s.writeExpiringKey(time.Hour) // The first relative expiry awaits the agreement of the wall clocks.
 		sentAt, write, answeredAt := s.Now(), s.writeExpiringKey(time.Second), s.Now()
 		s.Run(sentAt + 980*time.Millisecond - s.Now())
-		s.requireValues(write)
 		require.Zero(s.t, s.GetState().Time, "the time was committed before any key was due")
+		// The read may wait for the commit of the expiry, which is rounded down to a millisecond.
+		read := s.Get(write.Key)
+		require.True(s.t, read.IsOK() && (read.Value == write.Value || s.Now() >= sentAt+999*time.Millisecond), "%+v", read.Response)
 		s.Run(answeredAt + 1100*time.Millisecond - s.Now())
 		s.requireAbsent(write)
 		require.False(s.t, s.RouteRequest(wire.OperationDelete, write.Key).Response.Found)

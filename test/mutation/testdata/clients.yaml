@@ -34,3 +34,21 @@
   replacement: ' {'
   package: testing/incident
   test: TestLateHeartbeatsAtANewLeaderShortenNoTTL
+- name: leader_clock_breaks_no_tie
+  file: meta/clustertime/clock.go
+  text: 'upper-lower <= Tolerance'
+  replacement: 'upper-lower <= Tolerance || (own-lower).Abs() <= Tolerance'
+  package: testing/incident
+  test: TestSlowMachineOfTheLeaderAndANodeDeletesNothing
+- name: restarted_node_awaits_agreed_time
+  file: node/cluster_time.go
+  text: 'n.driver.Now() < state.agreementDeadline'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRestartedNodeWithASlowClockServesNoExpiredKey
+- name: first_entries_ignore_a_wrong_wall_clock
+  file: meta/cluster_time.go
+  text: 'assignment.Provisional = '
+  replacement: '_ = '
+  package: testing/incident
+  test: TestFirstEntriesAfterARestartIgnoreAWrongWallClock

@@ -1,0 +1,83 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/history"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+func TestSlowMachineOfTheLeaderAndANodeDeletesNothing(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeExpiringKey(time.Hour)
+		s.dropReplica(s.c)
+		s.b.ShiftWallClock(-year)
+		s.DeposeLeader(0)
+		s.ElectLeader()
+		s.ShiftLeaderWallClock(-year)
+		s.Run(2 * observationPeriod)
+		write := s.writeExpiringKey(time.Hour)
+		s.startNodes(s.c)
+		s.Run(observationPeriod)
+		s.requireValues(write)
+	})
+}
+
+func TestRestartedNodeWithASlowClockServesNoExpiredKey(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write := s.writeExpiringKey(time.Hour)
+		s.restartCluster(s.Nodes...)
+		s.ShiftAllWallClocks(2 * time.Hour)
+		s.waitUntil("the partition is writable", func() bool { return s.RouteRequest(wire.OperationSet, s.newKey(0)).IsOK() })
+		s.getServer().ShiftWallClock(-year)
+		s.requireAbsent(write)
+	})
+}
+
+func TestMetadataOutageDoesNotLengthenLaterTTLs(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		const ttl, maxLateness = 5 * time.Second, 3 * time.Second
+		s.writeExpiringKey(time.Hour)
+		s.DeposeLeader(0)
+		s.Run(5 * time.Minute)
+		s.ElectLeader()
+		write := s.writeExpiringKey(ttl)
+		s.Run(ttl + maxLateness)
+		s.requireAbsent(write)
+	})
+}
+
+func TestOneSlowClockOfTwoInARackBlocksNoDueKey(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4, Racks: 2}, func(s *scenario) {
+		s.writeExpiringKey(time.Hour)
+		s.b.ShiftWallClock(-time.Hour)
+		s.DeposeLeader(0)
+		s.ElectLeader()
+		write := s.requireApplied(s.requestWith(history.Arguments{TTL: time.Second}, wire.OperationSet, s.newKey(0)))
+		s.Run(2 * observationPeriod)
+		s.requireAbsent(write)
+	})
+}
+
+func TestFirstEntriesAfterARestartIgnoreAWrongWallClock(t *testing.T) {
+	variants := map[string]time.Duration{"ahead": 2 * time.Hour, "behind": -2 * time.Hour}
+	runVariants(t, sim.Options{}, variants, func(s *scenario, clockError time.Duration) {
+		getTimeOfNextEntry := func() int64 {
+			s.writeKey()
+			entries, _ := s.getServer().GetReplica(0).GetEntries()
+			return entries[len(entries)-1].Time
+		}
+		expected := getTimeOfNextEntry()
+		for _, node := range []*sim.Node{s.a, s.b} { // Either may become the primary.
+			s.restartCluster(s.a, s.b)
+			node.ShiftWallClock(clockError)
+			s.waitForWriteSet(s.a, s.b)
+			require.InDelta(s.t, expected, getTimeOfNextEntry(), float64(time.Minute))
+			node.ShiftWallClock(-clockError)
+		}
+	})
+}
