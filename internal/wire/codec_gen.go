@@ -4262,8 +4262,8 @@ func (z *Progress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *QuarantineItem) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Name)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
@@ -4296,6 +4296,11 @@ func (z *QuarantineItem) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.CheckpointDecree.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "CheckpointDecree")
+		return
+	}
+	o, err = z.ErasedBelow.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ErasedBelow")
 		return
 	}
 	return
@@ -4390,6 +4395,14 @@ func (z *QuarantineItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ErasedBelow.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ErasedBelow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -4404,7 +4417,7 @@ func (z *QuarantineItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *QuarantineItem) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Partition.Msgsize() + msgp.Int64Size + z.FirstDecree.Msgsize() + z.LastDecree.Msgsize() + z.Committed.Msgsize() + msgp.IntSize + msgp.Int64Size + z.LastBallot.Msgsize() + z.CheckpointDecree.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Partition.Msgsize() + msgp.Int64Size + z.FirstDecree.Msgsize() + z.LastDecree.Msgsize() + z.Committed.Msgsize() + msgp.IntSize + msgp.Int64Size + z.LastBallot.Msgsize() + z.CheckpointDecree.Msgsize() + z.ErasedBelow.Msgsize()
 	return
 }
 

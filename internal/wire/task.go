@@ -77,6 +77,8 @@ type QuarantineItem struct {
 	// LastBallot is the ballot of LastDecree, and CheckpointDecree the position of a discarded checkpoint. Both need cluster version 3.
 	LastBallot       model.Ballot
 	CheckpointDecree model.Decree
+	// ErasedBelow is that of the checkpoint. It needs cluster version 3.
+	ErasedBelow model.Decree
 }
 
 // RecordDump is what one node knows of the metadata service's state.
