@@ -3262,8 +3262,8 @@ func (z *LostBlock) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Position")
@@ -3306,6 +3306,14 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.DeletionSequence)
 	o = msgp.AppendUint64(o, uint64(z.ErasedBelow))
 	o = msgp.AppendBool(o, z.KeepsDeletes)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LostEntries)))
+	for za0004 := range z.LostEntries {
+		o, err = z.LostEntries[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LostEntries", za0004)
+			return
+		}
+	}
 	return
 }
 
@@ -3444,6 +3452,27 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostEntries")
+			return
+		}
+		if cap(z.LostEntries) >= int(zb0006) {
+			z.LostEntries = (z.LostEntries)[:zb0006]
+		} else {
+			z.LostEntries = make([]DecreeRange, zb0006)
+		}
+		for za0004 := range z.LostEntries {
+			bts, err = z.LostEntries[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostEntries", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -3475,7 +3504,10 @@ func (z *Manifest) Msgsize() (s int) {
 	} else {
 		s += z.Receipts.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0004 := range z.LostEntries {
+		s += z.LostEntries[za0004].Msgsize()
+	}
 	return
 }
 

@@ -18,6 +18,18 @@ func ContainsDecree(ranges []DecreeRange, decree Decree) bool {
 	return slices.ContainsFunc(ranges, func(r DecreeRange) bool { return r.First <= decree && decree <= r.Last })
 }
 
+// HasLostWrite reports whether manifest was built before an approval, and covers an entry that the approval has lost. Such a
+// checkpoint is void although its position is valid: no copy may keep it, install it, adopt it or salvage from it.
+// The receiver may be nil.
+func (r *Record) HasLostWrite(manifest *Manifest) bool {
+	return r != nil && slices.ContainsFunc(r.LostEntries, func(lost DecreeRange) bool {
+		lost.Last = min(lost.Last, manifest.Position.Decree)
+		return lost.First <= lost.Last && !slices.ContainsFunc(manifest.LostEntries, func(omitted DecreeRange) bool {
+			return omitted.First <= lost.First && lost.Last <= omitted.Last
+		})
+	})
+}
+
 // IsWrite reports whether the entry is a client's write of Key.
 func (e *Entry) IsWrite() bool { return e.Kind == EntrySet || e.Kind == EntryDelete }
 

@@ -74,6 +74,8 @@ type Manifest struct {
 	// KeepsDeletes makes merges keep the later deletes. Both need cluster version 3.
 	ErasedBelow  Decree
 	KeepsDeletes bool
+	// LostEntries lists the newest ranges of Record.LostEntries whose writes the tables omit. It needs cluster version 3.
+	LostEntries []DecreeRange
 }
 
 // IsEmpty reports whether every key reads as absent.
