@@ -151,6 +151,9 @@ func (r *Replica) HandleEntryReply(from model.NodeID, reply *wire.EntryReply) {
 	if reply.Epoch == salvageEpoch && r.primary != nil {
 		r.acceptSalvageDonation(from, reply.Checkpoint, reply.Entries)
 	}
+	if r.grant.Role == model.RoleRetired && reply.Epoch == r.grant.Since {
+		r.compareHistory(reply)
+	}
 	assembly := r.assembly
 	if assembly == nil || reply.Epoch != r.grant.Since || !assembly.isAsking(from) {
 		return

@@ -48,10 +48,11 @@ type tableState struct {
 	// isNewCopy is set once the replica has been empty in a fetch under its present role.
 	isNewCopy bool
 	// replaced is nil unless the checkpoint has yet to be read back.
-	replaced  *replacedData
-	displaced []displacedItem
-	offers    []*tableFetch
-	damage    damageState
+	replaced   *replacedData
+	displaced  []displacedItem
+	offers     []*tableFetch
+	damage     damageState
+	comparison comparisonState
 }
 
 // startFetch fetches manifest's tables, and calls finished on success or failure unless it is cancelled.

@@ -57,7 +57,7 @@ func (r *Replica) isVerified() bool {
 // maybeDeleteRetiredCopy deletes the data of a retired copy. Without a lease the grant may be old, as after a pause,
 // and the metadata service may have revoked it.
 func (r *Replica) maybeDeleteRetiredCopy() {
-	if r.grant.Role == model.RoleRetired && !r.isDeleted && r.env.HasLease() {
+	if r.grant.Role == model.RoleRetired && !r.isDeleted && r.env.HasLease() && !r.awaitComparison() {
 		r.isDeleted = true
 		mayHoldDeletedKeys := r.hasMissedApproval(&r.log) || r.tables.replaced != nil && r.hasMissedApproval(&r.tables.replaced.entryLog)
 		if mayHoldDeletedKeys {

@@ -64,3 +64,9 @@
   replacement: 'if false {'
   package: testing/incident
   test: TestMissingTableDoesNotPreventARecovery
+- name: retired_copy_compares_its_history
+  file: node/replica/verification.go
+  text: ' && !r.awaitComparison()'
+  replacement: ''
+  package: testing/incident
+  test: TestReplacedCopyShowsAContradictionAfterItsSealIsPruned
