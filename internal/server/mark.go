@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -47,6 +48,8 @@ type SharedMark struct {
 	boot   uint64
 	// lock is nil for a read-only mark.
 	lock io.Closer
+	// foreignRuns lists the runs that had another address than this process.
+	foreignRuns []model.RunID
 }
 
 // OpenMark maps the mark in directory, which it locks until Close, for one run. If readOnly is set, it creates
@@ -155,7 +158,7 @@ func (m *SharedMark) findSlot(logID uint64) *markSlot {
 
 // Load returns the mark of run, if this boot has one.
 func (m *SharedMark) Load(run model.RunID) (lsn wal.LSN, isFound bool) {
-	if run == 0 || m.layout.boot.Load() != m.boot {
+	if run == 0 || m.layout.boot.Load() != m.boot || slices.Contains(m.foreignRuns, run) {
 		return 0, false
 	}
 	for _, slots := range [][]markSlot{m.layout.slots[:], m.former} {

@@ -77,6 +77,10 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 		return fmt.Errorf("open the shared memory mark: %w", err)
 	}
 	defer mark.Close()
+	address, run := cluster.Nodes[id].GetAddress(id), model.RunID(newRandomID())
+	if err := mark.bindAddress(options.SharedMemoryDirectory, run, address.Address); err != nil {
+		return err
+	}
 	poller, err := transport.NewPoller()
 	if err != nil {
 		return err
@@ -117,7 +121,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	})
 	s.node, err = node.Start(s, node.Options{
 		ClusterID: cluster.ID, PartitionCount: cluster.Partitions, Settings: cluster.Settings, FS: options.FS, Mark: mark,
-		Address: cluster.Nodes[id].GetAddress(id), NewRun: model.RunID(newRandomID()), TrustFsync: options.TrustFsync, Logger: options.Logger,
+		Address: address, NewRun: run, TrustFsync: options.TrustFsync, Logger: options.Logger,
 		TableFileCount: budget.TableFileCount, StartThreadCount: runtime.GOMAXPROCS(0), TakeLiveByteCounts: s.endpoint.LiveTraffic.TakeByteCounts, Zone: cluster.Nodes[id].Zone,
 		Archive: newArchiveAccess(running, budget.ArchiveCount),
 		OnDefinition: func(definition *model.Definition) {

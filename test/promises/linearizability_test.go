@@ -48,7 +48,8 @@ func removeApprovedLoss(operations []operation, approved approval, approvals []a
 	var rewrites []operation
 	for _, op := range operations {
 		if op.isRead() && op.Return > approved.Call {
-			readAfterApproval[op.Value] = true
+			isFromOldHistory := op.Return < approved.Return && slices.Contains(approved.IsolatedNodes, op.Node)
+			readAfterApproval[op.Value] = readAfterApproval[op.Value] || !isFromOldHistory
 		} else if !op.isRead() && op.Outcome == succeeded && op.Call > approved.Return {
 			rewrites = append(rewrites, op)
 		}

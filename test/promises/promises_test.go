@@ -56,6 +56,7 @@ var scenarios = []scenario{
 	{name: "random_destruction", run: runRandomDestruction, receiptsOnly: true},
 	{name: "random_destruction_with_replacement", run: runRandomDestruction, receiptsOnly: true, replacesCopies: true},
 	{name: "approved_loss", run: runApprovedLoss, receiptsOnly: true, isShort: true},
+	{name: "approval_during_isolation", run: runApprovalDuringIsolation, receiptsOnly: true},
 	{name: "lost_blocks", run: runLostBlocks, receiptsOnly: true},
 	{name: "metadata_loss", run: runMetadataLoss},
 	{name: "destroyed_write_set", run: runDestroyedWriteSet, receiptsOnly: true},

@@ -62,6 +62,8 @@ type approval struct {
 	Partition    uint64
 	Call, Return time.Duration
 	Loss         lossReport
+	// IsolatedNodes is the old write set, if it runs and reaches no other process until Return.
+	IsolatedNodes []string `json:",omitempty"`
 }
 
 // coversKey reports whether key is in the range of a lost block.

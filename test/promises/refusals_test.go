@@ -78,7 +78,7 @@ func (c *cluster) approveLoss(id uint64, loss lossReport) int {
 	call := c.getTime()
 	exitCode, _ := c.runCommand(nil, "recover", "--partition", fmt.Sprint(id), "--accept-loss", loss.Token)
 	if exitCode != 1 {
-		approved := approval{id, call, c.getTime(), loss}
+		approved := approval{Partition: id, Call: call, Return: c.getTime(), Loss: loss}
 		c.record.Approvals = append(c.record.Approvals, approved)
 		if results != nil {
 			c.record.Lookups = append(c.record.Lookups, keyLookup{[]approval{approved}, results})

@@ -34,7 +34,7 @@ func (p *Planner) newSealedRecord(
 		next.LostEntries = slices.Concat(record.LostEntries[max(0, len(record.LostEntries)-recovery.MaxLostRangeCount):], event.Loss.Entries)
 	}
 	if primary := record.FindServer(); decision.ReliesOnMark() || event.Loss != nil && p.mayBeUnfenced(record, decision) {
-		next.UnfencedPrimary = &model.LeaseHolder{Member: primary.GetMember(), Run: primary.Run, Unfenced: true}
+		p.addUnfencedPrimary(next, primary)
 	}
 	if p.inheritedLimit = 0; !record.Rebuilt && event.Loss == nil {
 		p.inheritedLimit = record.DecreeLimit
@@ -47,6 +47,17 @@ func (p *Planner) newSealedRecord(
 	return next
 }
 
+// addUnfencedPrimary makes the successors of primary await its isolation timeout.
+func (p *Planner) addUnfencedPrimary(next *model.Record, primary *model.Copy) {
+	unfenced := model.LeaseHolder{Member: primary.GetMember(), Run: primary.Run, Unfenced: true}
+	if p.Definition.HasVersion(3) {
+		next.UnfencedPrimary = &unfenced
+		return
+	}
+	unfenced.Member.Generation = 0 // No disk has it, so GetServiceEnd takes no later run for the end of this one.
+	next.LeaseHolders = append(slices.Clip(next.LeaseHolders), unfenced)
+}
+
 func hasDamagedEntry(survivor recovery.Survivor) bool {
 	return slices.ContainsFunc(survivor.Spans, func(span model.Span) bool { return span.Damaged })
 }
@@ -56,7 +67,7 @@ func (p *Planner) mayBeUnfenced(record *model.Record, decision *recovery.Decisio
 	members := slices.DeleteFunc(slices.Clone(decision.Survivors), func(survivor recovery.Survivor) bool {
 		return !slices.Contains(record.WriteSet, survivor.Member)
 	})
-	return p.Definition.HasVersion(3) && !record.Sealed && !record.Rebuilt && len(members) < 2 && decision.IsFromDisks
+	return !record.Sealed && !record.Rebuilt && len(members) < 2 && decision.IsFromDisks
 }
 
 // AcceptBlocks returns record's accepted blocks and blocks, sorted.
