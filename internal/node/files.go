@@ -34,6 +34,14 @@ type fileState struct {
 	checkWaiters []func()
 	isChecking   bool
 	checkAt      time.Duration
+	// stalledTickCount counts the ticks of the running check since a group commit last finished.
+	stalledTickCount int
+
+	reserve startReserve
+	// lacksReserve is set while the disk has no space for the reserve file.
+	lacksReserve bool
+	// readOnly is nil in an ordinary run.
+	readOnly *readOnlyRun
 
 	// writeErr is a local error, or a lack of descriptors or memory.
 	writeErr      error
@@ -51,6 +59,9 @@ func isLocalError(err error) bool {
 
 // getLocalError returns the error that keeps the node from holding roles, or nil.
 func (n *Node) getLocalError() error {
+	if n.IsReadOnly() {
+		return n.files.readOnly.cause
+	}
 	writeErr := n.files.writeErr
 	if !isLocalError(writeErr) {
 		writeErr = nil
@@ -83,6 +94,9 @@ func (n *Node) tickFiles(now time.Duration) {
 		n.noteWriteError(err)
 	}
 	n.logLocalError()
+	if state.isChecking {
+		state.stalledTickCount++
+	}
 	waiters := state.checkWaiters
 	if state.isChecking || now < state.checkAt && len(waiters) == 0 {
 		return
@@ -90,7 +104,7 @@ func (n *Node) tickFiles(now time.Duration) {
 	state.isChecking, state.checkWaiters = true, nil
 	var result fileCheck
 	n.driver.Go(func() { result = n.checkFiles() }, func() {
-		state.isChecking, state.checkAt = false, n.driver.Now()+fileCheckInterval
+		state.isChecking, state.stalledTickCount, state.checkAt = false, 0, n.driver.Now()+fileCheckInterval
 		n.handleFileCheck(result)
 		for _, done := range waiters {
 			done()
@@ -101,9 +115,9 @@ func (n *Node) tickFiles(now time.Duration) {
 // fileCheck is the result of checkFiles.
 type fileCheck struct {
 	// err is the first failure.
-	err                         error
-	lacksIdentity, lacksLogFile bool
-	// restoreErr is the failure to replace the log's catalog or a spare.
+	err                                       error
+	lacksIdentity, lacksLogFile, lacksReserve bool
+	// restoreErr is the failure to replace the log's catalog, a spare or the reserve file.
 	restoreErr error
 }
 
@@ -113,17 +127,24 @@ func (n *Node) checkFiles() (result fileCheck) {
 	if result.lacksIdentity = errors.Is(identityErr, fs.ErrNotExist); result.lacksIdentity {
 		_, identityErr = n.options.FS.List(".")
 	} else if identityErr == nil {
+		// A node that only serves reads has no other way to find its device stalled. The result does not matter.
+		_, _ = file.ReadDeviceAt(vfs.NewAlignedBuffer(vfs.SectorSize), 0)
 		identityErr = file.Close()
 	}
 	_, quarantineErr := quarantine.List(n.options.FS)
 	logErr := n.log.CheckFiles()
 	result.restoreErr = n.log.RestoreCatalogAndSpares()
+	if !n.IsReadOnly() {
+		lacksSpace, err := n.allocateStartReserve()
+		result.lacksReserve, result.restoreErr = lacksSpace, cmp.Or(result.restoreErr, err)
+	}
 	result.lacksLogFile = identityErr == nil && isLocalError(logErr) && !errors.Is(logErr, fs.ErrPermission)
 	result.err = cmp.Or(identityErr, logErr, quarantineErr)
 	return result
 }
 
 func (n *Node) handleFileCheck(result fileCheck) {
+	n.files.lacksReserve = result.lacksReserve
 	n.noteWriteError(result.restoreErr)
 	if result.err != nil && !isLocalError(result.err) {
 		return // The check has shown nothing.

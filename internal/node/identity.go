@@ -134,7 +134,7 @@ func (n *Node) startIdentityWrite() {
 	if !n.identity.current.Stopped {
 		n.identity.current.LastLSN = uint64(n.log.durable)
 	}
-	identity, storedDefinition := n.identity.current, cmp.Or(n.files.syncedDefinition, n.identity.stored.Definition)
+	identity, storedDefinition := n.getIdentityToStore(), cmp.Or(n.files.syncedDefinition, n.identity.stored.Definition)
 	n.runDiskWork("store the identity", func() error { return storeIdentity(n.options.FS, &identity, storedDefinition) }, func() {
 		n.identity.writing, n.files.syncedDefinition = false, identity.Definition
 		for _, done := range waiters {

@@ -73,7 +73,7 @@ func (n *Node) HasSpace() bool {
 	if n.log.tablesFullUntil != 0 && n.driver.Now() >= n.log.tablesFullUntil {
 		n.log.tablesFullUntil = 0
 	}
-	return n.log.tablesFullUntil == 0 && n.log.HasSpace()
+	return n.log.tablesFullUntil == 0 && !n.files.lacksReserve && n.log.HasSpace()
 }
 
 // isDiskUnusable reports whether the disk is full or stalled, or has a local error.
@@ -81,9 +81,10 @@ func (n *Node) isDiskUnusable() bool {
 	return !n.HasSpace() || n.log.isOutOfSpace || n.isDiskStalled() || n.getLocalError() != nil
 }
 
-// isDiskStalled reports whether the disk has finished no group commit for two stall timeouts.
+// isDiskStalled reports whether the disk has finished no group commit for two stall timeouts, while one or a check of the
+// files was pending.
 func (n *Node) isDiskStalled() bool {
-	return time.Duration(n.log.stalledTickCount)*TickInterval > 2*n.env.StallTimeout
+	return time.Duration(max(n.log.stalledTickCount, n.files.stalledTickCount))*TickInterval > 2*n.env.StallTimeout
 }
 
 func (n *Node) requestSync() {
@@ -115,7 +116,7 @@ func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 	}
 	// The mark precedes every acknowledgement of these records.
 	n.storeMark(n.identity.current.Run, prepared)
-	log.durable, log.stalledTickCount = prepared, 0
+	log.durable, log.stalledTickCount, n.files.stalledTickCount = prepared, 0, 0
 	n.releaseRecords()
 	for len(log.waiters) > 0 && log.waiters[0].lsn <= prepared {
 		callback := log.waiters[0].callback
@@ -145,7 +146,9 @@ func (n *Node) releaseRecords() {
 }
 
 func (n *Node) storeMark(run model.RunID, lsn wal.LSN) {
-	n.options.Mark.Store(n.identity.current.LogID, run, lsn)
+	if !n.IsReadOnly() { // Such a run does not know where its log ends.
+		n.options.Mark.Store(n.identity.current.LogID, run, lsn)
+	}
 }
 
 // runWhenDurable calls callback, at once or later, when every record appended so far is prepared.

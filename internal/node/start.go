@@ -27,12 +27,14 @@ func Start(driver Driver, options Options) (*Node, error) {
 	if err := cmp.Or(err, checkOwner(&found.stored, &options), options.applyDefinition(found.stored.Definition)); err != nil {
 		return nil, err
 	}
+	protection := &protectedFS{FS: options.FS, data: options.FS}
+	options.FS = protection
 	n := newNode(driver, options)
 	scan, err := n.loadFiles(&found)
 	if err != nil {
 		return nil, err
 	}
-	if err := n.openLog(&found, scan, slices.Contains(names, AcceptFile)); err != nil {
+	if err := n.openLog(&found, scan, protection, slices.Contains(names, AcceptFile)); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	n.identity.startup = wire.Startup{Started: started, Replayed: driver.GetWallTime()}
@@ -41,12 +43,16 @@ func Start(driver Driver, options Options) (*Node, error) {
 }
 
 // openLog acts on the disk's state. It makes the first change to the data directory.
-func (n *Node) openLog(found *diskFindings, scan *wal.Scan, acceptsLoss bool) error {
+func (n *Node) openLog(found *diskFindings, scan *wal.Scan, protection *protectedFS, acceptsLoss bool) error {
 	options := &n.options
 	if err := cmp.Or(checkOwner(&found.logged, options), n.applyDefinition(found.getIdentity().Definition)); err != nil {
 		return err
 	}
 	state := found.classifyDisk(options.Mark)
+	if found.permitsReadOnlyRun() && !acceptsLoss {
+		n.startReadOnlyRun(found, protection)
+		return nil
+	}
 	if cause := found.explainRefusal(state); cause != nil && !acceptsLoss {
 		return fmt.Errorf("%w. Nothing was changed: put the files back, and start the node again. If they are gone, create the empty file "+
 			"%q in the data directory; the node then supplies what it still holds, and proves nothing until it has caught up",
@@ -55,6 +61,7 @@ func (n *Node) openLog(found *diskFindings, scan *wal.Scan, acceptsLoss bool) er
 	if acceptsLoss {
 		scan.AcceptShortfall()
 	}
+	n.releaseStartReserve()
 	log, err := scan.Open(wal.OpenOptions{MaxSize: int64(options.Settings.LogSize), NewID: uint64(options.NewRun)})
 	if err != nil {
 		return err

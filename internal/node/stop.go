@@ -44,7 +44,10 @@ func (n *Node) advanceStop() {
 		heartbeat.Leaving = true
 		n.driver.SendMeta(heartbeat)
 	}
-	state.phase = phaseLeft
+	if state.phase = phaseLeft; n.IsReadOnly() {
+		n.exitRun(nil)
+		return
+	}
 	n.saveRevision()
 	n.runWhenDurable(func() {
 		lastLSN := n.log.durable

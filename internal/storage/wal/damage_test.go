@@ -257,7 +257,7 @@ func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO
 func TestUnreadableDiskFailsOpenAndErasesNothing(t *testing.T) {
 	fs, records, _, _ := buildSingleRecordFrames(t, 3)
 	_, _, err := Open(unreadableFS{fs}, Options{}, ignoreRecord)
-	require.ErrorIs(t, err, syscall.EIO)
+	require.ErrorContains(t, err, "unreadable sectors")
 	_, visited, _ := openLog(t, fs, Options{})
 	requireRecords(t, records, visited)
 }

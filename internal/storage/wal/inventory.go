@@ -118,7 +118,7 @@ func findNewerFile(fs vfs.FS, stored *catalog, names []fileName) (newer fileName
 		// A file that cannot be read may be the log's.
 		if file, _, err := reader.scanFile(fs, name, name); err != nil && !errors.Is(err, syscall.EISDIR) {
 			return name, false, err
-		} else if err == nil && file.hasID {
+		} else if err == nil && file.hasID || err == nil && file.isMostlyUnreadable() {
 			return name, true, nil
 		}
 	}

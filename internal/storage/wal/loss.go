@@ -19,16 +19,18 @@ type Expectation struct {
 	IsEndKnown bool
 }
 
-// LossError reports files that lack, or may lack, prepared records for a reason other than bad sectors.
+// LossError reports files that lack, or may lack, prepared records for a reason other than a few bad sectors.
 type LossError struct {
 	// Causes has one sentence for each file.
 	Causes []string
+	// MayBeBadSectors means that each of the files is mostly unreadable, or is a side file without a valid sector.
+	MayBeBadSectors bool
 }
 
 func (e *LossError) Error() string { return "the log has lost data: " + strings.Join(e.Causes, "; ") }
 
-// checkFile records a fault for a file that is truncated or replaced. Bad sectors are no fault. It reports
-// whether the file is still the log's.
+// checkFile records a fault for a file that is truncated, replaced or mostly unreadable. A few bad sectors are no fault. It
+// reports whether the file is still the log's.
 func (r *replayer) checkFile(file *scannedFile) (isUsable bool) {
 	name, isEmpty, sizeErr := file.name, len(file.valid) == 0, checkSize(file.name, file.size)
 	switch {
@@ -37,22 +39,32 @@ func (r *replayer) checkFile(file *scannedFile) (isUsable bool) {
 	case sizeErr != nil:
 		r.addFault("%v", sizeErr)
 		return !isEmpty
+	case file.isMostlyUnreadable():
+		r.addFault("%s has %d unreadable sectors of %d", name.getPath(), len(file.unreadable), name.sectorCount)
+		r.sectorFaultCount++
+		return true
 	case len(file.invalid) == name.sectorCount, isEmpty && name.recordCount > 0 && !file.hasBadSector():
 		r.addFault("%s has none of its content", name.getPath())
+		if name.kind == kindSide {
+			r.sectorFaultCount++
+		}
 	default:
 		return true
 	}
 	return false
 }
 
-// checkSegmentEnds records a fault for a segment that lacks its last frames, if the log has no other damage.
-// One missing sector is no fault, because a frame and its copy that read as zeros look the same.
+// checkSegmentEnds records a fault for a segment that lacks more of its last frames than bad sectors explain. One missing
+// sector is no fault, because a frame and its copy that read as zeros look the same. Each bad sector after the last frame
+// explains one more, and so does each frame elsewhere that shows the disk to zero sectors.
 func (r *replayer) checkSegmentEnds() {
 	for _, file := range r.segments {
 		expected := r.frameSectorCounts[file.name.number]
-		// A version from a running log lacks the copy of its last frame.
-		hasOtherDamage := file.hasBadSector() || r.incompleteFrameCount > 1 || r.incompleteFrameCount == 1 && !file.lacksLastCopy
-		if r.UnidentifiedLoss && expected > file.gap.start+1 && !hasOtherDamage {
+		explainedCount := 1 + file.countBadSectors(file.gap.start, file.gap.end) + r.zeroedFrameCount
+		if file.lacksLastCopy {
+			explainedCount-- // A version from a running log lacks that copy.
+		}
+		if r.UnidentifiedLoss && expected-file.gap.start > explainedCount {
 			r.addFault("%s is an older version, with %d sectors of frames, expected at least %d",
 				file.name.getPath(), file.gap.start, expected)
 		}
@@ -82,6 +94,9 @@ func (r *replayer) checkEnd(undecided []*scannedFrame) {
 func (r *replayer) decideLoss(expected Expectation) {
 	if len(r.faults) > 0 && (!expected.IsEndKnown || r.UnidentifiedLoss || r.hasDamagedFrame) {
 		r.Loss = &LossError{Causes: r.faults}
+	}
+	if r.Loss != nil {
+		r.Loss.MayBeBadSectors = r.sectorFaultCount == len(r.faults)
 	}
 	if r.isEndUnknown = r.Loss != nil || r.isUnreadable && !expected.IsEndKnown || r.hasUnreadableTail(); r.isEndUnknown {
 		// One skipped LSN stands for the unknown records, so that each replay reports a loss until a Reclaim.

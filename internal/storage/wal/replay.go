@@ -102,8 +102,10 @@ type replayer struct {
 	hasDamagedFrame bool
 	// isEndUnknown means that prepared records may have followed the last one that was found.
 	isEndUnknown bool
-	// incompleteFrameCount also counts the prepared frames whose copy lacks a sector.
-	incompleteFrameCount int
+	// zeroedFrameCount counts the retained frames that have a sector, or a required copy sector, that reads as unused.
+	zeroedFrameCount int
+	// sectorFaultCount counts the faults that bad sectors can explain.
+	sectorFaultCount int
 	// next is the ordinal of the next expected record.
 	next LSN
 	// tail is the retained frames that no sector proves to be prepared. Their copies may be incomplete without any damage.
@@ -242,10 +244,12 @@ func (r *replayer) retainFrame(f *scannedFrame, result verdict, needsCopy bool) 
 	}
 	r.skipLostRecords(f.first - 1)
 	r.hasDamagedFrame = r.hasDamagedFrame || result != verdictIntact
-	f.file.lacksLastCopy = needsCopy && result == verdictIntact && slices.Contains(f.copyValid, false)
+	isCopyZeroed := needsCopy && f.file.hasUnusedSector(f.copyStart, f.copyValid)
+	if f.file.lacksLastCopy = isCopyZeroed && result == verdictIntact; isCopyZeroed || f.file.hasUnusedSector(f.dataStart, f.dataValid) {
+		r.zeroedFrameCount++
+	}
 	if result != verdictIntact || needsCopy && slices.Contains(f.copyValid, false) {
 		r.DamageFound, f.file.damaged = true, true
-		r.incompleteFrameCount++
 	}
 	if err := r.visitRecords(f, result == verdictIntact); err != nil {
 		return err

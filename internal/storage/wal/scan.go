@@ -3,10 +3,8 @@ package wal
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
-	"syscall"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
@@ -100,13 +98,36 @@ type scannedFile struct {
 	// valid, invalid and unreadable are sector indexes in ascending order. Foreign sectors are invalid.
 	valid, invalid, unreadable []int
 	foreignCount               int
-	// lacksLastCopy means that the last retained frame is intact, and that its copy is not.
+	// lacksLastCopy means that the last retained frame is intact, and that a sector of its copy is unused.
 	lacksLastCopy bool
 	// hasID means that a valid sector has the log's ID.
 	hasID bool
 }
 
 func (f *scannedFile) hasBadSector() bool { return len(f.invalid)+len(f.unreadable) > 0 }
+
+// countBadSectors counts the corrupt and the unreadable sectors in [start, end).
+func (f *scannedFile) countBadSectors(start, end int) (count int) {
+	for _, indexes := range [][]int{f.invalid, f.unreadable} {
+		first, _ := slices.BinarySearch(indexes, start)
+		last, _ := slices.BinarySearch(indexes, end)
+		count += last - first
+	}
+	return count
+}
+
+// hasUnusedSector reports whether one of the sectors from start on, which isValid describes, is neither valid nor bad.
+func (f *scannedFile) hasUnusedSector(start int, isValid []bool) bool {
+	for offset := range isValid {
+		if !isValid[offset] && f.countBadSectors(start+offset, start+offset+1) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// isMostlyUnreadable suggests that the device has failed as a whole.
+func (f *scannedFile) isMostlyUnreadable() bool { return len(f.unreadable) > f.name.sectorCount/2 }
 
 // scanFile reads every sector of a file, so that no run of bad sectors can pass for the end of the
 // log. It returns the frames in the order of their records. The file exists as storedName.
@@ -129,11 +150,6 @@ func (r *sectorReader) scanFile(fs vfs.FS, name, storedName fileName) (*scannedF
 	}
 	if err := r.readSectors(file.ReadAt, 0, sectorCount, collector.addSector); err != nil {
 		return nil, nil, err
-	}
-	if count := len(collector.file.unreadable); count > name.sectorCount/2 {
-		// The disk has failed as a whole. Recovery must not drop or erase what it cannot read now.
-		return nil, nil, fmt.Errorf("%s: %d of %d sectors are unreadable: %w",
-			name.getPath(), count, name.sectorCount, syscall.EIO)
 	}
 	slices.SortStableFunc(collector.frames, func(a, b *scannedFrame) int { return cmp.Compare(a.first, b.first) })
 	return collector.file, collector.frames, nil

@@ -56,7 +56,12 @@ func TestInspectionMatchesTheStartedNodes(t *testing.T) {
 			})
 			require.NoError(t, err)
 			inspection := c.inspectNode(target)
-			// A file without any valid sector looks overwritten.
+			if loss := inspection.Log.Loss; loss != nil && loss.MayBeBadSectors {
+				target.Start()
+				require.NoError(t, target.ExitErr)
+				return "read-only run"
+			}
+			// A segment without any valid sector looks overwritten.
 			if loss := inspection.Log.Loss; loss != nil && strings.Contains(loss.Error(), "has none of its content") {
 				target.Start()
 				require.ErrorContains(t, target.ExitErr, loss.Error())

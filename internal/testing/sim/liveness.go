@@ -46,8 +46,9 @@ func (s *schedule) checkLiveness() error {
 		// A node may still be finishing a clean shutdown.
 		for _, node := range s.Nodes {
 			node.Start()
-			if !node.IsRunning() && s.machines[node.ID].hasDamagedLog && s.machines[node.ID].hasReplacedDisk {
-				node.Wipe() // A disk with a mostly unreadable log file is replaced.
+			needsOperator := !node.IsRunning() || node.run.node.IsReadOnly()
+			if needsOperator && s.machines[node.ID].hasDamagedLog && s.machines[node.ID].hasReplacedDisk {
+				node.acceptLostFiles() // The sectors do not return.
 			}
 		}
 		if s.GetState().Policy.Paused {

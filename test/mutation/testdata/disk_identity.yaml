@@ -70,3 +70,33 @@
   replacement: ''
   package: testing/incident
   test: TestShortImageIsNoWitnessAfterASecondRestore
+- name: unreadable_file_is_not_erased
+  file: storage/wal/loss.go
+  text: 'case file.isMostlyUnreadable():'
+  replacement: 'case false:'
+  package: testing/incident
+  test: TestNodeWithAnUnreadableLogFileIsAWitnessOnlyOnceItsSectorsReturn
+- name: read_only_run_verifies_no_tail
+  file: node/read_only_run.go
+  text: 'found.expected.IsEndKnown && intact.TailEpoch == found.stored.TailEpoch, uint64(endLSN)'
+  replacement: 'true, uint64(endLSN); intact.TailEpoch = found.stored.TailEpoch'
+  package: testing/incident
+  test: TestReadOnlyRunVerifiesNoTail
+- name: bad_sector_excuses_no_older_segment
+  file: storage/wal/loss.go
+  text: 'file.countBadSectors(file.gap.start, file.gap.end)'
+  replacement: '1000*file.countBadSectors(0, file.gap.end)'
+  package: testing/incident
+  test: TestOlderSegmentWithABadSectorIsRefused
+- name: stalled_file_check_is_a_stalled_disk
+  file: node/files.go
+  text: 'state.stalledTickCount++'
+  replacement: ''
+  package: testing/incident
+  test: TestStalledDiskOfAnIdlePrimaryCausesAFailover
+- name: start_releases_the_reserve
+  file: node/start.go
+  text: 'n.releaseStartReserve()'
+  replacement: ''
+  package: testing/incident
+  test: TestFullDisksServeReadsAfterAPowerCut
