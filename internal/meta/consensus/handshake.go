@@ -49,6 +49,13 @@ type peerStatus struct {
 	Refusal string
 	// IsCopy is set if that is because another run answers at the address of the member that dialed.
 	IsCopy bool
+	// Committed is zero if the member's program does not keep it. IsForked is as in memberState.
+	Committed entryID
+	IsForked  bool
+	// HasOtherHistory is set if the answering member's log contradicts the Committed of the member that dialed.
+	HasOtherHistory bool
+	// ClientCount is the result of Config.CountClients.
+	ClientCount int
 }
 
 // sharesGroupWith reports whether both members have joined the same group.
@@ -87,7 +94,10 @@ func (m *Member) sendGreeting(stream net.Conn, peer string, isCallback bool) (ha
 	} else if status.Refusal != "" {
 		return handshake{}, errors.New(status.Refusal)
 	}
-	return handshake{status, received.RecordedRun, own.sharesGroupWith(status)}, m.recordRun(peer, sent.RecordedRun, status)
+	if err := m.recordRun(peer, sent.RecordedRun, status); err != nil {
+		return handshake{}, err
+	}
+	return handshake{status, received.RecordedRun, !m.findFork(peer, status) && own.sharesGroupWith(status)}, nil
 }
 
 // answerGreeting runs the handshake of an accepted stream, and reports whether Raft RPCs may follow.
@@ -115,7 +125,8 @@ func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
 		own.Refusal, own.IsCopy = err.Error(), errors.Is(err, errCopy)
 		return false, errors.Join(err, writeMessage(stream, own))
 	}
-	return own.sharesGroupWith(status), writeMessage(stream, own)
+	own.HasOtherHistory, own.IsForked = m.hasOtherHistory(status), m.findFork(received.Name, status)
+	return !own.IsForked && own.sharesGroupWith(status), writeMessage(stream, own)
 }
 
 func newCopyError(name, peer string) error {
@@ -155,15 +166,13 @@ func (m *Member) createGreeting(peer string) greeting {
 // checkGreeting compares the peer's record of this member with this disk's runs, and returns this
 // member's resulting status.
 func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
-	if received.Version != protocolVersion || received.ClusterID != m.config.ClusterID || !slices.Contains(m.peers, received.Name) {
+	hasSameMembers := slices.Equal(received.Members, m.config.Members)
+	if received.Version != protocolVersion || received.ClusterID != m.config.ClusterID || hasSameMembers && !slices.Contains(m.peers, received.Name) {
 		return peerStatus{}, fmt.Errorf(
 			"%w: member %q of cluster %q with protocol version %d is not a peer in cluster %q with protocol version %d",
 			errRefused, received.Name, received.ClusterID, received.Version, m.config.ClusterID, protocolVersion)
 	}
-	if !slices.Equal(received.Members, m.config.Members) {
-		return peerStatus{}, fmt.Errorf("%w: member %q was started with members %q, and member %q with %q",
-			errRefused, received.Name, received.Members, m.config.Name, m.config.Members)
-	}
+	// The runs are compared before the members, because a cluster file is restored together with its disk.
 	recorded := received.RecordedRun
 	var isContradicted, isOtherGroup bool
 	err := m.state.update(func(state *memberState) {
@@ -171,7 +180,7 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 		switch {
 		case state.GroupID != 0 && received.GroupID != 0 && state.GroupID != received.GroupID:
 			isOtherGroup = true
-		case isKnown && state.Disk == diskEmpty:
+		case isKnown && state.Disk == diskEmpty && hasSameMembers:
 			state.Disk, state.GroupID = diskValid, received.GroupID // the peer created the group, and saw this disk empty at that time
 		case !isKnown && recorded.Sequence >= state.Runs[0].Sequence && state.Disk != diskStale:
 			state.Disk, isContradicted = diskStale, true
@@ -198,8 +207,13 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 		m.cancel(err)
 		return peerStatus{}, err
 	}
+	if !hasSameMembers {
+		return peerStatus{}, fmt.Errorf("%w: member %q was started with members %q, and member %q with %q",
+			errRefused, received.Name, received.Members, m.config.Name, m.config.Members)
+	}
 	return peerStatus{
 		Run: state.getRun(), Disk: state.Disk, HasJoined: hasJoined,
+		Committed: m.getCommitted(), IsForked: m.isForked.Load(), ClientCount: m.config.CountClients(),
 		Term: m.state.term.Load(), Last: getLaterPosition(m.log.getLast(), state.Floor), DiskID: state.DiskID, GroupID: state.GroupID,
 	}, nil
 }

@@ -40,7 +40,11 @@ func (m *Member) serveRPCs(rpcs <-chan raft.RPC) (wasLeader bool, err error) {
 func (i *instance) filterRPC(rpc raft.RPC, snapshots chan<- receivedSnapshot) {
 	switch request := rpc.Command.(type) {
 	case *raft.AppendEntriesRequest:
-		request.Entries = joinEntries(request.Entries)
+		if request.Entries = joinEntries(request.Entries); i.isForked.Load() || i.replacesCommitted(request) {
+			i.markForked(string(request.ID))
+			rpc.Respond(nil, errForked)
+			return
+		}
 		i.progress.recordCommitIndex(request.LeaderCommitIndex, request.PrevLogEntry > i.log.getLast().Index)
 		// The library's follower commits up to the end of its own log, which may diverge after this request.
 		request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))

@@ -114,6 +114,8 @@ func (m *Member) join() bool {
 			// Peers with different addresses for this member could each form a majority with one of its processes.
 			if errors.Is(errors.Join(slices.Collect(maps.Values(current.failures))...), errCopy) {
 				reason = "another process runs as this member"
+			} else if m.isForked.Load() {
+				reason = forkAdvice
 			} else if current.countAnswers(isDiskValid)+1 >= m.quorumSize && m.markJoined() {
 				m.joinedAt, m.latestLog = time.Now(), current.getLatestLog()
 				return true
@@ -137,7 +139,7 @@ func (m *Member) markJoined() bool {
 	}
 	m.state.writeMutex.Lock()
 	defer m.state.writeMutex.Unlock()
-	m.hasJoined.Store(m.ctx.Err() == nil && m.state.getSaved().Disk == diskValid)
+	m.hasJoined.Store(m.ctx.Err() == nil && m.state.getSaved().Disk == diskValid && !m.isForked.Load())
 	return m.hasJoined.Load()
 }
 
@@ -159,6 +161,13 @@ func (m *Member) validateDisk(previous, current poll) string {
 	isGroupEmpty := current.countAnswers(func(answer handshake) bool { return answer.Disk == diskEmpty }) == len(m.peers)
 	isRepeated := maps.EqualFunc(previous.answers, current.answers, func(a, b handshake) bool { return a.Run == b.Run })
 	isRecoverable := isRepeated && current.countAnswers(hasJoined) >= m.quorumSize
+	if isRecoverable && current.countAnswers(func(answer handshake) bool { return answer.HasJoined && m.hasOtherHistory(answer.peerStatus) }) > 0 {
+		// The disk has taken part in a second group, whose terms and indexes may equal those of this one.
+		m.log.reset(m.snapshots.getPosition())
+		if err := m.log.write(m.log.rewriteFile); err != nil {
+			return err.Error()
+		}
+	}
 	err := m.state.update(func(state *memberState) {
 		switch {
 		case state.Disk == diskEmpty && isGroupEmpty:
@@ -177,7 +186,7 @@ func (m *Member) validateDisk(previous, current poll) string {
 		return err.Error()
 	}
 	return fmt.Sprintf("fewer than %d other members have valid disks, so committed entries may be missing from all of them; "+
-		"restore a member's current disk or rebuild the metadata", m.quorumSize)
+		"restore a member's current disk, or move the data directory of every member away and rebuild the metadata", m.quorumSize)
 }
 
 // boundLostState assumes that the member has voted in the highest term of any peer and has acknowledged
@@ -190,6 +199,7 @@ func boundLostState(state *memberState, current poll) {
 	}
 	state.VoteTerm, state.Vote = state.Term, ""
 	state.Floor, state.LogEnd = getLaterPosition(state.Floor, current.getLatestLog()), position{}
+	state.Committed = position{}
 	state.Disk, state.IsCatchingUp, state.Runs = diskValid, true, []run{newRun(sequence)}
 }
 

@@ -60,6 +60,7 @@ func (i *instance) startLeadership() {
 	})
 	i.machine.elected.Store(l)
 	i.goroutines.Go(func() { i.submitProposals(l) })
+	i.goroutines.Go(func() { i.watchDisk(l) })
 	for peerIndex := range i.peers {
 		i.goroutines.Go(func() { i.confirmWithPeer(l, peerIndex) })
 	}

@@ -27,6 +27,8 @@ type logStore struct {
 	fail       func(error)
 	// failedAt is the time of the last failed write, or nil.
 	failedAt atomic.Pointer[time.Time]
+	// appendSequence rises at the start and at the end of StoreLogs, so it is odd during one.
+	appendSequence atomic.Uint64
 
 	// writeMutex serializes changes. It guards base, olderEnd, file and frames.
 	writeMutex sync.Mutex
@@ -211,6 +213,8 @@ func (s *logStore) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.
 
 // StoreLogs atomically replaces the entries from the batch's first index on.
 func (s *logStore) StoreLogs(batch []*raft.Log) error {
+	s.appendSequence.Add(1)
+	defer s.appendSequence.Add(1)
 	return s.write(func() error {
 		if err := s.checkBatch(batch); err != nil {
 			return err

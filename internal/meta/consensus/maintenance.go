@@ -37,7 +37,8 @@ func (i *instance) maintainStorage() {
 		case <-ticker.C:
 			i.checkFloor()
 			i.progress.advanceRequiredIndex()
-			_ = i.state.raiseLogEnd(i.machine.getApplied()) // the next tick repeats it
+			applied := i.machine.getApplied()
+			_ = i.state.saveProgress(applied, applied) // the next tick repeats it
 			previousLogSize := logSize
 			logSize = i.log.getFileSize()
 			if !i.needsSnapshot(logSize, logSize-previousLogSize) || time.Since(snapshotFailedAt) < snapshotRetryInterval {

@@ -36,6 +36,8 @@ type Config struct {
 	Dial func(ctx context.Context, name string) (net.Conn, error)
 	// Restored declares that FS is an old image, so the member recovers from the others before it votes.
 	Restored bool
+	// CountClients, if not nil, returns the number of the state machine's clients that reach this member. It must not block.
+	CountClients func() int
 	// Logger defaults to slog.Default. The Raft library's messages have level debug.
 	Logger *slog.Logger
 }
@@ -54,6 +56,11 @@ type Member struct {
 	hasJoined atomic.Bool
 	contacts  contactTable
 	progress  progress
+	// isForked is set before memberState.IsForked is saved.
+	isForked atomic.Bool
+	// resignedTerm is the last term whose leadership a stalled disk has ended, at resignedAt.
+	resignedTerm, resignationCount atomic.Uint64
+	resignedAt                     atomic.Pointer[time.Time]
 	// joinedAt is when the member joined, and latestLog is the most recent log of any peer at that time.
 	joinedAt  time.Time
 	latestLog position
@@ -79,6 +86,9 @@ func Start(config Config, machine StateMachine) (*Member, error) {
 		return nil, fmt.Errorf("member %q is not one of %q", config.Name, config.Members)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.CountClients == nil {
+		config.CountClients = func() int { return 0 }
+	}
 	m := &Member{
 		config:       config,
 		peers:        slices.DeleteFunc(slices.Clone(config.Members), func(name string) bool { return name == config.Name }),
@@ -95,6 +105,7 @@ func Start(config Config, machine StateMachine) (*Member, error) {
 	if m.storage, err = openStorage(config, m.handleWriteError); err != nil {
 		return nil, err
 	}
+	m.isForked.Store(m.state.getSaved().IsForked)
 	go m.runUntilStopped()
 	return m, nil
 }
@@ -120,7 +131,7 @@ func (m *Member) runUntilStopped() {
 		m.handOver()
 	}
 	if m.hasJoined.Load() && m.Err() == nil {
-		_ = m.state.raiseLogEnd(m.log.getLast()) // a lower LogEnd is valid too
+		_ = m.state.saveProgress(m.log.getLast(), m.machine.getApplied()) // a lower LogEnd is valid too
 	}
 }
 

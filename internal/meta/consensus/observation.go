@@ -36,7 +36,7 @@ func (m *Member) GetDisk() Disk {
 		return DiskLoading
 	case disk == diskEmpty || disk == diskStale && m.log.getLast() == initialPosition:
 		return DiskEmpty
-	case disk == diskStale:
+	case disk == diskStale || m.isForked.Load():
 		return DiskRestored
 	case disk == diskIncomplete || m.isBelowFloor():
 		return DiskIncomplete
@@ -87,6 +87,9 @@ func (m *Member) GetPeerContact(peer string) PeerContact {
 func (t transport) sendEntries(
 	id raft.ServerID, peer raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
 ) error {
+	if request.Term == t.instance.resignedTerm.Load() {
+		return errResigned
+	}
 	sentAt := time.Now()
 	if err := t.Transport.AppendEntries(id, peer, request, response); err != nil {
 		return err

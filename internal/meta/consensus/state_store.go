@@ -76,6 +76,10 @@ type memberState struct {
 	GroupID uint64
 	// LogEnd is a position that the log has durably reached. It exposes an older version of the log.
 	LogEnd position
+	// Committed is an entry that the member has applied. Term is at or above the term that committed it.
+	Committed position
+	// IsForked is set once two members of the group are known to have committed different entries (fork.go).
+	IsForked bool
 }
 
 func (s memberState) getRun() run { return s.Runs[len(s.Runs)-1] }
@@ -213,6 +217,15 @@ func (s *stateStore) prepareLogEnd(last position) error {
 // raiseLogEnd records that the log holds reached, which is committed or which no concurrent append can replace.
 func (s *stateStore) raiseLogEnd(reached position) error {
 	return s.update(func(state *memberState) { state.LogEnd = getLaterPosition(state.LogEnd, reached) })
+}
+
+// saveProgress is raiseLogEnd, and also records that the entry at applied is committed.
+func (s *stateStore) saveProgress(reached, applied position) error {
+	return s.update(func(state *memberState) {
+		if state.LogEnd = getLaterPosition(state.LogEnd, reached); applied.Index > state.Committed.Index {
+			state.Committed, state.Term = applied, s.term.Load()
+		}
+	})
 }
 
 func (s *stateStore) GetUint64(key []byte) (uint64, error) {

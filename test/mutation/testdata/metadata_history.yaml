@@ -59,3 +59,21 @@
   replacement: 'case false:'
   package: testing/incident
   test: TestRebuildReportsTheWritesOfASecondBranch
+- name: history_handshake_compares_commits
+  file: meta/consensus/fork.go
+  text: 'isComparable && (status.IsForked || m.hasOtherHistory(status))'
+  replacement: 'isComparable && false'
+  package: meta/consensus
+  test: TestIntactMemberStopsARestoredMajority
+- name: history_append_keeps_commits
+  file: meta/consensus/inbound.go
+  text: ' || i.replacesCommitted(request)'
+  replacement: ''
+  package: meta/consensus
+  test: TestAppendNeverReplacesACommittedEntry
+- name: history_runs_are_compared_before_members
+  file: meta/consensus/handshake.go
+  text: '|| hasSameMembers && !slices'
+  replacement: '|| !hasSameMembers || !slices'
+  package: meta/consensus
+  test: TestMembersFromBeforeTheGrowthAreStale

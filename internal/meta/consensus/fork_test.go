@@ -1,0 +1,130 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/hashicorp/raft"
+	"github.com/stretchr/testify/require"
+)
+
+// forkGroup returns a group in which m0 and m1 run on images and have committed a command. The stopped m2 has committed
+// another at the same index. With hasElection, both commands also have the same term.
+func forkGroup(t *testing.T, hasElection bool) *testGroup {
+	g := startGroup(t, 3)
+	g.waitForRecordedRuns()
+	images := g.readDirectories()
+	if hasElection {
+		leader, term := g.waitForLeader()
+		g.setIsolated(leader.config.Name, true)
+		waitUntil(t, "another member leads", func() bool { _, newest := g.findLeader(); return newest > term })
+		g.setIsolated(leader.config.Name, false)
+	}
+	g.commit("lost")
+	g.waitForConvergence()
+	intact := g.getProcess("m2")
+	waitUntil(t, "m2 has saved the commit", func() bool { return intact.state.getSaved().Committed == intact.log.getLast() })
+	g.kill(g.names...)
+	for _, name := range g.getOthers("m2") {
+		g.replaceFiles(name, images[name], fileNames...)
+	}
+	g.history = g.history[:1]
+	clear(g.leaders)
+	g.start("m0", "m1")
+	g.commit("restored")
+	g.waitForConvergence()
+	return g
+}
+
+func TestIntactMemberStopsARestoredMajority(t *testing.T) {
+	t.Parallel()
+	for name, hasElection := range map[string]bool{"lower term": false, "same term": true} {
+		t.Run(name, func(t *testing.T) {
+			g := forkGroup(t, hasElection)
+			g.start("m2")
+			for _, name := range g.names {
+				waitUntil(t, name+" has stored the fork", func() bool { return g.getProcess(name).state.getSaved().IsForked })
+			}
+			for _, name := range g.getOthers("m2") {
+				<-g.getProcess(name).Done()
+				require.ErrorIs(t, g.getProcess(name).Err(), errForked)
+			}
+			g.kill(g.names...)
+			g.logText.Reset()
+			g.start("m0", "m1")
+			g.requireNoLeader("cannot join the metadata group: " + forkAdvice)
+			require.Equal(t, DiskRestored, g.getProcess("m0").GetDisk())
+		})
+	}
+}
+
+func TestAppendNeverReplacesACommittedEntry(t *testing.T) {
+	g := startGroup(t, 3)
+	follower := g.getProcess("m2")
+	committed := follower.getCommitted().Position
+	request := newHeartbeat("m0", 0)
+	request.Entries = []*raft.Log{{Term: committed.Term + 1000, Index: committed.Index}}
+	require.False(t, follower.replacesCommitted(request), "a deposed leader may lack the entry")
+
+	request.Term = committed.Term + 1000
+	responses := make(chan raft.RPCResponse, 1)
+	follower.instance.Load().filterRPC(raft.RPC{Command: request, RespChan: responses}, nil)
+	require.ErrorIs(t, (<-responses).Error, errForked)
+}
+
+// restoreFromBeforeGrowth returns a group of five in which the stopped m0 and m1 have disks from before the growth, and
+// a function that starts them with the members of that time.
+func restoreFromBeforeGrowth(t *testing.T) (g *testGroup, startRestored func()) {
+	g = startGroup(t, 3)
+	oldNames := g.names
+	g.kill(oldNames...)
+	images := g.readDirectories()
+	g.addTwoMembers()
+	g.start(g.names...)
+	g.commit("with five members")
+	g.waitForConvergence()
+	g.kill("m0", "m1")
+	return g, func() {
+		for _, name := range oldNames[:2] {
+			g.replaceFiles(name, images[name], fileNames...)
+			config := g.createConfig(name)
+			config.Members = oldNames
+			g.startWithConfig(config)
+		}
+	}
+}
+
+func (g *testGroup) waitForStaleDisks(names ...string) {
+	for _, name := range names {
+		waitUntil(g.t, "the disk of "+name+" is stale", func() bool { return g.getProcess(name).state.getSaved().Disk == diskStale })
+	}
+}
+
+func TestMembersFromBeforeTheGrowthAreStale(t *testing.T) {
+	g, startRestored := restoreFromBeforeGrowth(t)
+	g.mutex.Lock()
+	clear(g.leaders) // They may repeat a term before a slow peer contradicts them.
+	g.mutex.Unlock()
+	startRestored()
+	g.waitForStaleDisks("m0", "m1")
+}
+
+func TestStaleMemberDiscardsTheEntriesOfItsOwnLeader(t *testing.T) {
+	g, startRestored := restoreFromBeforeGrowth(t)
+	g.kill("m2", "m3", "m4")
+	history := g.getHistory()
+	g.history = g.history[:1]
+	clear(g.leaders)
+	startRestored()
+	g.commit("with the old members")
+	g.waitForConvergence()
+	for _, name := range []string{"m0", "m1"} {
+		require.NoError(t, g.getProcess(name).Stop())
+	}
+	g.kill("m0", "m1")
+
+	g.history = history
+	clear(g.leaders)
+	g.start(g.names...)
+	g.commit("after the correction")
+	g.waitForConvergence()
+}

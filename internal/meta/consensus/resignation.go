@@ -1,0 +1,84 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
+)
+
+// The library keeps a leader whose heartbeats arrive, also if it can commit nothing or reaches no client.
+
+const (
+	// stallTimeout bounds one append of a leader. It doubles with each resignation, so disks that are all slow get a leader.
+	stallTimeout          = 5 * time.Second
+	maxStallDoublingCount = 4
+	// stallMemoryPeriod is how long a resignation counts toward that doubling.
+	stallMemoryPeriod  = 10 * time.Minute
+	stallCheckInterval = 250 * time.Millisecond
+)
+
+var errResigned = errors.New("the leader has resigned")
+
+// watchDisk ends l once an append has stalled, if the other members can elect a successor.
+func (i *instance) watchDisk(l *leadership) {
+	if resignedAt := i.resignedAt.Load(); resignedAt != nil && time.Since(*resignedAt) > stallMemoryPeriod {
+		i.resignationCount.Store(0)
+	}
+	timeout := stallTimeout << min(i.resignationCount.Load(), maxStallDoublingCount)
+	var previous uint64
+	var stall time.Duration // It counts checks, so a pause of the process adds nothing.
+	for sleep.ForDuration(l.ctx, stallCheckInterval) == nil {
+		if stall += stallCheckInterval; previous != i.log.appendSequence.Load() || previous%2 == 0 {
+			previous, stall = i.log.appendSequence.Load(), 0
+		}
+		if stall >= timeout && i.countLivePeers() >= i.quorumSize {
+			i.config.Logger.Error("giving up leadership: the disk has stalled", "timeout", timeout, "term", l.term)
+			i.resignationCount.Add(1)
+			i.resignedAt.Store(new(time.Now()))
+			i.resignedTerm.Store(l.term) // The library's heartbeats need no disk.
+			i.machine.endLeadership()
+			_, _ = i.deliverHeartbeat(i.ctx, newHeartbeat("", l.term)) // fails only if the instance stops
+			return
+		}
+	}
+}
+
+func (m *Member) countLivePeers() (count int) {
+	for _, peer := range m.peers {
+		if time.Since(m.GetPeerContact(peer).HeardAt) < electionTimeout {
+			count++
+		}
+	}
+	return count
+}
+
+// FindBestConnectedPeer returns the joined peer with the highest Config.CountClients, or "" if none has a client.
+func (m *Member) FindBestConnectedPeer() (name string, clientCount int) {
+	current := m.pollPeers(m.ctx, handoverTimeout)
+	for _, peer := range m.peers {
+		if answer := current.answers[peer]; answer.HasJoined && answer.ClientCount > clientCount {
+			name, clientCount = peer, answer.ClientCount
+		}
+	}
+	return name, clientCount
+}
+
+// TransferLeadership asks successor to campaign at once, if this member still leads term.
+func (m *Member) TransferLeadership(term uint64, successor string) {
+	if active := m.machine.active.Load(); active != nil && active.term == term {
+		ctx, cancel := context.WithTimeout(m.ctx, rpcTimeout)
+		defer cancel()
+		m.requestCampaign(ctx, successor)
+	}
+}
+
+func (m *Member) requestCampaign(ctx context.Context, successor string) {
+	request := &raft.TimeoutNowRequest{RPCHeader: newHeader(m.config.Name)}
+	if err := m.newNetwork(ctx, nil).TimeoutNow("", raft.ServerAddress(successor), request, &raft.TimeoutNowResponse{}); err != nil {
+		m.config.Logger.Debug("leadership handover failed", "successor", successor, "error", err)
+	}
+}
