@@ -50,6 +50,7 @@ func (l *Leader) proposeCommissions(nodes []model.NodeID, isDecommissioned bool,
 	}
 	*added = append(*added, nodes...)
 	*removed = slices.DeleteFunc(*removed, func(node model.NodeID) bool { return slices.Contains(nodes, node) })
+	l.proposeRetainedState()
 	l.waitUntilStored(func() bool {
 		return !slices.ContainsFunc(nodes, func(node model.NodeID) bool { return l.state.GetNode(node).Decommissioned != isDecommissioned })
 	}, done)

@@ -22,6 +22,8 @@ type definitionState struct {
 	changedAt   time.Duration
 	survey      contentsSurvey
 	relocations relocationState
+	// retainedIndex is the applied entry at the last check of Definition.Retained.
+	retainedIndex uint64
 	// expiredTimeouts lists each Definition.FormerIsolationTimeout that this leader has removed.
 	expiredTimeouts []expiredTimeout
 }

@@ -185,6 +185,7 @@ func (l *Leader) tick() {
 	l.updateDemand()
 	l.expireFormerPeriods()
 	l.tickRelocations()
+	l.tickRetainedState()
 	for deadline, partition := range l.timers.takeExpired(l.now) {
 		if state := &l.partitions[partition]; state.wakeAt == deadline {
 			state.wakeAt = 0

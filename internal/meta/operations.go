@@ -50,8 +50,18 @@ func (l *Leader) startOperation(timeout time.Duration, started *operation) {
 	l.operations.running = append(l.operations.running, started)
 }
 
-// waitUntilStored calls done with nil once isStored holds, or else with ErrNotLeader.
+// waitUntilStored calls done with nil once every command so far is applied and isStored holds, or else with ErrNotLeader.
+// The state alone proves nothing: a pending command may change it, and a deposed leader's is stale.
 func (l *Leader) waitUntilStored(isStored func() bool, done func(error)) {
+	requiredCount := l.appliedCount + len(l.proposals)
+	if !l.command.IsEmpty() {
+		requiredCount++
+	}
+	l.waitForState(func() bool { return l.appliedCount >= requiredCount && isStored() }, done)
+}
+
+// waitForState calls done with nil once isStored holds, or else with ErrNotLeader.
+func (l *Leader) waitForState(isStored func() bool, done func(error)) {
 	l.startOperation(storeTimeout, &operation{isComplete: isStored, finish: func(error) {
 		if isStored() {
 			done(nil)

@@ -63,7 +63,7 @@ func (l *Leader) RestoreMetadata(request admin.MetaRebuildRequest, done func(adm
 		}
 		l.command.Rebuild = state
 		// Applying the rebuild replaces this Leader, which ends the operation.
-		l.waitUntilStored(func() bool { return l.state.Rollback == "" }, func(err error) { done(result, err) })
+		l.waitForState(func() bool { return l.state.Rollback == "" }, func(err error) { done(result, err) })
 	}})
 }
 
@@ -238,6 +238,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 			unheard.Nodes, result.Unheard = append(unheard.Nodes, model.NodeID(index)), append(result.Unheard, definition.NodeNames[index])
 		}
 	}
+	restoreRetainedState(state)
 	if len(unheard.Nodes) > 0 {
 		state.TermOffset += unknownTermLead
 		result.MaxUnheardCount = unheard.Quorum - 1

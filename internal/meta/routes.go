@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"slices"
+
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -12,6 +14,10 @@ type routeTable struct {
 	changed []model.PartitionID
 	// nodesIndex is the Raft entry up to which node addresses have been published.
 	nodesIndex uint64
+	// ownIndex is the argument of listOwnAddresses.
+	ownIndex uint64
+	// isWithheld is set while a subscriber may have been sent no routes.
+	isWithheld bool
 }
 
 func (t *routeTable) markChanged(partition model.PartitionID) {
@@ -24,9 +30,20 @@ func (s *Service) markAllRoutes() {
 	}
 }
 
+// withholdsRoutes reports whether the records may have been rolled back, so that the routes which clients have cached may be
+// newer. A running node contradicts a new leader within settleTimeout.
+func (s *Service) withholdsRoutes() bool {
+	l := s.leader
+	return s.state.Rollback != "" || l != nil && (l.halted || !l.settled && l.now-l.startedAt < settleTimeout)
+}
+
 // GetRoutes returns the whole published routing, which later PublishRoutes calls update.
 func (s *Service) GetRoutes() *wire.RoutingReply {
-	return &wire.RoutingReply{PartitionCount: len(s.state.Partitions), Nodes: s.state.ListAddresses(0), Routes: s.routes.routes}
+	reply := &wire.RoutingReply{PartitionCount: len(s.state.Partitions)}
+	if s.routes.isWithheld = s.routes.isWithheld || s.withholdsRoutes(); !s.routes.isWithheld {
+		reply.Nodes, reply.Routes = s.listOwnAddresses(0, new(uint64)), s.routes.routes
+	}
+	return reply
 }
 
 // computeRoute routes by the record alone on a follower. The leader also knows which nodes are alive.
@@ -56,10 +73,11 @@ func (s *Service) hasNewRoute(partition model.PartitionID) bool {
 
 func (s *Service) publishRoutes() {
 	table := &s.routes
-	if len(table.changed) == 0 && table.nodesIndex == s.state.Applied.Index {
+	isCurrent := len(table.changed) == 0 && table.nodesIndex == s.state.Applied.Index && table.ownIndex == s.addresses.firstOwnIndex
+	if isCurrent && !table.isWithheld || s.withholdsRoutes() {
 		return
 	}
-	reply := wire.RoutingReply{PartitionCount: len(s.state.Partitions), Nodes: s.state.ListAddresses(table.nodesIndex)}
+	reply := wire.RoutingReply{PartitionCount: len(s.state.Partitions), Nodes: s.listOwnAddresses(table.nodesIndex, &table.ownIndex)}
 	for _, partition := range table.changed {
 		route := s.computeRoute(partition)
 		if int(partition) == len(table.routes) {
@@ -70,6 +88,9 @@ func (s *Service) publishRoutes() {
 		table.routes[partition], reply.Routes = route, append(reply.Routes, route)
 	}
 	table.changed, table.nodesIndex = table.changed[:0], s.state.Applied.Index
+	if table.isWithheld {
+		table.isWithheld, reply.Nodes, reply.Routes = false, s.listOwnAddresses(0, &table.ownIndex), slices.Clone(table.routes)
+	}
 	if len(reply.Routes) > 0 || len(reply.Nodes) > 0 {
 		s.driver.PublishRoutes(&reply)
 	}

@@ -64,8 +64,9 @@ type Service struct {
 	logger                              *slog.Logger
 	state                               *metastate.State
 	// leader is nil on a follower.
-	leader *Leader
-	routes routeTable
+	leader    *Leader
+	routes    routeTable
+	addresses addressState
 	// progressSamples is indexed by partition, and may be shorter than the partition count.
 	progressSamples []progressSample
 }

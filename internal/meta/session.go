@@ -43,6 +43,8 @@ type session struct {
 
 	// applied is the revision index that the run has reported, and sent the one that it has been sent.
 	applied, sent uint64
+	// sentOwnIndex is the argument of listOwnAddresses.
+	sentOwnIndex uint64
 	// waiters lists the partitions to plan when the run is next heard from.
 	waiters []model.PartitionID
 	// connection is the run's newest connection, and registering that of the registration in flight, or 0.
@@ -214,6 +216,7 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 		return
 	}
 	session.connection = connection.ID
+	l.addresses.noteOwnIndex(l.state.GetNode(session.node).Index)
 	if heartbeat.Nonce != 0 && heartbeat.Nonce == session.challenge.nonce {
 		session.challenge.isEchoed = true
 	}
@@ -226,7 +229,7 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 	}
 	session.sent = max(session.sent, session.applied)
 	if heartbeat.Resume {
-		session.sent, session.isCurrent = session.applied, false
+		session.sent, session.sentOwnIndex, session.isCurrent = session.applied, 0, false
 		l.scheduleAssignment(session)
 	}
 	if heartbeat.Stats.DiskUnusable != session.stats.DiskUnusable {
@@ -322,9 +325,7 @@ func (l *Leader) flushSession(session *session) {
 		if session.sent < definition.Revision.Index {
 			assignment.Definition = definition
 		}
-		if session.sent < l.state.Applied.Index {
-			assignment.Nodes = l.state.ListAddresses(session.sent)
-		}
+		assignment.Nodes = l.listOwnAddresses(session.sent, &session.sentOwnIndex)
 		for _, partition := range l.takeChanged(session) {
 			assignment.Records = append(assignment.Records, l.getRecord(partition))
 		}

@@ -34,14 +34,7 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	handleAdmin(mux, s, admin.PathStatus, func(leader *meta.Leader, _ *admin.Request, done func(admin.Status, error)) {
 		status := leader.GetStatus()
 		status.Leader = s.name
-		// A leader that has just lost its quorum takes a moment to notice.
-		s.ConfirmLeadership(s.term, func(isConfirmed bool) {
-			if isConfirmed {
-				done(status, nil)
-			} else {
-				done(admin.Status{}, meta.ErrNotLeader)
-			}
-		})
+		done(status, nil)
 	})
 	handleAdmin(mux, s, admin.PathPartitions, func(leader *meta.Leader, _ *admin.Request, done func(admin.PartitionList, error)) {
 		done(leader.ListPartitions(), nil)
@@ -162,6 +155,21 @@ func checkLeader(leader *meta.Leader, path string, request *admin.Request) error
 	return err
 }
 
+// confirmAnswer sends err to finished once a quorum has confirmed that this member still leads, and otherwise
+// meta.ErrNotLeader. A leader that was paused or cut off takes a moment to notice its successor.
+func (s *metaServer) confirmAnswer(err error, finished chan<- error) {
+	if errors.Is(err, meta.ErrNotLeader) {
+		finished <- err
+		return
+	}
+	go func(term uint64) {
+		if !s.member.ConfirmLeadership(term) {
+			err = meta.ErrNotLeader
+		}
+		finished <- err
+	}(s.term)
+}
+
 func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, operation adminOperation[Result]) {
 	mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, httpRequest *http.Request) {
 		request, err := decodeAdminRequest(writer, httpRequest)
@@ -174,7 +182,7 @@ func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, ope
 		s.loop.run(func() {
 			leader := s.service.GetLeader()
 			if err := checkLeader(leader, path, &request); err != nil {
-				finished <- err
+				s.confirmAnswer(err, finished)
 				return
 			}
 			operation(leader, &request, func(value Result, err error) {
@@ -183,7 +191,7 @@ func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, ope
 					s.logger.Info("operator command", "path", path, "request", string(parameters))
 				}
 				result = value
-				finished <- err
+				s.confirmAnswer(err, finished)
 			})
 		})
 		select {

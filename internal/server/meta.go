@@ -23,7 +23,9 @@ import (
 
 const (
 	routingKeepaliveInterval = 500 * time.Millisecond
-	clientExpiryInterval     = time.Second
+	// firstLeaderDelay is the time in which a follower learns whether the nodes contradict its first leader.
+	firstLeaderDelay     = 1500 * time.Millisecond
+	clientExpiryInterval = time.Second
 )
 
 // MetaOptions configures a metadata member.
@@ -45,12 +47,15 @@ type metaServer struct {
 	clientMemory *transport.MemoryPool
 	// leaderlessSince is the last reading of Now at which the member knew a leader, or was reading its disk.
 	leaderlessSince atomic.Int64
+	contacts        nodeContacts
 
 	loop    eventLoop
 	member  *consensus.Member
 	service *meta.Service
 	// term is nonzero while this member leads.
 	term uint64
+	// firstLeaderAt is when this process first knew a leader, or 0.
+	firstLeaderAt time.Duration
 	// lastSubmitted is closed once member has the newest proposal. It is nil before the first.
 	lastSubmitted chan struct{}
 	// nodeConns is indexed by meta.Connection.ID.
@@ -69,6 +74,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 		nodeConns:   make(map[uint64]*transport.Conn),
 		subscribers: make(map[*transport.Conn]bool), clientMemory: transport.NewMemoryPool(clientMemorySize),
 	}
+	s.contacts.heardAt = make(map[string]time.Duration)
 	s.service = meta.NewService(s, cluster, options.Logger)
 	s.service.SetMemberSoftware(options.Name, model.GetSoftware())
 	if options.Credential != nil {
@@ -85,7 +91,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	addresses := make(map[string]string)
 	raftConfig := consensus.Config{
 		ClusterID: cluster.ID, Name: options.Name, FS: options.FS,
-		Listener: raftListener, Restored: options.Restored, Logger: options.Logger,
+		Listener: raftListener, Restored: options.Restored, Logger: options.Logger, CountClients: s.contacts.getCount,
 		Dial: func(ctx context.Context, name string) (net.Conn, error) {
 			return endpoint.Dial(ctx, name, addresses[name], transport.ChannelRaft)
 		},
@@ -104,9 +110,14 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	running, stopRunning := context.WithCancel(ctx)
 	defer stopRunning()
 	go s.loop.runTicks(running, meta.TickInterval, func() {
+		if s.firstLeaderAt == 0 && s.member.GetLeader() != "" {
+			s.firstLeaderAt = s.Now()
+		}
 		s.observeMembers()
 		s.service.Tick()
 	})
+	go s.loop.runTicks(running, reachCheckInterval, func() { s.contacts.updateCount(s.Now()) })
+	go s.watchReach(running)
 	go s.loop.runTicks(running, routingKeepaliveInterval, func() {
 		s.PublishRoutes(&wire.RoutingReply{PartitionCount: len(s.service.GetState().Partitions)})
 	})
@@ -244,6 +255,10 @@ func (s *metaServer) serveNode(conn *transport.Conn, peerName string, credential
 		conn.Send(&wire.Redirect{Term: s.term})
 	})
 	receiveMessages(exchangeRevocations(credential, conn), &s.loop, func(message wire.Message) {
+		s.contacts.heardAt[peerName] = s.Now()
+		if _, isProbe := message.(*wire.Redirect); isProbe {
+			return
+		}
 		if leader := s.service.GetLeader(); leader != nil {
 			leader.HandleNodeMessage(connection, message)
 		}
@@ -275,5 +290,10 @@ func (s *metaServer) serveSubscriber(conn *transport.Conn) {
 
 func (s *metaServer) redirectSubscriber(conn *transport.Conn) {
 	delete(s.subscribers, conn)
-	conn.Send(&wire.Redirect{Leader: s.getOtherLeader()})
+	// A client replaces its cached routes with those of a follower that names a leader. They may be from a restored disk.
+	redirect := &wire.Redirect{}
+	if s.firstLeaderAt != 0 && s.Now()-s.firstLeaderAt >= firstLeaderDelay {
+		redirect.Leader = s.getOtherLeader()
+	}
+	conn.Send(redirect)
 }

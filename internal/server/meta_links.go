@@ -20,6 +20,8 @@ const (
 	standbyInterval = 250 * time.Millisecond
 	// metaSilenceTimeout is the silence of the leader after which a node tests its other connections.
 	metaSilenceTimeout = 600 * time.Millisecond
+	// leaderProbeInterval is the period at which it then writes to the leader too, which compares what the members hear.
+	leaderProbeInterval = 200 * time.Millisecond
 )
 
 // metaLink is a node's connection to one metadata member.
@@ -38,6 +40,7 @@ type metaLinks struct {
 	leader    *metaLink
 	hasLeader atomic.Bool
 	heardAt   time.Duration
+	probedAt  time.Duration
 }
 
 func newMetaLinks(server *nodeServer, members []config.Meta) *metaLinks {
@@ -124,6 +127,10 @@ func (m *metaLinks) send(message wire.Message) {
 func (m *metaLinks) tick() {
 	if m.server.Now()-m.heardAt < metaSilenceTimeout {
 		return
+	}
+	if m.leader != nil && m.server.Now()-m.probedAt >= leaderProbeInterval {
+		m.probedAt = m.server.Now()
+		m.leader.conn.Send(&wire.Redirect{})
 	}
 	for _, link := range m.links {
 		if link != m.leader && link.conn != nil {

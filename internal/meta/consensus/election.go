@@ -122,8 +122,5 @@ func (m *Member) handOver() {
 	successor := slices.MaxFunc(m.peers, func(a, b string) int {
 		return comparePositions(current.answers[a].Last, current.answers[b].Last)
 	})
-	request := &raft.TimeoutNowRequest{RPCHeader: newHeader(m.config.Name)}
-	if err := m.newNetwork(ctx, nil).TimeoutNow("", raft.ServerAddress(successor), request, &raft.TimeoutNowResponse{}); err != nil {
-		m.config.Logger.Debug("leadership handover failed", "successor", successor, "error", err)
-	}
+	m.requestCampaign(ctx, successor)
 }

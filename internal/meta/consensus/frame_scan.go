@@ -42,6 +42,8 @@ type scanResult struct {
 	frameFile
 	// readableCount counts the frames before the first that has no valid copy.
 	readableCount uint64
+	// validCopyCount counts the valid copies of frames that the scan examined.
+	validCopyCount uint64
 	// hasInvalidCopy is set if a header, or a copy of a frame that the scan examined, is invalid.
 	hasInvalidCopy bool
 	// isEndUncertain is set if an invalid header may have counted frames that are invalid or cut off.
@@ -189,6 +191,7 @@ func (s *frameScanner) scanPayload(offset int64, frame frameHeader, visit func([
 		s.hasInvalidCopy = true
 		return nil
 	}
+	s.validCopyCount++
 	if frame.Sequence > s.header.FrameCount {
 		s.header.FrameCount, s.header.Last = frame.Sequence, frame.Last
 	}
@@ -209,5 +212,6 @@ func verifyFrameFile(fileSystem vfs.FS, name string, diskID uint64) (bool, error
 	}
 	defer scanner.file.Close()
 	err = scanner.scanFrames(func([]byte) error { return nil })
-	return !scanner.hasInvalidCopy && !scanner.isDamaged(), err
+	// A start removes an invalid second copy of the last frame with the torn tail, so only the count shows its absence.
+	return !scanner.hasInvalidCopy && !scanner.isDamaged() && scanner.validCopyCount == 2*scanner.readableCount, err
 }

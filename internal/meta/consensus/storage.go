@@ -136,7 +136,7 @@ func (s storage) startRun(state *memberState, lost loss, isRestored bool) {
 	state.LogEnd = getLaterPosition(state.LogEnd, s.log.getLast())
 	hasLostStateFile := state.Disk == diskEmpty && (lost.unbounded != nil || getLaterPosition(state.LogEnd, lost.floor) != initialPosition)
 	switch {
-	case isRestored || hasLostStateFile:
+	case isRestored && state.Disk != diskEmpty || hasLostStateFile:
 		state.Disk = diskStale
 	case state.Disk == diskValid && lost.unbounded != nil:
 		state.Disk = diskIncomplete

@@ -126,7 +126,8 @@ func (u UnheardDisks) RemoveDisk(returned *ReturnedDisk) UnheardDisks {
 // applyReturnedDisk lets the node's next registration continue the generation of the returned disk.
 func (s *State) applyReturnedDisk(returned *ReturnedDisk) {
 	node := s.GetOrCreateNode(returned.Node)
-	node.Decommissioned, node.FormerDisks = false, append(slices.Clip(node.FormerDisks), returned.Disk)
+	node.Decommissioned = slices.Contains(s.Definition.Retained.Decommissioned, returned.Node)
+	node.FormerDisks = append(slices.Clip(node.FormerDisks), returned.Disk)
 	s.Unheard = s.Unheard.RemoveDisk(returned)
 }
 

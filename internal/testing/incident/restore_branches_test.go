@@ -90,8 +90,9 @@ func TestRebuildPrefersTheHistoryToARestampedRecord(t *testing.T) {
 		length := s.backUpMetadata(variant)
 		s.replaceMembers(s.a, s.b)
 		writes := s.writeKeys(3)
-		s.restoreMetadata(variant, length, s.c)
-		s.waitUntil("the restored leader has changed the record", func() bool { return getRole(s.c) == model.RoleLearner })
+		s.LeaveFaultModel()
+		s.restoreMetadata(variant, length, s.a, s.c)
+		s.waitForWriteSet(s.a, s.c)
 		s.haltMetadata(variant)
 
 		require.Empty(s.t, s.rebuildMetadata().Unproven)

@@ -77,3 +77,15 @@
   replacement: '|| !hasSameMembers || !slices'
   package: meta/consensus
   test: TestMembersFromBeforeTheGrowthAreStale
+- name: history_clone_withholds_addresses
+  file: meta/addresses.go
+  text: 'return !s.addresses.isOwnIndex(s.state.GetNode(address.Node).Index)'
+  replacement: 'return false'
+  package: meta
+  test: TestCloneHandsOutNoAddressOfTheOriginal
+- name: history_command_awaits_its_entry
+  file: meta/operations.go
+  text: 'l.appliedCount >= requiredCount &&'
+  replacement: 'requiredCount >= 0 &&'
+  package: meta
+  test: TestDecommissionWaitsForItsOwnEntry

@@ -1,0 +1,62 @@
+package consensus
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+)
+
+// stallingFS blocks each sync of a file while gate is locked.
+type stallingFS struct {
+	vfs.FS
+	gate *sync.RWMutex
+}
+
+type stallingFile struct {
+	vfs.File
+	gate *sync.RWMutex
+}
+
+func (s stallingFS) Open(name string) (vfs.File, error) {
+	file, err := s.FS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return stallingFile{file, s.gate}, nil
+}
+
+func (f stallingFile) Sync() error {
+	f.gate.RLock()
+	defer f.gate.RUnlock()
+	return f.File.Sync()
+}
+
+func TestLeaderWithAStalledDiskResigns(t *testing.T) {
+	t.Parallel()
+	g, gates := newGroup(t, 3), map[string]*sync.RWMutex{}
+	for _, name := range g.names {
+		config := g.createConfig(name)
+		gates[name] = new(sync.RWMutex)
+		config.FS = stallingFS{config.FS, gates[name]}
+		g.startWithConfig(config)
+	}
+	g.commit("first")
+	leader, term := g.waitForLeader()
+	gates[leader.config.Name].Lock()
+	endStall := sync.OnceFunc(gates[leader.config.Name].Unlock)
+	defer endStall()
+	leader.Propose(term, []byte("stalled"))
+	require.Eventually(t, func() bool {
+		_, newest := g.findLeader()
+		return newest > term
+	}, time.Minute, 10*time.Millisecond, "no other member leads")
+	require.NotEqual(t, leader.config.Name, g.commit("during the stall"))
+
+	endStall()
+	g.commit("after the stall")
+	g.waitForConvergence()
+}

@@ -1,0 +1,49 @@
+package process
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/local"
+)
+
+func startThreeMembers(t *testing.T) *cluster {
+	c := createCluster(t, local.Options{Nodes: 3, Metas: 3, Partitions: 1, Foreground: true, Settings: config.Settings{LogSize: 32 << 20}})
+	require.NoError(t, c.Up(c.newContext()))
+	return c
+}
+
+func hasHealthyPartition(status *admin.Status) bool {
+	return !status.Provisional && status.Partitions.Healthy == 1
+}
+
+func TestLeaderThatHearsNoNodeHandsOver(t *testing.T) {
+	c := startThreeMembers(t)
+	leader := c.waitForStatus(hasHealthyPartition).Leader
+	require.NoError(t, c.Isolate([]string{leader}, []string{"nodes"}, false))
+	c.waitForStatus(func(status *admin.Status) bool { return status.Leader != leader && hasHealthyPartition(status) })
+}
+
+func TestRebuildFollowsARestoreOfEveryMember(t *testing.T) {
+	c := startThreeMembers(t)
+	c.waitForStatus(hasHealthyPartition)
+	require.NoError(t, c.Kill("metas"))
+	require.NoError(t, c.StartRestored("metas"))
+	require.Eventually(t, func() bool {
+		log, _ := os.ReadFile(c.GetLogFile("m0"))
+		return strings.Contains(string(log), "move the data directory of every member away")
+	}, testTimeout, 50*time.Millisecond)
+
+	require.NoError(t, c.Kill("metas"))
+	require.NoError(t, c.Wipe("metas"))
+	require.NoError(t, c.StartRestored("metas")) // The flag is still in their command lines.
+	var result admin.MetaRebuild
+	c.requireSuccess(&result, "meta", "rebuild", "--dry-run")
+	require.Equal(t, 1, result.Complete)
+}
