@@ -23,6 +23,7 @@ a load that is five seconds old still has only five seconds. An unlimited projec
 
 Four checks asserted the rule that caused the bug, and now assert the new one: `TestDecreeLimitFollowsRisingAndFallingUse`, the excess in
 `TestLossReportsCoverEveryLostWrite` (from the clients' peak rate), the drills' `checkExcess`, and
-`TestRecoveredPartitionResumesItsTrafficWithoutAHigherLimit`, whose traffic before the power cut is now the same as after it.
+`TestRecoveredPartitionResumesItsTrafficWithoutAHigherLimit`, whose traffic after the power cut is now a burst, as before it.
+A first version had steady traffic on both sides, and depended on the seed: two measurements of one rate differ.
 
 **Cost.** In the first minute of steady traffic, a loss report's proven bound is up to 1,024 decrees beyond the last write, as in 877d2b1.

@@ -121,8 +121,12 @@ func (l *Leader) planNewCopy(next *model.Record) (changed bool) {
 func (l *Leader) getReplacementTimes(record *model.Record) (second, third time.Duration) {
 	state, settings := &l.partitions[record.Partition], &l.cluster.Settings
 	workingCount, stalledCount := 0, 0
-	// After a mass outage the other nodes often start a moment after the first.
-	loneSince := state.Stages.SealedAt
+	// After a mass outage the other nodes often start a moment after the first. An open record with one working copy is
+	// sealed again at each timeout of its other member, so its seal postpones nothing.
+	var loneSince time.Duration
+	if record.Sealed {
+		loneSince = state.Stages.SealedAt
+	}
 	for index := range record.Copies {
 		holder := &record.Copies[index]
 		switch progress := state.rebuild.findProgress(holder.Node); {

@@ -19,6 +19,7 @@ type mergeState struct {
 	// unfinished is the last full merge that an installed step has left. It may no longer apply.
 	unfinished  *table.FullMerge
 	garbage     garbageState
+	rewrites    rewriteState
 	protections []protection
 	// lowSpaceUntil is when a follower's last report of low space expires.
 	lowSpaceUntil time.Duration
@@ -31,7 +32,7 @@ func (r *Replica) maybeStartCompaction() {
 	request := engine.CompactionRequest{
 		Manifest: r.log.manifest, Protected: r.listProtectedFiles(),
 		IsDiskFull:  r.FindFullMember() != "",
-		GarbageSize: r.getGarbageSize(), Unfinished: state.merges.unfinished, ClusterTime: r.env.CommittedTime,
+		GarbageSize: max(r.getGarbageSize(), r.getFlushedRewrittenSize()), Unfinished: state.merges.unfinished, ClusterTime: r.env.CommittedTime,
 	}
 	if !request.IsDue() {
 		return

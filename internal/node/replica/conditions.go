@@ -92,6 +92,10 @@ func (r *Replica) decideWrite(write *waitingWrite, options *wire.Options, curren
 	case write.operation == wire.OperationDelete || hasPassed:
 		entry.Kind, entry.Value = model.EntryDelete, nil
 	case write.operation == wire.OperationExpire:
+		if !r.admitRewrite(len(entry.Key) + len(current.Value)) {
+			r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the disks are full, and a merge must first free the values of earlier expiries"})
+			return
+		}
 		entry.Value, entry.ExpiresAt, addedSize = current.Value, expiresAt, addedSize+len(current.Value)
 	default:
 		entry.ExpiresAt = expiresAt

@@ -26,13 +26,59 @@ const (
 	fullOfferTimeout = 5 * time.Second
 )
 
-// tickFullDisk lets the merge of a full partition's garbage start.
+// An EXPIRE or PERSIST writes the whole value again. On a full disk, such values may take 1/rewriteSizeDivisor of the
+// tables, which is half of the reserve and makes a full merge due. Further ones wait for that merge.
+const rewriteSizeDivisor = 16
+
+// rewriteState counts the values that were written again on a full disk.
+type rewriteState struct {
+	size       int64
+	lastDecree model.Decree
+}
+
+// getRewrittenSize returns the bytes of the values that were written again on a full disk since the last full merge.
+func (r *Replica) getRewrittenSize() int64 {
+	rewrites, merged := r.primary.checkpoints.merges.rewrites, r.log.manifest.Position.Decree
+	if files := r.log.manifest.Files; len(files) > 0 {
+		merged = files[len(files)-1].Through.Decree
+	}
+	if merged >= rewrites.lastDecree {
+		return 0
+	}
+	return rewrites.size
+}
+
+// getFlushedRewrittenSize is getRewrittenSize once a merge can free those bytes, and 0 before.
+func (r *Replica) getFlushedRewrittenSize() int64 {
+	if r.log.manifest.Position.Decree < r.primary.checkpoints.merges.rewrites.lastDecree {
+		return 0
+	}
+	return r.getRewrittenSize()
+}
+
+// admitRewrite reports whether the next entry may repeat a stored value of size bytes, and if so counts it.
+func (r *Replica) admitRewrite(size int) bool {
+	if r.FindFullMember() == "" {
+		return true
+	}
+	rewrittenSize := r.getRewrittenSize()
+	if rewrittenSize > r.log.manifest.GetSize()/rewriteSizeDivisor {
+		return false
+	}
+	r.primary.checkpoints.merges.rewrites = rewriteState{rewrittenSize + int64(size), r.getNextDecree()}
+	return true
+}
+
+// tickFullDisk flushes a full partition's deletes and expiries, and lets the merge of its garbage start.
 func (r *Replica) tickFullDisk(now time.Duration) {
 	if r.FindFullMember() == "" {
 		return
 	}
 	state := &r.primary.checkpoints
 	state.merges.mayBeDue = true
+	if r.HasUnflushedWrites(r.committed) {
+		r.RequestCheckpoint()
+	}
 	job := state.compaction
 	if job.isOffered() && now-job.offeredAt > fullOfferTimeout && job.compaction.GetUnfinishedMerge() == nil &&
 		!state.merges.unfinished.AppliesTo(r.log.manifest) && r.getGarbageSize() > job.offer.Manifest.GetSize()/2 {

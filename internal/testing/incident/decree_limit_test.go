@@ -132,13 +132,13 @@ func TestBurstWaitsForOneMetadataCommit(t *testing.T) {
 
 func TestRecoveredPartitionResumesItsTrafficWithoutAHigherLimit(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		s.writeKeys(burstWriteCount)
+		s.waitForAcknowledgements(s.sendWrites(s.a, burstWriteCount))
 		s.Run(quietPeriod)
 		s.cutPower(s.a, s.b, s.c)
 		s.startNodes(s.a, s.b, s.c)
 		s.waitUntilHealthy()
 		requests := interceptMessages(s, anyAddress, sim.Meta, sim.Deliver, selectChange(wire.ChangeLimit))
-		s.writeKeys(model.MinDecreeLead + 1)
+		s.waitForAcknowledgements(s.sendWrites(s.getServer(), model.MinDecreeLead+1))
 		require.False(s.t, requests.hasMatched())
 	})
 }
