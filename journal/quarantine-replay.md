@@ -21,8 +21,8 @@ After that period, or after a lost block, the replay refuses rather than guesses
   when that approval had lost earlier decrees.
 - Writes in flight are applied by default. In one run of the runbook's rehearsal, 21 of 69 acknowledged writes were beyond the committed point on
   both disks. An uncommitted entry of an earlier ballot is never applied, since a seal may have made it void, and its client been told so.
-- A quarantined checkpoint has no lost deletes either. The replay merges its keys with a scan of the partition, and deletes each unchanged key that
-  the checkpoint lacks.
+- Only a stored delete is applied. The first version also deleted each unchanged key that a checkpoint lacks, and so
+  [deleted live keys](replay-deletes-live-keys.md).
 
 234,845 keys of a partition that had restarted empty took 11.5 s (one run, shared machine), and the recorded history then checked without a loss.
 

@@ -9,18 +9,36 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta/report"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/storage/quarantine"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // ListQuarantine lists the quarantine of every live node.
 func (l *Leader) ListQuarantine(done func(admin.QuarantineList, error)) {
-	list := admin.QuarantineList{Items: []admin.QuarantineItem{}, Decommissioned: []string{}, Errors: []string{}}
+	l.PollQuarantineList(&admin.Request{}, done)
+}
+
+// PollQuarantineList is ListQuarantine for the Partition and the Nodes of request, if it has any. A node that outlasts
+// taskTimeout goes on reading, and a request with the same TaskID receives its answer.
+func (l *Leader) PollQuarantineList(request *admin.Request, done func(admin.QuarantineList, error)) {
+	task := l.newPolledTask(request, wire.TaskListQuarantine)
+	if request.Partition != nil {
+		task.Name = quarantine.GetNamePrefix(*request.Partition)
+	}
+	list := admin.QuarantineList{Items: []admin.QuarantineItem{}, Unreachable: []string{}, Decommissioned: []string{}, Errors: []string{}}
+	var live []model.NodeID
 	for _, session := range l.sessions {
-		if !session.isLive() && l.state.GetNode(session.node).Decommissioned {
-			list.Decommissioned = append(list.Decommissioned, l.GetNodeName(session.node))
+		switch name := l.GetNodeName(session.node); {
+		case len(request.Nodes) > 0 && !slices.Contains(request.Nodes, name):
+		case session.isLive():
+			live = append(live, session.node)
+		case l.state.GetNode(session.node).Decommissioned:
+			list.Decommissioned = append(list.Decommissioned, name)
+		default:
+			list.Unreachable = append(list.Unreachable, name)
 		}
 	}
-	l.askLiveNodes(&wire.Task{ID: l.newReplyID(), Kind: wire.TaskListQuarantine}, func(name string, reply *wire.TaskReply) {
+	l.askForTask(task, live, func(name string, reply *wire.TaskReply) {
 		if reply.Error != "" {
 			list.Errors = append(list.Errors, name+": "+reply.Error)
 		}
@@ -28,16 +46,22 @@ func (l *Leader) ListQuarantine(done func(admin.QuarantineList, error)) {
 			list.Items = append(list.Items, admin.QuarantineItem{
 				Node: name, Name: item.Name, Partition: item.Partition, Time: report.ToTime(item.Time),
 				FirstDecree: item.FirstDecree, LastDecree: item.LastDecree, LastBallot: item.LastBallot, CheckpointDecree: item.CheckpointDecree,
-				Committed: item.Committed, EntryCount: item.EntryCount, TableBytes: item.TableBytes,
+				Committed: item.Committed, EntryCount: item.EntryCount, TableBytes: item.TableBytes, ErasedBelow: item.ErasedBelow,
 			})
 		}
-	}, func(down, silent []string, err error) {
-		list.Unreachable = append(down, silent...)
-		slices.SortFunc(list.Items, func(a, b admin.QuarantineItem) int {
-			return cmp.Or(cmp.Compare(a.Partition, b.Partition), a.Time.Compare(b.Time), cmp.Compare(a.Node, b.Node))
-		})
+	}, func(silent []model.NodeID, err error) {
+		if len(silent) > 0 {
+			list.Pending = l.GetNodeNames(silent)
+		}
+		list.Unreachable = append(list.Unreachable, list.Pending...)
+		list.SortItems()
 		done(list, err)
 	})
+}
+
+// newPolledTask returns the task of request. The tool of an earlier release sends no TaskID, and does not poll.
+func (l *Leader) newPolledTask(request *admin.Request, kind wire.TaskKind) *wire.Task {
+	return &wire.Task{ID: cmp.Or(request.TaskID, l.newReplyID()), Kind: kind}
 }
 
 var errNoAnswer = errors.New("did not answer")
@@ -60,8 +84,18 @@ func (l *Leader) runNodeTask(nodeName string, task *wire.Task, done func(*wire.T
 
 // ExportQuarantine reads one page of the quarantine item name on the named node.
 func (l *Leader) ExportQuarantine(nodeName, name string, cursor []byte, done func(admin.QuarantinePage, error)) {
-	task := &wire.Task{ID: l.newReplyID(), Kind: wire.TaskExportQuarantine, Name: name, Cursor: cursor}
-	l.runNodeTask(nodeName, task, func(reply *wire.TaskReply, err error) {
+	l.PollQuarantinePage(&admin.Request{Node: nodeName, Name: name, Cursor: cursor}, done)
+}
+
+// PollQuarantinePage is ExportQuarantine. With a TaskID, it answers IsPending while the node is live and still reads.
+func (l *Leader) PollQuarantinePage(request *admin.Request, done func(admin.QuarantinePage, error)) {
+	task := l.newPolledTask(request, wire.TaskExportQuarantine)
+	task.Name, task.Cursor = request.Name, request.Cursor
+	l.runNodeTask(request.Node, task, func(reply *wire.TaskReply, err error) {
+		if request.TaskID != 0 && errors.Is(err, errNoAnswer) && l.findSession(request.Node).isLive() {
+			done(admin.QuarantinePage{IsPending: true}, nil)
+			return
+		}
 		page := admin.QuarantinePage{Writes: make([]admin.QuarantinedWrite, 0, len(reply.Entries)), Cursor: reply.Cursor}
 		for index := range reply.Entries {
 			write, writeErr := admin.DescribeWrite(&reply.Entries[index], reply.Damaged)

@@ -9,7 +9,7 @@ import (
 
 // reportContents tells a bootstrap what the data directory holds.
 func (n *Node) reportContents(id uint64) {
-	n.listQuarantine(func(quarantined wire.TaskReply, err error) {
+	n.listQuarantine("", func(quarantined wire.TaskReply, err error) {
 		var contents []string
 		if identity := &n.identity.stored; identity.Generation != 0 || identity.Definition != nil {
 			contents = append(contents, "an identity that has registered before")

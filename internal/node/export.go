@@ -34,6 +34,16 @@ type ExportPage struct {
 	Damaged []model.Decree
 }
 
+// listDamagedSets returns the decrees of those of Entries whose values are lost.
+func (p *ExportPage) listDamagedSets() (decrees []model.Decree) {
+	for index := range p.Entries {
+		if _, isDamaged := slices.BinarySearch(p.Damaged, p.Entries[index].Decree); isDamaged && p.Entries[index].Kind == model.EntrySet {
+			decrees = append(decrees, p.Entries[index].Decree)
+		}
+	}
+	return decrees
+}
+
 // Exporter receives the writes of a stopped node: first its quarantine, then each replica's tables and log, and then
 // the tables whose manifests are lost.
 type Exporter struct {
@@ -137,6 +147,10 @@ func (e *Exporter) exportCopy(n *Node, manifest *model.Manifest, entries ExportP
 		}
 	}
 	entries.Entries = slices.DeleteFunc(slices.Clone(entries.Entries), func(entry model.Entry) bool { return !isExported(&entry) })
+	if damaged := entries.listDamagedSets(); len(damaged) > 0 {
+		e.omit(fmt.Errorf("partition %d lacks the values of %d entries in its %s, from decree %d to %d",
+			entries.Partition, len(damaged), entries.Source, damaged[0], damaged[len(damaged)-1]))
+	}
 	return e.Visit(&entries)
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -140,14 +141,15 @@ func listQuarantineNames(fileSystem vfs.FS, queued []quarantineItem) ([]string, 
 	return slices.Compact(names), err
 }
 
-func (n *Node) listQuarantine(done func(wire.TaskReply, error)) {
+// listQuarantine summarizes the items whose names start with prefix.
+func (n *Node) listQuarantine(prefix string, done func(wire.TaskReply, error)) {
 	queued := slices.Clone(n.quarantine.queue)
 	var reply wire.TaskReply
 	var err error
 	n.driver.Go(func() {
 		var names []string
 		names, err = listQuarantineNames(n.options.FS, queued)
-		for _, name := range names {
+		for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }) {
 			if data, readErr := n.readQuarantineItem(queued, name); readErr != nil {
 				err = errors.Join(err, readErr)
 			} else {
@@ -157,7 +159,7 @@ func (n *Node) listQuarantine(done func(wire.TaskReply, error)) {
 	}, func() {
 		if !n.identity.current.Definition.HasVersion(3) {
 			for index := range reply.Items {
-				reply.Items[index].LastBallot, reply.Items[index].CheckpointDecree = 0, 0
+				reply.Items[index].LastBallot, reply.Items[index].CheckpointDecree, reply.Items[index].ErasedBelow = 0, 0, 0
 			}
 		}
 		done(reply, err)

@@ -74,7 +74,7 @@ func (n *Node) startTask(request *wire.Task) *task {
 	case wire.TaskReadArchive:
 		n.readArchiveEvidence(request.Record, sendResult)
 	case wire.TaskListQuarantine:
-		n.listQuarantine(sendResult)
+		n.listQuarantine(request.Name, sendResult)
 	case wire.TaskExportQuarantine:
 		n.exportQuarantine(request.Name, request.Cursor, sendResult)
 	case wire.TaskPurgeQuarantine:

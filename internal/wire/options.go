@@ -86,6 +86,7 @@ func (o *Options) Validate(operation Operation) error {
 		return fmt.Errorf("expected value has %d bytes, limit is %d", len(o.Expected), model.MaxValueSize)
 	case !operation.IsWrite() && (operation != OperationExists || o.ReturnsValue):
 		return fmt.Errorf("operation %d is no write, and has the options of one", operation)
+	case o.ExpiryKind == ExpiryAbsolute && operation == OperationExists:
 	case o.ExpiryKind != ExpiryNone && operation != OperationSet && operation != OperationExpire:
 		return fmt.Errorf("operation %d takes no expiry", operation)
 	}

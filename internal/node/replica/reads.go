@@ -92,7 +92,7 @@ func (r *Replica) newReadResponse(request *wire.Request, version *table.Version)
 	case request.Operation == wire.OperationGet:
 		response.Value = version.Value
 	case request.Options != nil:
-		response.Verdict = evaluateCondition(request.Options, version, 0)
+		response.Verdict = evaluateCondition(request.Options, version, model.ClusterTime(request.Options.Expiry))
 	case request.Operation == wire.OperationTimeToLive && version.ExpiresAt == 0:
 		response.TimeToLive = wire.NoExpiry
 	case request.Operation == wire.OperationTimeToLive:

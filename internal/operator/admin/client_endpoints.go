@@ -2,11 +2,18 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
+
+// quarantineReadTimeout bounds the wait for one answer of a node that sends heartbeats, but whose disk may hang.
+const quarantineReadTimeout = 10 * time.Minute
 
 // GetStatus returns the cluster's summary.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
@@ -49,14 +56,36 @@ func (c *Client) PollScrub(ctx context.Context, taskID uint64) (*TaskState, erro
 	return callLeader[TaskState](ctx, c, PathScrub, Request{TaskID: taskID})
 }
 
-// ListQuarantine lists what recoveries discarded.
-func (c *Client) ListQuarantine(ctx context.Context) (*QuarantineList, error) {
-	return callLeader[QuarantineList](ctx, c, PathQuarantineList, Request{})
+// ListQuarantine lists what recoveries discarded from partition, or from all if that is nil. It waits for a live node
+// for up to quarantineReadTimeout.
+func (c *Client) ListQuarantine(ctx context.Context, partition *model.PartitionID) (*QuarantineList, error) {
+	request := Request{TaskID: rand.Uint64() | 1, Partition: partition}
+	list, err := callLeader[QuarantineList](ctx, c, PathQuarantineList, request)
+	for deadline := time.Now().Add(quarantineReadTimeout); err == nil && len(list.Pending) > 0 && time.Now().Before(deadline); {
+		request.Nodes = list.Pending
+		rest, err := callLeader[QuarantineList](ctx, c, PathQuarantineList, request)
+		if err != nil {
+			return nil, err
+		}
+		list.Unreachable = slices.DeleteFunc(list.Unreachable, func(name string) bool { return slices.Contains(request.Nodes, name) })
+		list = &QuarantineList{
+			Items: append(list.Items, rest.Items...), Unreachable: append(list.Unreachable, rest.Unreachable...), Pending: rest.Pending,
+			Decommissioned: append(list.Decommissioned, rest.Decommissioned...), Errors: append(list.Errors, rest.Errors...),
+		}
+		list.SortItems()
+	}
+	return list, err
 }
 
-// GetQuarantinePage returns one page of a quarantine item. A nil cursor starts at the first write.
+// GetQuarantinePage returns one page of a quarantine item. A nil cursor starts at the first write. It waits like ListQuarantine.
 func (c *Client) GetQuarantinePage(ctx context.Context, node, name string, cursor []byte) (*QuarantinePage, error) {
-	return callLeader[QuarantinePage](ctx, c, PathQuarantineExport, Request{Node: node, Name: name, Cursor: cursor})
+	request := Request{TaskID: rand.Uint64() | 1, Node: node, Name: name, Cursor: cursor}
+	for deadline := time.Now().Add(quarantineReadTimeout); time.Now().Before(deadline); {
+		if page, err := callLeader[QuarantinePage](ctx, c, PathQuarantineExport, request); err != nil || !page.IsPending {
+			return page, err
+		}
+	}
+	return nil, &RefusalError{http.StatusConflict, fmt.Sprintf("node %s did not answer within %s", node, quarantineReadTimeout)}
 }
 
 // PurgeQuarantine deletes items, which are on one node.

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -27,6 +29,15 @@ type QuarantineList struct {
 	Decommissioned []string `json:"decommissioned"`
 	// Errors describes each failure of a node to read its quarantine.
 	Errors []string `json:"errors"`
+	// Pending names those of Unreachable that are live, and may still be reading.
+	Pending []string `json:"pending,omitempty"`
+}
+
+// SortItems orders Items by partition, time and node.
+func (l *QuarantineList) SortItems() {
+	slices.SortFunc(l.Items, func(a, b QuarantineItem) int {
+		return cmp.Or(cmp.Compare(a.Partition, b.Partition), a.Time.Compare(b.Time), cmp.Compare(a.Node, b.Node))
+	})
 }
 
 // QuarantineItem is the data that one seal removed from one replica.
@@ -43,6 +54,26 @@ type QuarantineItem struct {
 	// LastBallot is the ballot of LastDecree. CheckpointDecree is 0 without a checkpoint. Both are 0 before cluster version 3.
 	LastBallot       model.Ballot `json:"last_ballot,omitempty"`
 	CheckpointDecree model.Decree `json:"checkpoint_decree,omitempty"`
+	// ErasedBelow is above the decree of each delete that merges have erased from the checkpoint, or 0 if that is unknown.
+	ErasedBelow model.Decree `json:"erased_below,omitempty"`
+}
+
+// GetLastErasedDecree bounds the deletes of which the item's checkpoint has no record.
+func (i *QuarantineItem) GetLastErasedDecree() model.Decree {
+	return cmp.Or(i.ErasedBelow, i.CheckpointDecree+1) - 1
+}
+
+// FindCheckpointLoss returns the oldest of approvals that has removed the item's checkpoint from the history, or nil.
+func (i *QuarantineItem) FindCheckpointLoss(approvals []Event) *Loss {
+	for _, approval := range approvals {
+		if loss := approval.Loss; loss != nil {
+			hasDamagedEntry := len(loss.DamagedDecrees) > 0 && loss.FirstDecree <= i.CheckpointDecree && i.CheckpointDecree <= loss.LastDecree
+			if hasDamagedEntry || loss.HasReceipt(i.LastBallot, i.CheckpointDecree) {
+				return loss
+			}
+		}
+	}
+	return nil
 }
 
 // QuarantinePage is one page of an item's content.
@@ -52,6 +83,20 @@ type QuarantinePage struct {
 	Cursor []byte `json:"cursor"`
 	// Omitted lists the keys of the checkpoint's lost blocks, as far as they are known.
 	Omitted []KeyRange `json:"omitted,omitempty"`
+	// IsPending is set instead of a result while the node still reads the page.
+	IsPending bool `json:"pending,omitempty"`
+}
+
+// MergeKeyRanges appends those of added that known lacks. A block that one page omits may be repaired before the next.
+func MergeKeyRanges(known, added []KeyRange) []KeyRange {
+	for _, keys := range added {
+		if !slices.ContainsFunc(known, func(other KeyRange) bool {
+			return bytes.Equal(other.Start, keys.Start) && bytes.Equal(other.End, keys.End)
+		}) {
+			known = append(known, keys)
+		}
+	}
+	return known
 }
 
 // QuarantinedWrite is one discarded write. A key from a discarded checkpoint has decree 0.

@@ -9,6 +9,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/inspect"
 )
 
 // exportedWrite is a write with its origin.
@@ -34,9 +35,27 @@ func endExport(stream *listStream, unreachable []string, failure error) error {
 	return errors.Join(failure, stream.printEnd(summary))
 }
 
+// checkOneCluster refuses directories of different clusters, whose receipts would collide. The export reports a
+// directory that cannot be read.
+func checkOneCluster(paths, markDirectories []string) error {
+	if len(paths) == 1 {
+		return nil
+	}
+	var inputs []inspect.Input
+	for index, path := range paths {
+		if inspection, err := inspectDirectory(path, markDirectories[index], node.InspectOptions{}); err == nil {
+			inputs = append(inputs, inspect.Input{Path: path, Inspection: &node.Inspection{Identity: inspection.Identity}})
+		}
+	}
+	return inspect.ValidateCluster(inputs, nil)
+}
+
 // exportDirectories prints the writes on the disks of stopped nodes. What it cannot read does not stop the rest.
 func exportDirectories(command *cobra.Command, paths, markDirectories []string, partition *model.PartitionID) error {
-	stream := newListStream(command, "writes")
+	if err := checkOneCluster(paths, markDirectories); err != nil {
+		return err
+	}
+	stream, damagedCount := newListStream(command, "writes"), 0
 	exporter := &node.Exporter{Partition: partition, Visit: func(page *node.ExportPage) error {
 		for index := range page.Entries {
 			write, err := admin.DescribeWrite(&page.Entries[index], page.Damaged)
@@ -46,6 +65,9 @@ func exportDirectories(command *cobra.Command, paths, markDirectories []string, 
 			}
 			if err != nil {
 				return err
+			}
+			if write.Operation == admin.OperationDamaged {
+				damagedCount++
 			}
 		}
 		return command.Context().Err()
@@ -62,6 +84,6 @@ func exportDirectories(command *cobra.Command, paths, markDirectories []string, 
 			failure = errors.Join(failure, fmt.Errorf("%s: %w", path, err))
 		}
 	}
-	command.PrintErrf("%s exported.\n", formatCount(stream.count, "write"))
+	command.PrintErrf("%s exported.\n", formatCount(stream.count-damagedCount, "write"))
 	return endExport(stream, nil, failure)
 }

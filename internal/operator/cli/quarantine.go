@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -8,7 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/storage/quarantine"
 )
 
 func newQuarantineCommand() *cobra.Command {
@@ -29,7 +32,7 @@ func newQuarantineSubcommand(name, description string, printItems func(operation
 		if id := partition.getOrDefault(0); int64(id) >= int64(o.cluster.Partitions) {
 			return fmt.Errorf("partition %d does not exist: the cluster has partitions 0 to %d", id, o.cluster.Partitions-1)
 		}
-		list, err := o.client.ListQuarantine(o.Context())
+		list, err := o.client.ListQuarantine(o.Context(), partition.value)
 		if err != nil {
 			return err
 		}
@@ -69,7 +72,10 @@ func printQuarantineList(o operation, list *admin.QuarantineList) error {
 func exportQuarantine(o operation, list *admin.QuarantineList) error {
 	stream, failure := newListStream(o.Command, "writes"), checkQuarantineList(list)
 	for _, item := range list.Items {
-		err := exportItem(o, item, stream)
+		omissions, err := exportItem(o, item, stream)
+		for _, omission := range omissions {
+			failure = errors.Join(failure, fmt.Errorf("the export is incomplete: %s on %s %s", item.Name, item.Node, omission))
+		}
 		if err == nil {
 			continue
 		}
@@ -81,21 +87,50 @@ func exportQuarantine(o operation, list *admin.QuarantineList) error {
 	return endExport(stream, list.Unreachable, failure)
 }
 
-func exportItem(o operation, item admin.QuarantineItem, stream *listStream) error {
-	var cursor []byte
-	for {
+// exportItem prints the writes of item, and describes those that the item lacks.
+func exportItem(o operation, item admin.QuarantineItem, stream *listStream) (omissions []string, err error) {
+	var omittedKeys []admin.KeyRange
+	var damaged []model.Decree
+	for cursor, isDone := []byte(nil), false; !isDone; isDone = len(cursor) == 0 {
 		page, err := o.client.GetQuarantinePage(o.Context(), item.Node, item.Name, cursor)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, write := range page.Writes {
 			exported := exportedWrite{Partition: item.Partition, Node: item.Node, Item: item.Name, QuarantinedWrite: write}
 			if err := stream.printElement(exported); err != nil {
-				return err
+				return nil, err
+			}
+			if write.Operation == admin.OperationDamaged {
+				damaged = append(damaged, write.Decree)
 			}
 		}
-		if cursor = page.Cursor; len(cursor) == 0 {
-			return nil
-		}
+		cursor, omittedKeys = page.Cursor, admin.MergeKeyRanges(omittedKeys, page.Omitted)
 	}
+	if len(damaged) > 0 {
+		omissions = append(omissions, "lacks the values of decrees "+formatList(damaged, maxListedKeys))
+	}
+	for _, keys := range omittedKeys {
+		omissions = append(omissions, fmt.Sprintf("lacks the keys from %s to %s, which are in a lost block", formatKey(keys.Start), formatKey(keys.End)))
+	}
+	erased, err := describeErasedDeletes(o, item)
+	return append(omissions, erased...), err
+}
+
+// describeErasedDeletes returns an omission if a merge may have erased a lost delete from the checkpoint of item, and the
+// approval may have brought its key back.
+func describeErasedDeletes(o operation, item admin.QuarantineItem) ([]string, error) {
+	if !quarantine.HasTables(item.Name) {
+		return nil, nil
+	}
+	history, err := o.client.GetHistory(o.Context(), item.Partition)
+	if err != nil {
+		return nil, err
+	}
+	item.CheckpointDecree = cmp.Or(item.CheckpointDecree, item.LastDecree) // Before cluster version 3, only that bound is known.
+	if loss := item.FindCheckpointLoss(history.Approvals); loss == nil || loss.BestCopy.Decree == 0 || loss.CountDecrees(item.GetLastErasedDecree()) == 0 {
+		return nil, nil
+	}
+	return []string{fmt.Sprintf("may lack lost deletes through decree %d, which merges have erased; "+
+		"'salvor quarantine replay --partition %d --dry-run' lists the keys that they may have removed", item.GetLastErasedDecree(), item.Partition)}, nil
 }

@@ -7,22 +7,32 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 )
 
-// validateIdentities refuses directories of different clusters, and two of one node, which are not two witnesses.
-func validateIdentities(inputs []Input, cluster *config.Cluster) error {
+// ValidateCluster refuses directories of different clusters, or of another than cluster, which may be nil.
+func ValidateCluster(inputs []Input, cluster *config.Cluster) error {
 	var clusterID, clusterSource string
 	if cluster != nil {
 		clusterID, clusterSource = cluster.ID, "the cluster file"
 	}
-	paths := make(map[string]string)
 	for _, input := range inputs {
 		switch identity := &input.Identity; {
 		case identity.Name == "":
-			continue
 		case clusterID == "":
 			clusterID, clusterSource = identity.ClusterID, input.Path
 		case identity.ClusterID != clusterID:
 			return fmt.Errorf("%s belongs to cluster %s, and %s to cluster %s", input.Path, identity.ClusterID, clusterSource, clusterID)
-		case paths[identity.Name] != "":
+		}
+	}
+	return nil
+}
+
+// validateIdentities refuses directories of different clusters, and two of one node, which are not two witnesses.
+func validateIdentities(inputs []Input, cluster *config.Cluster) error {
+	if err := ValidateCluster(inputs, cluster); err != nil {
+		return err
+	}
+	paths := make(map[string]string)
+	for _, input := range inputs {
+		if identity := &input.Identity; identity.Name != "" && paths[identity.Name] != "" {
 			return fmt.Errorf("%s and %s both belong to node %s: inspect one at a time", paths[identity.Name], input.Path, identity.Name)
 		}
 		paths[input.Identity.Name] = input.Path

@@ -1,138 +1,131 @@
 package replay
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
-	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // lostCheckpoint is an item whose checkpoint has writes of loss.
 type lostCheckpoint struct {
 	admin.QuarantineItem
 	loss *admin.Loss
+	keys *keyCursor
+	// omitted holds the keys of the lost blocks that keys has met.
+	omitted []admin.KeyRange
 }
 
-// listCheckpoints returns the newest checkpoint of each loss, newest first.
-func (r *lossReplay) listCheckpoints() (checkpoints []lostCheckpoint) {
+// listCheckpoints returns each distinct checkpoint that has lost writes, newest first.
+func (r *lossReplay) listCheckpoints() (checkpoints []*lostCheckpoint) {
 	for _, item := range slices.SortedStableFunc(slices.Values(r.Items), func(a, b admin.QuarantineItem) int {
 		return cmp.Compare(b.CheckpointDecree, a.CheckpointDecree)
 	}) {
-		loss := r.findLoss(func(loss *admin.Loss) bool {
-			hasDamagedEntry := len(loss.DamagedDecrees) > 0 && loss.FirstDecree <= item.CheckpointDecree && item.CheckpointDecree <= loss.LastDecree
-			return hasDamagedEntry || loss.HasReceipt(item.LastBallot, item.CheckpointDecree)
-		})
-		if loss != nil && !slices.ContainsFunc(checkpoints, func(newer lostCheckpoint) bool { return newer.loss == loss }) {
-			checkpoints = append(checkpoints, lostCheckpoint{item, loss})
+		loss := item.FindCheckpointLoss(r.Approvals)
+		if loss != nil && !slices.ContainsFunc(checkpoints, func(other *lostCheckpoint) bool {
+			return other.loss == loss && other.CheckpointDecree == item.CheckpointDecree
+		}) {
+			checkpoint := &lostCheckpoint{QuarantineItem: item, loss: loss}
+			checkpoint.keys, checkpoints = r.newCheckpointCursor(checkpoint), append(checkpoints, checkpoint)
 		}
 	}
 	return checkpoints
 }
 
-// isAfter reports whether entry was written before the checkpoint ended. Only a contradiction's decrees are used again.
-func (c lostCheckpoint) isAfter(entry candidate) bool {
-	return entry.Decree <= c.CheckpointDecree && (c.loss.LastBallot == 0 || entry.Ballot <= c.loss.LastBallot)
+// includesWrite reports whether c is known to have the effect of write, or of a later write of its key: write precedes
+// the end of c, and no earlier approval has removed it from c's history. Only a contradiction's decrees are used again.
+func (r *lossReplay) includesWrite(c *lostCheckpoint, write *candidate) bool {
+	return write.order.Decree <= c.CheckpointDecree && (c.loss.LastBallot == 0 || write.order.Ballot <= c.loss.LastBallot) &&
+		c.loss.HasReceipt(c.LastBallot, c.CheckpointDecree) &&
+		r.findLoss(func(loss *admin.Loss) bool { return loss == c.loss || loss == write.loss }) == c.loss
 }
 
-// supersedeEntries marks those of the older entries that c is known to include: no earlier approval has lost them.
-func (r *lossReplay) supersedeEntries(c lostCheckpoint, older []candidate) {
-	for index := range older {
-		earlier := r.findLoss(func(loss *admin.Loss) bool { return loss == c.loss || loss == older[index].loss })
-		if earlier == c.loss && c.loss.HasReceipt(c.LastBallot, c.CheckpointDecree) {
-			older[index].outcome = OutcomeSuperseded
-		}
+// newTableCandidate returns a write of c at decree.
+func (r *lossReplay) newTableCandidate(c *lostCheckpoint, write admin.QuarantinedWrite, decree model.Decree) *candidate {
+	write.Decree = write.TableDecree
+	return &candidate{
+		QuarantinedWrite: write, checkpoint: c, order: admin.Point{Ballot: c.LastBallot, Decree: decree},
+		loss: cmp.Or(r.findLossOfWrite(c.LastBallot, decree), c.loss), since: c.CheckpointDecree, isCommitted: true, isInferred: write.Decree == 0,
 	}
 }
 
-// replayCheckpoint sends the lost sets in the checkpoint of item. Tables do not keep deletes, so it infers them: a key
-// of the partition that the checkpoint lacks, and that has not changed since, was deleted by a lost write.
-func (r *lossReplay) replayCheckpoint(ctx context.Context, item lostCheckpoint) error {
-	queueWrite := func(write admin.QuarantinedWrite, isInferred bool) error {
-		if r.hasEntry[string(write.Key)] {
-			return nil
-		}
-		return r.queueWrite(ctx, candidate{QuarantinedWrite: write, loss: item.loss, since: item.CheckpointDecree, isCommitted: true, isInferred: isInferred})
-	}
-	var omitted []admin.KeyRange
-	queueDelete := func(key []byte) error {
-		if admin.ContainsKey(omitted, key) {
-			return nil
-		}
-		return queueWrite(admin.QuarantinedWrite{Operation: admin.OperationDelete, Key: key}, true)
-	}
-	live := keyScanner{store: r.Store, cursor: router.Cursor{Partition: r.Partition}}
-	err := r.visitPages(ctx, item.QuarantineItem, wire.CursorTables, func(page *admin.QuarantinePage) error {
-		omitted = mergeRanges(omitted, page.Omitted)
-		for _, write := range page.Writes {
-			if err := live.visitKeysBefore(ctx, write.Key, queueDelete); err != nil {
-				return err
-			}
-			if write.Decree = write.TableDecree; write.Decree == 0 || r.findLossOfWrite(item.LastBallot, write.Decree) != nil {
-				if err := queueWrite(write, write.Decree == 0); err != nil {
-					return err
-				}
-			}
-		}
+// takeCandidate returns the state of key in c, or nil if no lost write can have caused that state.
+//
+// Only a record of a delete is ever applied. That c lacks a key proves no delete: its history may never have had the
+// key, as after an approval of which the metadata service no longer knows.
+func (r *lossReplay) takeCandidate(c *lostCheckpoint, key []byte) *candidate {
+	write, hasRecord := c.keys.takeKey(key)
+	decree := cmp.Or(write.TableDecree, c.CheckpointDecree)
+	switch {
+	case write.TableDecree != 0 && r.findLossOfWrite(c.LastBallot, decree) == nil:
 		return nil
-	})
-	if err == nil {
-		err = r.reportBlocks(omitted)
+	case hasRecord:
+	case admin.ContainsKey(c.omitted, key):
+		write = admin.QuarantinedWrite{Operation: admin.OperationDamaged, Key: key}
+	case r.mayLackDeletes(c):
+		write, decree = admin.QuarantinedWrite{Operation: admin.OperationDelete, Key: key}, c.GetLastErasedDecree()
+	default:
+		return nil
 	}
-	if err == nil {
-		err = live.visitKeysBefore(ctx, bytes.Repeat([]byte{0xff}, model.MaxKeySize+1), queueDelete)
-	}
-	if err == nil {
-		err = r.sendPending(ctx)
-	}
-	return err
+	result := r.newTableCandidate(c, write, decree)
+	result.isUncertain = !hasRecord
+	return result
 }
 
-// mergeRanges appends those of added that known lacks. A block that one page omits may be repaired before the next.
-func mergeRanges(known, added []admin.KeyRange) []admin.KeyRange {
-	for _, keys := range added {
-		if !slices.ContainsFunc(known, func(other admin.KeyRange) bool {
-			return bytes.Equal(other.Start, keys.Start) && bytes.Equal(other.End, keys.End)
-		}) {
-			known = append(known, keys)
+// mayLackDeletes reports whether a merge may have erased a lost delete from c.
+func (r *lossReplay) mayLackDeletes(c *lostCheckpoint) bool {
+	return r.findLoss(func(loss *admin.Loss) bool { return loss.CountDecrees(c.GetLastErasedDecree()) > 0 }) != nil
+}
+
+// replayCheckpoints reads all checkpoints at once, in key order. It sends each key's newest lost write if that is in a
+// checkpoint, and marks the entries that such a write supersedes.
+func (r *lossReplay) replayCheckpoints(ctx context.Context) error {
+	checkpoints := r.listCheckpoints()
+	if len(checkpoints) == 0 {
+		return nil
+	}
+	logged, live := newKeyCursor(slices.Sorted(maps.Keys(r.entriesByKey))), &keyCursor{}
+	if slices.ContainsFunc(checkpoints, r.mayLackDeletes) {
+		live = r.newPartitionCursor()
+	}
+	cursors := []*keyCursor{logged, live}
+	for _, checkpoint := range checkpoints {
+		cursors = append(cursors, checkpoint.keys)
+	}
+	for {
+		key, isFound, err := findNextKey(ctx, cursors)
+		if err != nil {
+			return err
+		} else if !isFound {
+			return r.reportOmittedBlocks(checkpoints)
 		}
-	}
-	return known
-}
-
-// keyScanner reads the present keys of one partition, in order.
-type keyScanner struct {
-	store  Store
-	cursor router.Cursor
-	// keys is the rest of the last page.
-	keys       [][]byte
-	isLastPage bool
-}
-
-// visitKeysBefore calls visit with the remaining keys below end, and skips end itself.
-func (s *keyScanner) visitKeysBefore(ctx context.Context, end []byte, visit func(key []byte) error) error {
-	for len(s.keys) > 0 || !s.isLastPage {
-		if len(s.keys) == 0 {
-			page, err := s.store.ScanPartition(ctx, s.cursor, wire.MaxScanLimit)
-			if err != nil {
-				return err
-			}
-			s.keys, s.cursor.Key, s.isLastPage = page.Keys, page.Value, !page.Found
-			continue
-		}
-		order := bytes.Compare(s.keys[0], end)
-		if order > 0 {
-			break
-		} else if order < 0 {
-			if err := visit(s.keys[0]); err != nil {
-				return err
+		logged.takeKey(key)
+		live.takeKey(key)
+		var versions []*candidate
+		for _, checkpoint := range checkpoints {
+			if version := r.takeCandidate(checkpoint, key); version != nil {
+				versions = append(versions, version)
 			}
 		}
-		s.keys = s.keys[1:]
+		if newest := r.selectNewest(checkpoints, versions, r.entriesByKey[string(key)]); newest != nil && newest.Operation != admin.OperationDamaged {
+			if err := r.queueWrite(ctx, *newest); err != nil {
+				return err
+			}
+		}
 	}
-	return nil
+}
+
+// reportOmittedBlocks reports the lost blocks of each of checkpoints that no newer one includes.
+func (r *lossReplay) reportOmittedBlocks(checkpoints []*lostCheckpoint) error {
+	var omitted []admin.KeyRange
+	for index, c := range checkpoints {
+		lastWrite := r.newTableCandidate(c, admin.QuarantinedWrite{}, c.CheckpointDecree)
+		if !slices.ContainsFunc(checkpoints[:index], func(newer *lostCheckpoint) bool { return r.includesWrite(newer, lastWrite) }) {
+			omitted = admin.MergeKeyRanges(omitted, c.omitted)
+		}
+	}
+	return r.reportBlocks(omitted)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -12,12 +11,20 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// visitPages calls visit with the pages of one part of item, which is wire.CursorTables or wire.CursorEntries.
-func (r *lossReplay) visitPages(ctx context.Context, item admin.QuarantineItem, part byte, visit func(*admin.QuarantinePage) error) error {
-	for cursor := []byte{part}; len(cursor) > 0 && cursor[0] == part; {
-		page, err := r.Quarantine.GetQuarantinePage(ctx, item.Node, item.Name, cursor)
+func (r *lossReplay) readPage(ctx context.Context, item admin.QuarantineItem, cursor []byte) (*admin.QuarantinePage, error) {
+	page, err := r.Quarantine.GetQuarantinePage(ctx, item.Node, item.Name, cursor)
+	if err != nil {
+		return nil, fmt.Errorf("read %s from %s: %w", item.Name, item.Node, err)
+	}
+	return page, nil
+}
+
+// visitPages calls visit with the pages of the log entries of item.
+func (r *lossReplay) visitPages(ctx context.Context, item admin.QuarantineItem, visit func(*admin.QuarantinePage) error) error {
+	for cursor := []byte{wire.CursorEntries}; len(cursor) > 0; {
+		page, err := r.readPage(ctx, item, cursor)
 		if err != nil {
-			return fmt.Errorf("read %s from %s: %w", item.Name, item.Node, err)
+			return err
 		}
 		if err := visit(page); err != nil {
 			return err
@@ -28,7 +35,7 @@ func (r *lossReplay) visitPages(ctx context.Context, item admin.QuarantineItem, 
 }
 
 // readEntries returns the lost log entries of all items, each once, newest first.
-func (r *lossReplay) readEntries(ctx context.Context) ([]candidate, error) {
+func (r *lossReplay) readEntries(ctx context.Context) ([]*candidate, error) {
 	entries := make(map[admin.Point]candidate)
 	for _, item := range r.Items {
 		overlapsItem := func(loss *admin.Loss) bool {
@@ -37,7 +44,7 @@ func (r *lossReplay) readEntries(ctx context.Context) ([]candidate, error) {
 		if r.findLoss(overlapsItem) == nil {
 			continue
 		}
-		err := r.visitPages(ctx, item, wire.CursorEntries, func(page *admin.QuarantinePage) error {
+		err := r.visitPages(ctx, item, func(page *admin.QuarantinePage) error {
 			for _, write := range page.Writes {
 				loss := r.findLossOfWrite(write.Ballot, write.Decree)
 				if loss == nil {
@@ -46,7 +53,7 @@ func (r *lossReplay) readEntries(ctx context.Context) ([]candidate, error) {
 				receipt := admin.Point{Ballot: write.Ballot, Decree: write.Decree}
 				entry, isKnown := entries[receipt]
 				if !isKnown || entry.Operation == admin.OperationDamaged {
-					entry.QuarantinedWrite, entry.loss, entry.since = write, loss, write.Decree
+					entry.QuarantinedWrite, entry.loss, entry.since, entry.order = write, loss, write.Decree, receipt
 				}
 				entry.isCommitted = entry.isCommitted || write.Decree <= item.Committed ||
 					write.Ballot == getLastBallot(loss) && write.Decree <= loss.CommittedThrough
@@ -58,26 +65,38 @@ func (r *lossReplay) readEntries(ctx context.Context) ([]candidate, error) {
 			return nil, err
 		}
 	}
+	sorted := make([]*candidate, 0, len(entries))
 	for _, entry := range entries {
-		if entry.Operation == admin.OperationSet {
-			r.lostValues[string(entry.Key)] = append(r.lostValues[string(entry.Key)], entry.Value)
-		}
+		sorted = append(sorted, &entry)
 	}
-	return slices.SortedFunc(maps.Values(entries), func(a, b candidate) int {
+	slices.SortFunc(sorted, func(a, b *candidate) int {
 		return cmp.Or(cmp.Compare(b.Ballot, a.Ballot), cmp.Compare(b.Decree, a.Decree))
-	}), nil
+	})
+	for _, entry := range sorted {
+		r.entriesByKey[string(entry.Key)] = append(r.entriesByKey[string(entry.Key)], entry)
+	}
+	for _, entry := range sorted {
+		entry.versions = r.entriesByKey[string(entry.Key)]
+	}
+	return sorted, nil
+}
+
+// isUnproven reports whether a seal may have made the entry void.
+func isUnproven(entry *candidate) bool {
+	return !entry.isCommitted && entry.Ballot != entry.loss.Ballot
 }
 
 // getLastBallot returns the ballot whose entries no earlier seal can have made void, or 0 if the approval lacks it.
 func getLastBallot(loss *admin.Loss) model.Ballot { return cmp.Or(loss.Ballot, loss.LastBallot) }
 
 // replayEntries sends the first of entries for each key that has had none yet.
-func (r *lossReplay) replayEntries(ctx context.Context, entries []candidate) error {
+func (r *lossReplay) replayEntries(ctx context.Context, entries []*candidate) error {
+	hasEntry := make(map[string]bool)
 	for _, entry := range entries {
 		switch {
-		case r.hasEntry[string(entry.Key)] || entry.outcome == OutcomeSuperseded:
+		case hasEntry[string(entry.Key)] || entry.outcome == OutcomeSuperseded:
 			entry.outcome = OutcomeSuperseded
-		case !entry.isCommitted && entry.Ballot != entry.loss.Ballot:
+		case isUnproven(entry):
 			entry.outcome = OutcomeUnproven
 		case entry.Operation == admin.OperationDamaged:
 			entry.outcome = OutcomeDamaged
@@ -86,9 +105,9 @@ func (r *lossReplay) replayEntries(ctx context.Context, entries []candidate) err
 		}
 		// An older write never stands in for a newer one that is withheld: it would count as a change, and block that one.
 		if entry.outcome != OutcomeSuperseded && entry.outcome != OutcomeUnproven {
-			r.hasEntry[string(entry.Key)] = true
+			hasEntry[string(entry.Key)] = true
 		}
-		if err := r.queueWrite(ctx, entry); err != nil {
+		if err := r.queueWrite(ctx, *entry); err != nil {
 			return err
 		}
 	}

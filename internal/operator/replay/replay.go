@@ -26,7 +26,7 @@ type Outcome string
 const (
 	// OutcomeApplied is also the outcome of a write that a dry run would apply.
 	OutcomeApplied Outcome = "applied"
-	// OutcomePresent: the key has changed since, and has the write's value, as after an earlier replay.
+	// OutcomePresent: the key has changed since, and has the write's value and expiry, as after an earlier replay.
 	OutcomePresent Outcome = "already_present"
 	// OutcomeChanged: the key has been written or deleted since.
 	OutcomeChanged Outcome = "changed_since"
@@ -37,7 +37,7 @@ const (
 	// OutcomeUnproven: the write is uncommitted under an earlier primary, so its client may have been told that it failed.
 	OutcomeUnproven Outcome = "unproven"
 	// OutcomeUndecidable: the partition no longer shows whether the key has been deleted since, or whether its last
-	// change is only the replay of an older lost write.
+	// change is only the replay of an older lost write. Or the quarantine no longer shows the key's newest lost write.
 	OutcomeUndecidable Outcome = "undecidable"
 	// OutcomeDamaged: no node has the write's value, or the key is in a lost block.
 	OutcomeDamaged Outcome = "damaged"
@@ -92,31 +92,22 @@ type Options struct {
 // lossReplay replays the writes that the approvals of one partition have lost.
 type lossReplay struct {
 	*Options
-	// hasEntry holds the keys whose newest lost write is a log entry.
-	hasEntry map[string]bool
-	// lostValues holds the values of the lost log entries of each key.
-	lostValues map[string][][]byte
+	// entriesByKey holds the lost log entries of each key, newest first.
+	entriesByKey map[string][]*candidate
 	// pending holds the writes that have yet to be sent. Their keys are distinct.
 	pending []candidate
 }
 
-// Run replays the lost writes, newest first, so that the later of two wins. That is not the order of the approvals: a
-// later one may lose earlier decrees.
+// Run replays the newest lost write of each key, among the entries and checkpoints of all items. That need not be a write
+// of the newest approval: a later approval may lose earlier decrees.
 func Run(ctx context.Context, options *Options) error {
-	r := &lossReplay{Options: options, hasEntry: make(map[string]bool), lostValues: make(map[string][][]byte)}
+	r := &lossReplay{Options: options, entriesByKey: make(map[string][]*candidate)}
 	entries, err := r.readEntries(ctx)
 	if err != nil {
 		return err
 	}
-	for _, checkpoint := range r.listCheckpoints() {
-		if err := r.replayEntries(ctx, slices.DeleteFunc(slices.Clone(entries), checkpoint.isAfter)); err != nil {
-			return err
-		}
-		if err := r.replayCheckpoint(ctx, checkpoint); err != nil {
-			return err
-		}
-		entries = slices.DeleteFunc(entries, func(entry candidate) bool { return !checkpoint.isAfter(entry) })
-		r.supersedeEntries(checkpoint, entries)
+	if err := r.replayCheckpoints(ctx); err != nil {
+		return err
 	}
 	if err := r.replayEntries(ctx, entries); err != nil {
 		return err

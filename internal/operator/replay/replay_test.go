@@ -70,6 +70,14 @@ func (f *fixture) Execute(_ context.Context, request router.Request) (*wire.Resp
 	switch current, hasRecord := f.keys[string(request.Key)]; {
 	case request.Operation == wire.OperationGet:
 		return &wire.Response{Found: current.value != "", Value: []byte(current.value)}, nil
+	case request.Options.Condition != wire.ConditionUnchanged: // No key has an expiry.
+		holds := map[wire.Condition]bool{
+			wire.ConditionAbsent: current.value == "", wire.ConditionPersistent: current.value != "", wire.ConditionShortens: true,
+			wire.ConditionEqual: current.value != "" && current.value == string(request.Options.Expected),
+		}
+		if !holds[request.Options.Condition] {
+			return &wire.Response{Verdict: wire.VerdictFails}, nil
+		}
 	case current.decree > request.Options.Decree:
 		return &wire.Response{Verdict: wire.VerdictFails}, nil
 	case !hasRecord && f.erasedThrough > request.Options.Decree:
@@ -144,7 +152,7 @@ func TestContradictionYieldsToEveryWriteSinceItsFirstDecree(t *testing.T) {
 	require.Equal(t, []string{"key@20 changed_since", "other@19 applied"}, f.runReplay(t, Options{}))
 }
 
-func TestCheckpointSuppliesItsSetsAndImpliesItsDeletes(t *testing.T) {
+func TestCheckpointSuppliesItsSetsAndNamesItsErasedDeletes(t *testing.T) {
 	f := newFixture(map[string]version{
 		"a": {"deleted by a lost write", 1}, "b": {"kept", 2}, "c": {"kept", 3}, "d": {"replaced", 4}, "e": {"new", 101}, "m": {"in a lost block", 5},
 	})
@@ -159,10 +167,10 @@ func TestCheckpointSuppliesItsSetsAndImpliesItsDeletes(t *testing.T) {
 		Cursor: []byte("tg"), Omitted: []admin.KeyRange{{Start: admin.Text("k"), End: admin.Text("n")}},
 	}
 	f.pages[item.Name+"tg"] = &admin.QuarantinePage{Writes: []admin.QuarantinedWrite{newKey("z", "older", 21)}, Cursor: []byte("e")}
-	require.ElementsMatch(t, []string{"z@31 applied", "a@15 superseded", "a@0 applied", "d@0 applied", "f@20 applied", "k@0 damaged"},
+	require.ElementsMatch(t, []string{"z@31 applied", "a@15 superseded", "a@0 undecidable", "d@0 applied", "f@20 applied", "k@0 damaged"},
 		f.runReplay(t, Options{}))
 	require.Equal(t, map[string]version{
-		"a": {"", 1000}, "b": {"kept", 2}, "c": {"kept", 3}, "d": {"lost", 1000}, "e": {"new", 101}, "f": {"lost", 1000},
+		"a": {"deleted by a lost write", 1}, "b": {"kept", 2}, "c": {"kept", 3}, "d": {"lost", 1000}, "e": {"new", 101}, "f": {"lost", 1000},
 		"m": {"in a lost block", 5}, "z": {"lost31", 1000},
 	}, f.keys)
 }

@@ -23,19 +23,31 @@ const MaxPendingCount = 256
 type candidate struct {
 	admin.QuarantinedWrite
 	loss *admin.Loss
+	// checkpoint is nil for a log entry.
+	checkpoint *lostCheckpoint
+	// order is the receipt of an entry. From a checkpoint, its ballot is an upper bound, and with isInferred its decree too.
+	order admin.Point
+	// versions holds the lost writes of the key, this one included.
+	versions []*candidate
 	// since is the decree after which the key must not have changed.
 	since       model.Decree
 	isCommitted bool
 	// isInferred is set when a checkpoint does not tell whether the write was lost. It is then reported only if it
 	// would change an unchanged key.
 	isInferred bool
+	// isUncertain is set unless the write is known to be its key's newest. It is then only evaluated, as in a dry run.
+	isUncertain bool
 	// outcome is empty until it is known.
 	outcome Outcome
 }
 
 func (r *lossReplay) queueWrite(ctx context.Context, write candidate) error {
+	// The history has used the decrees of a contradiction again.
+	if c := write.checkpoint; c != nil && c.loss.LastBallot != 0 {
+		write.since = c.loss.FirstDecree - 1
+	}
 	if write.loss.LastBallot != 0 {
-		write.since = write.loss.FirstDecree - 1 // The history has used the decrees of a contradiction again.
+		write.since = min(write.since, write.loss.FirstDecree-1)
 	}
 	if r.pending = append(r.pending, write); len(r.pending) < MaxPendingCount {
 		return nil
@@ -69,54 +81,84 @@ func (r *lossReplay) sendPending(ctx context.Context) error {
 }
 
 func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, error) {
-	if write.isInferred && write.Operation == admin.OperationSet {
-		if current, err := r.readKey(ctx, write); err != nil || write.isPresent(current) {
+	if write.isInferred {
+		if isPresent, err := r.isPresent(ctx, write); err != nil || isPresent {
 			return OutcomePresent, err
 		}
 	}
 	response, err := r.Store.Execute(ctx, r.newRequest(write))
 	switch {
-	case err != nil || response.Verdict == wire.VerdictHolds:
-		return OutcomeApplied, err
+	case err != nil:
+		return "", err
+	case response.Verdict == wire.VerdictHolds && write.isUncertain:
+		return OutcomeUndecidable, nil
+	case response.Verdict == wire.VerdictHolds:
+		return OutcomeApplied, nil
 	case response.Verdict == wire.VerdictFails && write.isInferred:
 		return OutcomeChanged, nil
 	}
-	switch current, err := r.readKey(ctx, write); {
-	case err != nil || write.isPresent(current):
+	if isPresent, err := r.isPresent(ctx, write); err != nil || isPresent {
 		return OutcomePresent, err
-	case response.Verdict == wire.VerdictUndecidable || r.hasLostValue(write.Key, current):
-		return OutcomeUndecidable, nil
-	default:
-		return OutcomeChanged, nil
 	}
+	if hasLostValue, err := r.hasLostValue(ctx, write); err != nil || response.Verdict == wire.VerdictUndecidable || hasLostValue {
+		return OutcomeUndecidable, err
+	}
+	return OutcomeChanged, nil
 }
 
 func (r *lossReplay) newRequest(write *candidate) router.Request {
-	request := router.Request{Key: write.Key, Options: &wire.Options{Condition: wire.ConditionUnchanged, Decree: write.since}}
+	request := router.Request{Key: write.Key, Options: write.newOptions(wire.ConditionUnchanged)}
 	switch {
-	case r.DryRun:
+	case r.DryRun || write.isUncertain:
 		request.Operation = wire.OperationExists
 	case write.Operation == admin.OperationDelete:
 		request.Operation = wire.OperationDelete
 	default:
 		request.Operation, request.Value = wire.OperationSet, write.Value
-		if write.ExpiresAt != 0 {
-			request.Options.ExpiryKind, request.Options.Expiry = wire.ExpiryAbsolute, int64(write.ExpiresAt)
-		}
 	}
 	return request
 }
 
-func (r *lossReplay) readKey(ctx context.Context, write *candidate) (*wire.Response, error) {
-	return r.Store.Execute(ctx, router.Request{Operation: wire.OperationGet, Key: write.Key})
+func (c *candidate) newOptions(condition wire.Condition) *wire.Options {
+	options := &wire.Options{Condition: condition, Decree: c.since}
+	if condition == wire.ConditionEqual {
+		options.Expected = c.Value
+	}
+	if c.ExpiresAt != 0 && c.Operation == admin.OperationSet {
+		options.ExpiryKind, options.Expiry = wire.ExpiryAbsolute, int64(c.ExpiresAt)
+	}
+	return options
 }
 
-// isPresent reports whether the read current shows the key as the write would leave it.
-func (c *candidate) isPresent(current *wire.Response) bool {
-	return current.Found == (c.Operation == admin.OperationSet) && bytes.Equal(current.Value, c.Value)
+// isPresent reports whether the key is as write would leave it, expiry included.
+func (r *lossReplay) isPresent(ctx context.Context, write *candidate) (bool, error) {
+	type comparison struct {
+		condition wire.Condition
+		expected  wire.Verdict
+	}
+	comparisons := []comparison{{wire.ConditionEqual, wire.VerdictHolds}, {wire.ConditionPersistent, wire.VerdictHolds}}
+	if write.Operation == admin.OperationDelete {
+		comparisons = []comparison{{wire.ConditionAbsent, wire.VerdictHolds}}
+	} else if write.ExpiresAt != 0 {
+		comparisons = append(comparisons[:1], comparison{wire.ConditionExtends, wire.VerdictFails}, comparison{wire.ConditionShortens, wire.VerdictFails})
+	}
+	for _, compared := range comparisons {
+		request := router.Request{Operation: wire.OperationExists, Key: write.Key, Options: write.newOptions(compared.condition)}
+		if response, err := r.Store.Execute(ctx, request); err != nil || response.Verdict != compared.expected {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
-// hasLostValue reports whether the read current shows a value that an earlier replay, with fewer items, may have written.
-func (r *lossReplay) hasLostValue(key []byte, current *wire.Response) bool {
-	return current.Found && slices.ContainsFunc(r.lostValues[string(key)], func(value []byte) bool { return bytes.Equal(value, current.Value) })
+// hasLostValue reports whether the key has the value of another lost write, which an earlier replay, with fewer items,
+// may have written.
+func (r *lossReplay) hasLostValue(ctx context.Context, write *candidate) (bool, error) {
+	if len(write.versions) < 2 {
+		return false, nil
+	}
+	current, err := r.Store.Execute(ctx, router.Request{Operation: wire.OperationGet, Key: write.Key})
+	return err == nil && current.Found && slices.ContainsFunc(write.versions, func(other *candidate) bool {
+		return other.Operation == admin.OperationSet && !other.hasSameEffect(write) && bytes.Equal(other.Value, current.Value)
+	}), err
 }

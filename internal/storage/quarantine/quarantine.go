@@ -34,12 +34,15 @@ var namePattern = regexp.MustCompile(`^p(\d+)--?\d+-\d+(` + tablesSuffix + `)?$`
 
 // GetName returns the name of the item that the truncation record at lsn produces.
 func GetName(lsn uint64, truncation *model.Truncation) string {
-	name := fmt.Sprintf("p%d-%d-%d", truncation.Partition, truncation.Time, lsn)
+	name := fmt.Sprintf("%s%d-%d", GetNamePrefix(truncation.Partition), truncation.Time, lsn)
 	if truncation.Manifest != nil {
 		name += tablesSuffix
 	}
 	return name
 }
+
+// GetNamePrefix returns the start of the names of partition's items.
+func GetNamePrefix(partition model.PartitionID) string { return fmt.Sprintf("p%d-", partition) }
 
 // IsName reports whether GetName can return name.
 func IsName(name string) bool { return namePattern.MatchString(name) }
@@ -123,7 +126,7 @@ func Summarize(name string, data *model.Quarantined) wire.QuarantineItem {
 	}
 	if manifest := truncation.Manifest; manifest != nil {
 		item.FirstDecree, item.LastDecree = 1, max(item.LastDecree, manifest.Position.Decree)
-		item.TableBytes, item.CheckpointDecree = manifest.GetSize(), manifest.Position.Decree
+		item.TableBytes, item.CheckpointDecree, item.ErasedBelow = manifest.GetSize(), manifest.Position.Decree, manifest.ErasedBelow
 		item.LastBallot = max(item.LastBallot, manifest.Position.Ballot)
 	}
 	return item

@@ -177,6 +177,7 @@ func (h *handle) newCursor(bufferPool *block.BufferPool) (sstable.Iterator, erro
 
 func (s *source) setRecord(key *sstable.InternalKey, value []byte) (valid bool, err error) {
 	err = s.decode(key, value)
+	s.boundDecree(s.layer.file)
 	return string(s.key) < s.upper, err
 }
 

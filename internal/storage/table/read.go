@@ -40,7 +40,7 @@ func (v *Version) ApplyTime(now model.ClusterTime) {
 func (s *Store) Lookup(partition model.PartitionID, manifest *model.Manifest, key []byte) (Version, error) {
 	version := NewAbsentVersion(manifest)
 	err := s.findRecord(partition, manifest, key, func(file *model.TableFile, newest record) {
-		version.Decree, version.IsDecreeBound = cmp.Or(newest.decree, file.Through.Decree, manifest.Position.Decree), newest.decree == 0
+		version.Decree, version.IsDecreeBound = cmp.Or(newest.decree, newest.decreeBound, file.Through.Decree, manifest.Position.Decree), newest.decree == 0
 		if version.Exists = !newest.deleted; version.Exists {
 			version.Value, version.ExpiresAt = append([]byte{}, newest.value...), newest.expiresAt
 		}

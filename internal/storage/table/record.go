@@ -16,18 +16,30 @@ const (
 	expirySize      = 8
 )
 
+// decreeBoundFlag marks an sstable sequence number that holds record.decreeBound. It is the highest of the 56 bits.
+const decreeBoundFlag = 1 << 55
+
 // record is one set or delete. Its slices belong to its source.
 type record struct {
 	key, value []byte
 	deleted    bool
 	// decree is that of the write, or 0 if the record has passed through a file of format 1.
 	decree model.Decree
+	// decreeBound is at or above the decree of such a record, or 0 if that is unknown. Merges keep it unchanged.
+	decreeBound model.Decree
 	// expiresAt is 0 for a delete, and for a set without an expiry.
 	expiresAt model.ClusterTime
 }
 
 func convertEntry(entry *model.Entry) record {
 	return record{key: entry.Key, value: entry.Value, deleted: entry.Kind == model.EntryDelete, decree: entry.Decree, expiresAt: entry.ExpiresAt}
+}
+
+// boundDecree sets decreeBound in a record of file that has neither a decree nor a bound.
+func (r *record) boundDecree(file *model.TableFile) {
+	if r.decree == 0 && r.decreeBound == 0 {
+		r.decreeBound = file.Through.Decree
+	}
 }
 
 // applyTime turns a set that has expired at now into a delete.
@@ -40,7 +52,11 @@ func (r *record) applyTime(now model.ClusterTime) {
 // encodeRecord returns the sstable key and value of r, whose stored key is storedKey.
 func encodeRecord(r *record, storedKey []byte, format uint8) (sstable.InternalKey, []byte) {
 	var sequence pebble.SeqNum
-	if format >= formatWithHeaders && r.decree < 1<<56 {
+	switch {
+	case format < formatWithHeaders || max(r.decree, r.decreeBound) >= decreeBoundFlag-1:
+	case r.decreeBound != 0:
+		sequence = pebble.SeqNum(r.decreeBound | decreeBoundFlag)
+	default:
 		sequence = pebble.SeqNum(r.decree)
 	}
 	kind, value := sstable.InternalKeyKindSet, r.value
@@ -54,6 +70,9 @@ func encodeRecord(r *record, storedKey []byte, format uint8) (sstable.InternalKe
 
 func (r *record) decode(key *sstable.InternalKey, value []byte) error {
 	*r = record{key: decodeKey(key.UserKey), value: value, decree: model.Decree(key.SeqNum())}
+	if r.decree&decreeBoundFlag != 0 {
+		r.decree, r.decreeBound = 0, r.decree&^decreeBoundFlag
+	}
 	switch kind := key.Kind(); {
 	case kind == sstable.InternalKeyKindSet:
 	case kind == sstable.InternalKeyKindDelete:

@@ -23,6 +23,8 @@ import (
 // Options configures a simulated cluster.
 type Options struct {
 	Seed uint64
+	// ClusterID defaults to "sim".
+	ClusterID string
 	// Nodes defaults to 3, and Partitions to 1.
 	Nodes, Partitions int
 	// Node i is in rack i mod Racks, which defaults to Nodes. Rack i is in zone i mod Zones, unless that is 0.
@@ -74,7 +76,7 @@ type Cluster struct {
 func NewCluster(options Options) *Cluster {
 	options.Nodes, options.Partitions = max(options.Nodes, model.ReplicaCount), max(options.Partitions, 1)
 	c := &Cluster{
-		Config:   &config.Cluster{ID: "sim", Partitions: options.Partitions, Recovery: config.RecoveryAuto, Settings: GetDefaultSettings()},
+		Config:   &config.Cluster{ID: cmp.Or(options.ClusterID, "sim"), Partitions: options.Partitions, Recovery: config.RecoveryAuto, Settings: GetDefaultSettings()},
 		Coverage: make(map[string]int), options: options,
 		random: rand.New(rand.NewPCG(options.Seed, 0)), logger: slog.New(slog.DiscardHandler),
 	}

@@ -90,10 +90,10 @@
   test: TestContradictionYieldsToEveryWriteSinceItsFirstDecree
 - name: replay_infers_no_delete_from_a_lost_block
   file: operator/replay/checkpoint.go
-  text: 'admin.ContainsKey(omitted, key)'
+  text: 'admin.ContainsKey(c.omitted, key)'
   replacement: 'false'
   package: operator/replay
-  test: TestCheckpointSuppliesItsSetsAndImpliesItsDeletes
+  test: TestCheckpointSuppliesItsSetsAndNamesItsErasedDeletes
 - name: missing_report_is_detected
   file: meta/report/missing_reports.go
   text: 'missing.LastDecree == 0 && !missing.HasBlocks'
@@ -138,7 +138,7 @@
   test: TestItemThatMayHaveKeysOfAnApprovedBlockNeedsAReview
 - name: purge_keeps_a_write_that_a_replay_blocks
   file: operator/replay/send.go
-  text: ' || r.hasLostValue(write.Key, current)'
+  text: ' || hasLostValue'
   replacement: ''
   package: operator/replay
   test: TestWriteThatAnEarlierReplayBlocksNeedsAReview

@@ -1,0 +1,54 @@
+- name: replay_applies_only_recorded_deletes
+  file: operator/replay/checkpoint.go
+  text: 'result.isUncertain = !hasRecord'
+  replacement: 'result.isUncertain = false'
+  package: operator/replay
+  test: TestCheckpointOfAnotherHistoryDeletesNoKey
+- name: replay_orders_the_writes_of_each_key
+  file: operator/replay/order.go
+  text: 'return r.compareAge(b, a)'
+  replacement: 'return 0'
+  package: operator/replay
+  test: TestEachKeyGetsItsNewestWriteOrAReview
+- name: replay_withholds_writes_of_unknown_order
+  file: operator/replay/order.go
+  text: 'older.since = true'
+  replacement: 'older.since = false'
+  package: operator/replay
+  test: TestEntryOfAnEarlierApprovalIsOrderedByKeyAgainstACheckpoint
+- name: merge_keeps_a_decree_bound
+  file: storage/table/iterator.go
+  text: 's.boundDecree(s.layer.file)'
+  replacement: ''
+  package: storage/table
+  test: TestMergesKeepTheDecreeBoundOfARecordOfFormat1
+- name: flush_keeps_deletes_for_an_absent_copy
+  file: node/replica/checkpoint.go
+  text: 'r.mayLoseDeletes(base) || '
+  replacement: 'false || '
+  package: testing/incident
+  test: TestQuarantineExportsAFlushedDelete
+- name: export_names_unreadable_values
+  file: node/export.go
+  text: 'len(damaged) > 0'
+  replacement: 'len(damaged) < 0'
+  package: operator/cli
+  test: TestInspectExportFailsOnAnUnreadableValue
+- name: export_refuses_two_clusters
+  file: operator/cli/inspect_export.go
+  text: 'len(paths) == 1'
+  replacement: 'true'
+  package: operator/cli
+  test: TestInspectExportRefusesDirectoriesOfTwoClusters
+- name: export_waits_for_a_slow_node
+  file: meta/quarantine.go
+  text: 'len(silent) > 0'
+  replacement: 'false'
+  package: testing/incident
+  test: TestQuarantineOfASlowDiskIsPolledUntilItIsRead
+- name: replay_compares_the_expiry
+  file: operator/replay/send.go
+  text: '} else if write.ExpiresAt != 0 {'
+  replacement: '} else if false {'
+  package: operator/replay
+  test: TestLostExpiryIsNotPresentInAKeyWithTheSameValue
