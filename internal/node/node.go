@@ -225,6 +225,7 @@ func (n *Node) Tick() {
 	}
 	if n.isActive() {
 		n.env.TickCount++
+		n.env.MemoryShare = int(n.options.Settings.MemoryTableSize) / max(len(n.replicas), 1)
 		for _, r := range n.replicas {
 			r.Tick(now)
 		}

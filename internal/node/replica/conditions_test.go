@@ -25,7 +25,7 @@ func TestValuesThatAWriteReadsCountAsPendingBytes(t *testing.T) {
 }
 
 func TestReceiptsOfACheckpointBoundTheirPreviousValues(t *testing.T) {
-	builder := receiptTableBuilder{omissions: make(map[uint64]int)}
+	builder := receiptTableBuilder{omissions: make(map[uint64]int), previousSizeLimit: maxPreviousSize}
 	for sequence := uint64(3); sequence > 0; sequence-- {
 		id := model.WriteID{Writer: 1, Sequence: sequence}
 		builder.addReceipt(model.Receipt{ID: id, Decree: model.Decree(sequence), Previous: strings.Repeat("v", model.MaxValueSize)})

@@ -88,6 +88,8 @@ type Environment struct {
 	FullNodes []model.NodeID
 	// RestoreFlushSize is the size of entries from the archive at which an assembler writes a table.
 	RestoreFlushSize int64
+	// MemoryShare is the memory table size for each of the node's replicas, or 0 before the first tick.
+	MemoryShare int
 	// TickCount is the number of the node's ticks.
 	TickCount uint64
 	// CatchUpWindow, if positive, lowers the entry bytes in flight to a learner, to leave the link to live writes.

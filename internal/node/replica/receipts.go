@@ -18,6 +18,8 @@ const (
 	maxOmissionCount = 1 << 11
 	// maxPreviousSize bounds the replaced values in the receipts of one checkpoint.
 	maxPreviousSize = model.MaxValueSize
+	// previousSizeDivisor also bounds them to a part of Environment.MemoryShare. The install entry repeats them, and no flush frees that.
+	previousSizeDivisor = 4
 )
 
 // receiptIndex finds the writes of the checkpoint's receipts and of the log's first count entries. It is built only
@@ -89,15 +91,15 @@ type receiptTableBuilder struct {
 	model.ReceiptTable
 	now int64
 	// omissions maps writers to the indexes of the elements that stand for their omitted receipts.
-	omissions    map[uint64]int
-	previousSize int
+	omissions                       map[uint64]int
+	previousSize, previousSizeLimit int
 }
 
 func (b *receiptTableBuilder) addReceipt(receipt model.Receipt) {
 	index, hasOmission := b.omissions[receipt.ID.Writer]
 	isRetained := b.now-receipt.StoredAt < int64(receiptRetention)
 	switch {
-	case isRetained && receipt.Decree != 0 && len(b.Receipts) < maxReceiptCount && b.previousSize+len(receipt.Previous) <= maxPreviousSize:
+	case isRetained && receipt.Decree != 0 && len(b.Receipts) < maxReceiptCount && b.previousSize+len(receipt.Previous) <= b.previousSizeLimit:
 		b.Receipts, b.previousSize = append(b.Receipts, receipt), b.previousSize+len(receipt.Previous)
 	case isRetained && hasOmission:
 		b.Receipts[index].ID.Sequence = max(b.Receipts[index].ID.Sequence, receipt.ID.Sequence)
@@ -116,6 +118,7 @@ func (r *Replica) buildReceiptTable(count int) *model.ReceiptTable {
 	builder := receiptTableBuilder{
 		ReceiptTable: model.ReceiptTable{Ballot: r.grantBallot, Horizon: stored.Horizon},
 		now:          int64(r.env.Now()), omissions: make(map[uint64]int),
+		previousSizeLimit: min(maxPreviousSize, cmp.Or(r.env.MemoryShare/previousSizeDivisor, maxPreviousSize)),
 	}
 	// oldestPending maps each writer to the lowest sequence that it may still retry.
 	oldestPending := make(map[uint64]uint64)
