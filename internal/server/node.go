@@ -144,10 +144,14 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 
 	monitor.replayed.Store(true)
 	s.work.Go(func() { s.runSyncs(running, syncLimiter) })
+	startRouting := sync.OnceFunc(respServer.StartRouting)
 	go s.loop.runTicks(running, node.TickInterval, func() {
 		s.metas.tick()
 		for _, peer := range respServer.ListSilentNodes() {
 			s.node.WatchPeer(peer)
+		}
+		if s.node.HasLease() && !s.node.IsDeferring() { // Further subscribers would slow a mass recovery.
+			startRouting()
 		}
 		s.node.Tick()
 	})

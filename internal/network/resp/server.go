@@ -67,7 +67,7 @@ var defaultLimits = limits{
 	shutdownTimeout: time.Second,
 }
 
-// Server serves RESP connections. It opens no connection of its own until a command needs routes.
+// Server serves RESP connections. It opens no connection of its own until StartRouting, or until a command needs routes.
 type Server struct {
 	cluster        *config.Cluster
 	endpoint       *transport.Endpoint
@@ -117,6 +117,9 @@ func newServer(cluster *config.Cluster, endpoint *transport.Endpoint, nodeName s
 	server.slotNotifier, server.commandSpecs = startSlotNotifier(server.readCtx, server.router), commandSpecs
 	return server
 }
+
+// StartRouting subscribes to routes, so that the first command can be served even if the metadata service is down by then.
+func (s *Server) StartRouting() { s.router.Start() }
 
 // Serve accepts connections on a *net.TCPListener. It returns nil once listener is closed, which Close does too.
 func (s *Server) Serve(listener net.Listener) error {
