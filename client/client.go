@@ -3,7 +3,8 @@
 // write once, however often it is retried.
 //
 // When a context ends or the client is closed, a write that has been sent is not attempted again. It returns
-// with its outcome, or once it can no longer get a decree: within about a second, and by the context's deadline.
+// with its outcome, or once it can no longer get a decree: by the context's deadline, and normally within a second. With
+// megabytes in flight, or after a write has reached its node late, that can take up to 8 s.
 package client
 
 import (
@@ -74,8 +75,8 @@ func Open(ctx context.Context, clusterFile string, options ...Option) (*Client, 
 	return client, nil
 }
 
-// Close ends all pending requests, which takes about a second if a node is silent, and closes all connections.
-// It always returns nil.
+// Close ends all pending requests, and closes all connections. It waits for the writes that have been sent, as the package
+// comment describes. It always returns nil.
 func (c *Client) Close() error {
 	c.router.Close()
 	return nil

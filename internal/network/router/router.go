@@ -74,7 +74,7 @@ type Router struct {
 	lastSubmitTime time.Duration
 	burstEndsAt    time.Duration
 	closed         bool
-	// drained tells Close that the last call has ended.
+	// drained tells Close that a call has ended.
 	drained sync.Cond
 }
 
@@ -246,7 +246,14 @@ func (r *Router) Close() {
 		r.stopCall(element.call, ErrClosed, now)
 	}
 	for len(r.timers) > 0 {
-		r.drained.Wait()
+		if failed := r.failed; len(failed) > 0 {
+			r.failed = nil
+			r.mutex.Unlock()
+			runFailureCallbacks(failed)
+			r.mutex.Lock()
+		} else {
+			r.drained.Wait()
+		}
 	}
 	r.cancel()
 	if r.timer != nil {
@@ -272,7 +279,7 @@ func (r *Router) removeCall(call *Call) {
 	r.routes[call.request.Partition].calls.remove(&call.routeElement)
 	heap.Remove(&r.timers, call.heapIndex)
 	r.pendingBytes -= call.getSize()
-	if r.closed && len(r.timers) == 0 {
+	if r.closed {
 		r.drained.Broadcast()
 	}
 }
@@ -305,6 +312,10 @@ func (r *Router) unlockAndNotify() {
 	for _, observer := range observers {
 		observer.HandleUnavailable()
 	}
+	runFailureCallbacks(failed)
+}
+
+func runFailureCallbacks(failed []*Call) {
 	for _, call := range failed {
 		call.callback(nil, call.err)
 	}
