@@ -53,6 +53,8 @@ type connection struct {
 	lastArrivalTime time.Duration
 	// refusedBytes is the size of the current command, if an overload has refused it.
 	refusedBytes int
+	// lastCursor is that of the last SCAN reply. It outlasts its eviction from the cursorTable.
+	lastCursor storedCursor
 	// quitting ends the connection after the current command.
 	quitting bool
 }

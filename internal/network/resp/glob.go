@@ -1,32 +1,57 @@
 package resp
 
-// matchGlob matches key, as bytes, against a Redis pattern: *, ?, [a-z], [^a] and \ as an escape. It takes
-// O(len(pattern) * len(key)) time, because only the latest star is ever extended.
-func matchGlob(pattern, key []byte) bool {
-	var starPattern, starKey []byte
-	hasStar := false
-	for len(pattern) > 0 || len(key) > 0 {
-		if len(pattern) > 0 && pattern[0] == '*' {
-			pattern = pattern[1:]
-			if len(pattern) == 0 {
-				return true
-			}
-			starPattern, starKey, hasStar = pattern, key, true
+// glob is a compiled Redis pattern for keys as bytes: *, ?, [a-z], [^a] and \ as an escape. It is an automaton whose state i
+// follows the first i elements other than stars. A set of states has one bit for each, so a byte of a key takes one step for
+// each of words, without backtracking.
+type glob struct {
+	words        []globWord
+	elementCount int
+}
+
+const statesPerWord = 64
+
+type globWord struct {
+	// entered holds, for each byte, the states whose last element matches it.
+	entered [256]uint64
+	// starred is the states that a star follows. active belongs to the running matchKey.
+	starred, active uint64
+}
+
+func compileGlob(pattern []byte) *glob {
+	g := &glob{words: make([]globWord, 1)}
+	for rest := pattern; len(pattern) > 0; pattern = rest {
+		if pattern[0] == '*' {
+			g.words[len(g.words)-1].starred |= 1 << (g.elementCount % statesPerWord)
+			rest = pattern[1:]
 			continue
 		}
-		if len(pattern) > 0 && len(key) > 0 {
-			if rest, isMatch := matchElement(pattern, key[0]); isMatch {
-				pattern, key = rest, key[1:]
-				continue
+		if g.elementCount++; g.elementCount%statesPerWord == 0 {
+			g.words = append(g.words, globWord{})
+		}
+		word := &g.words[len(g.words)-1]
+		for value := range word.entered {
+			var isMatch bool
+			if rest, isMatch = matchElement(pattern, byte(value)); isMatch {
+				word.entered[value] |= 1 << (g.elementCount % statesPerWord)
 			}
 		}
-		if !hasStar || len(starKey) == 0 {
-			return false
-		}
-		starKey = starKey[1:]
-		pattern, key = starPattern, starKey
 	}
-	return true
+	return g
+}
+
+func (g *glob) matchKey(key []byte) bool {
+	for index := range g.words {
+		g.words[index].active = 0
+	}
+	g.words[0].active = 1
+	for _, value := range key {
+		var carry uint64
+		for index := range g.words {
+			word := &g.words[index]
+			word.active, carry = (word.active<<1|carry)&word.entered[value]|word.active&word.starred, word.active>>(statesPerWord-1)
+		}
+	}
+	return g.words[len(g.words)-1].active>>(g.elementCount%statesPerWord) != 0
 }
 
 // matchElement matches value against the first element of pattern, and returns the rest of pattern.

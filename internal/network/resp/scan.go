@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"container/list"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -20,8 +21,11 @@ const (
 	maxPatternSize   = 1 << 10
 	// cursorBits keeps a cursor exact as a JavaScript number, which some clients convert it to.
 	cursorBits = 53
-	// maxCursorCount is the number of cursors whose keys a node remembers.
-	maxCursorCount = 4096
+	// maxCursorCount and maxCursorBytes bound the cursors whose keys a node remembers.
+	maxCursorCount = 1 << 16
+	maxCursorBytes = 32 << 20
+	// maxUsedCursorCount bounds those of them that only a repeated call can need.
+	maxUsedCursorCount = 4096
 )
 
 // cursorTable converts between router cursors and the integer cursors of RESP. Handle 0 is the
@@ -32,9 +36,17 @@ type cursorTable struct {
 	handleBits int
 
 	mutex sync.Mutex
-	keys  map[uint64][]byte
-	// order lists the entries of keys, oldest first.
-	order []uint64
+	// keys maps each encoded cursor to its element of unused or used. Both hold *storedCursor, oldest first. A scan has one
+	// unused cursor, so its calls displace no other scan's.
+	keys         map[uint64]*list.Element
+	unused, used list.List
+	keyBytes     int
+}
+
+type storedCursor struct {
+	encoded uint64
+	key     []byte
+	isUsed  bool
 }
 
 func (t *cursorTable) encodeCursor(cursor router.Cursor) uint64 {
@@ -48,20 +60,39 @@ func (t *cursorTable) encodeCursor(cursor router.Cursor) uint64 {
 		encoded = start | rand.Uint64N(1<<t.handleBits)
 	}
 	if t.keys == nil {
-		t.keys = make(map[uint64][]byte)
+		t.keys = make(map[uint64]*list.Element)
 	}
-	if len(t.order) == maxCursorCount {
-		delete(t.keys, t.order[0])
-		t.order = t.order[1:]
+	t.keys[encoded], t.keyBytes = t.unused.PushBack(&storedCursor{encoded: encoded, key: cursor.Key}), t.keyBytes+len(cursor.Key)
+	for len(t.keys) > maxCursorCount || t.keyBytes > maxCursorBytes || t.used.Len() > maxUsedCursorCount {
+		victims := &t.used
+		if victims.Len() == 0 {
+			victims = &t.unused
+		}
+		evicted := victims.Remove(victims.Front()).(*storedCursor)
+		delete(t.keys, evicted.encoded)
+		t.keyBytes -= len(evicted.key)
 	}
-	t.keys[encoded], t.order = cursor.Key, append(t.order, encoded)
 	return encoded
+}
+
+// markUsed follows the call that has advanced the scan beyond the cursor encoded.
+func (t *cursorTable) markUsed(encoded uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if element := t.keys[encoded]; element != nil && !element.Value.(*storedCursor).isUsed {
+		stored := t.unused.Remove(element).(*storedCursor)
+		stored.isUsed, t.keys[encoded] = true, t.used.PushBack(stored)
+	}
 }
 
 func (t *cursorTable) decodeCursor(encoded uint64) router.Cursor {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return router.Cursor{Partition: model.PartitionID(encoded >> t.handleBits), Key: t.keys[encoded]}
+	cursor := router.Cursor{Partition: model.PartitionID(encoded >> t.handleBits)}
+	if element := t.keys[encoded]; element != nil {
+		cursor.Key = element.Value.(*storedCursor).key
+	}
+	return cursor
 }
 
 // handleScan runs alone in its pipeline: after all earlier commands, and before all later ones.
@@ -75,13 +106,19 @@ func handleScan(c *connection, arguments [][]byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	count := options.count
+	// The steps of a call's matching are at most the bytes of the largest page.
+	pattern := compileGlob(options.pattern)
+	count := min(options.count, wire.MaxScanLimit/len(pattern.words))
+	cursor := server.cursors.decodeCursor(encoded)
+	if encoded == c.lastCursor.encoded {
+		cursor.Key = c.lastCursor.key
+	}
 	c.pipeline.waitForOperations()
-	reservedBytes := min(count, wire.MaxScanLimit) * model.MaxKeySize
+	reservedBytes := count * model.MaxKeySize
 	if !c.pipeline.memory.reserveBytes(reservedBytes) {
 		reservedBytes, count = 0, min(count, defaultScanCount) // COUNT is a hint.
 	}
-	result, err := server.router.Scan(server.socketCtx, server.cursors.decodeCursor(encoded), count, options.maySkip)
+	result, err := server.router.Scan(server.socketCtx, cursor, count, options.maySkip)
 	c.pipeline.memory.addBytes(-reservedBytes)
 	if err != nil {
 		return nil, err
@@ -89,10 +126,14 @@ func handleScan(c *connection, arguments [][]byte) ([]byte, error) {
 	if int(result.Next.Partition) == server.cluster.Partitions {
 		result.Next = router.Cursor{}
 	}
-	reply := options.formatReply(server.cursors.encodeCursor(result.Next), &result)
+	result.Keys = slices.DeleteFunc(result.Keys, func(key []byte) bool { return !pattern.matchKey(key) })
+	next := storedCursor{encoded: server.cursors.encodeCursor(result.Next), key: result.Next.Key}
+	reply := options.formatReply(next.encoded, &result)
 	if !c.pipeline.memory.hasCapacity(int64(len(reply))) {
 		return nil, errNoMemory
 	}
+	server.cursors.markUsed(encoded)
+	c.lastCursor = next
 	return reply, nil
 }
 
@@ -108,9 +149,8 @@ func (o *scanOptions) formatReply(cursor uint64, result *router.ScanResult) []by
 	if o.maySkip {
 		elementCount++
 	}
-	keys := slices.DeleteFunc(result.Keys, func(key []byte) bool { return !matchGlob(o.pattern, key) })
-	reply := redcon.AppendArray(redcon.AppendBulkUint(redcon.AppendArray(nil, elementCount), cursor), len(keys))
-	for _, key := range keys {
+	reply := redcon.AppendArray(redcon.AppendBulkUint(redcon.AppendArray(nil, elementCount), cursor), len(result.Keys))
+	for _, key := range result.Keys {
 		reply = redcon.AppendBulk(reply, key)
 	}
 	if o.maySkip {

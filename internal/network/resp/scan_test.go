@@ -91,6 +91,8 @@ func TestEvictedCursorRestartsItsPartition(t *testing.T) {
 	require.Equal(t, router.Cursor{Partition: 5}, table.decodeCursor(encoded))
 }
 
+func matchGlob(pattern, key []byte) bool { return compileGlob(pattern).matchKey(key) }
+
 func TestGlobAgreesWithPathMatch(t *testing.T) {
 	elements := rapid.SampledFrom([]string{"*", "?", "a", "b", `\*`, "[ab]", "[^a]", "[a-c]", `[\]b]`})
 	rapid.Check(t, func(t *rapid.T) {

@@ -23,7 +23,7 @@ func newIssueCommand() *cobra.Command {
 		Long: `Write NAME.pem to the cluster's credentials directory, which must hold ca.key. Whatever uses a file reloads it
 within seconds.
 
-ROLE is operator, reader (commands that change nothing, and metrics), client (the Go client), node or meta.
+ROLE is operator, reader (diagnosis and metrics; no change and no quarantine), client (the Go client), node or meta.
 A node or member must be in the cluster file. An approval is recorded under the operator's NAME.
 
 'issue password' writes NAME.password, and appends its digest to passwords.sha256, which the nodes need.

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
@@ -14,15 +16,34 @@ const maxRunningScanCount = 4
 // ErrOverloaded means that too many reads are waiting for the disk.
 var ErrOverloaded = errors.New("too many table reads are queued")
 
+// ErrScansOverloaded is the ErrOverloaded of a scan. It says nothing about the node's capacity for other requests.
+var ErrScansOverloaded = fmt.Errorf("%w for scans", ErrOverloaded)
+
+// maxQueueTime bounds the wait of a client's read for a worker. A bound on the queue's length alone would let a slow disk
+// work only on requests that have timed out.
+const maxQueueTime = time.Second
+
+// limitQueueTime returns work, except that its first call fails with refusal once maxQueueTime has passed.
+func (e *Engine) limitQueueTime(refusal error, work func() error) func() error {
+	deadline, hasStarted := e.Host.Now()+maxQueueTime, false
+	return func() error {
+		if !hasStarted && e.Host.Now() > deadline {
+			return refusal
+		}
+		hasStarted = true
+		return work()
+	}
+}
+
 // Lookup finds key in manifest, and repairs the bad blocks that it meets. It fails with table.ErrDamaged if the
 // answer depends on a lost block.
 func (e *Engine) Lookup(partition model.PartitionID, manifest *model.Manifest, key []byte, done func(table.Version, error)) {
 	manifest = transfer.ReplaceNil(manifest)
 	var version table.Version
-	e.runRead(&e.readPool, partition, manifest, func() (err error) {
+	e.runRead(&e.readPool, partition, manifest, e.limitQueueTime(ErrOverloaded, func() (err error) {
 		version, err = e.Store.Lookup(partition, manifest, key)
 		return err
-	}, func(err error) { done(version, err) })
+	}), func(err error) { done(version, err) })
 }
 
 // Scan returns the live keys from start on, in order. It returns fewer than limit only at the end, and
@@ -55,10 +76,10 @@ func (e *Engine) ListKeys(
 	done func(table.KeyPage, error),
 ) {
 	var page table.KeyPage
-	e.runRead(&e.scanPool, partition, manifest, func() (err error) {
+	e.runRead(&e.scanPool, partition, manifest, e.limitQueueTime(ErrScansOverloaded, func() (err error) {
 		page, err = e.Store.ListKeys(partition, manifest, entries, start, limit, now)
 		return err
-	}, func(err error) { done(page, err) })
+	}), func(err error) { done(page, err) })
 }
 
 func (e *Engine) runRead(pool *transfer.WorkerPool, partition model.PartitionID, manifest *model.Manifest, work func() error, done func(error)) {

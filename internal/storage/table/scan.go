@@ -9,7 +9,8 @@ import (
 
 const (
 	// A page of keys ends once the iterator has read maxSkippedRecordCount records besides those of the page, or
-	// maxPageReadSize bytes.
+	// maxListReadSize bytes, which a hard disk reads block by block in a second or two. A page of an export ends at maxPageReadSize.
+	maxListReadSize       = 512 << 10
 	maxSkippedRecordCount = 1024
 	maxPageReadSize       = 4 << 20
 )
@@ -62,7 +63,7 @@ func (s *Store) ListKeys(
 				page.FirstExpiry = newest.expiresAt
 			}
 		}
-		isFull := len(page.Keys) >= limit || it.readCount-len(page.Keys) >= maxSkippedRecordCount || it.readSize >= maxPageReadSize
+		isFull := len(page.Keys) >= limit || it.readCount-len(page.Keys) >= maxSkippedRecordCount || it.readSize >= maxListReadSize
 		if isFull {
 			end = getSuccessor(string(newest.key))
 		}

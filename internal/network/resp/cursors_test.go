@@ -1,0 +1,58 @@
+package resp
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/router"
+	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+)
+
+func TestSlowScanAdvancesBesideOtherScans(t *testing.T) {
+	f := startServer(t, routertest.Start(t, 1), defaultLimits)
+	first, second, ctx := f.newRedisClient(), f.newRedisClient(), t.Context()
+	for _, key := range []string{"a", "b", "c"} {
+		require.NoError(t, first.Set(ctx, key, "", 0).Err())
+	}
+	table, other := &f.server.cursors, router.Cursor{Key: []byte("other")}
+	_, cursor := first.Scan(ctx, 0, "", 1).Val()
+	for range maxCursorCount {
+		table.markUsed(table.encodeCursor(other))
+	}
+	keys, cursor := second.Scan(ctx, cursor, "", 1).Val()
+	require.Equal(t, []string{"b"}, keys, "on another connection, after scans that advance")
+	table.mutex.Lock()
+	unusedCount := table.unused.Len()
+	table.mutex.Unlock()
+	require.Equal(t, 1, unusedCount)
+	for range maxCursorCount {
+		table.encodeCursor(other)
+	}
+	keys, _ = second.Scan(ctx, cursor, "", 1).Val()
+	require.Equal(t, []string{"c"}, keys, "on the same connection, after abandoned scans")
+}
+
+func TestCursorsOfLongKeysHoldBoundedMemory(t *testing.T) {
+	table, cursor := cursorTable{handleBits: 40}, router.Cursor{Key: make([]byte, model.MaxKeySize)}
+	for range maxCursorCount {
+		table.encodeCursor(cursor)
+	}
+	require.Len(t, table.keys, maxCursorBytes/model.MaxKeySize)
+}
+
+func TestLongPatternShortensThePage(t *testing.T) {
+	client, ctx := startServer(t, routertest.Start(t, 1), defaultLimits).newRedisClient(), t.Context()
+	for index := range 100 {
+		require.NoError(t, client.Set(ctx, fmt.Sprintf("%04096d", index), "", 0).Err())
+	}
+	for pattern, expectedCount := range map[string]int{
+		"*[" + strings.Repeat("0-9", maxPatternSize/3-1) + "]": 100, "*" + strings.Repeat("?", maxPatternSize-1): 62,
+	} {
+		keys, _ := client.Scan(ctx, 0, pattern, 1000).Val()
+		require.Len(t, keys, expectedCount)
+	}
+}
