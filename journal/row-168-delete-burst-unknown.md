@@ -10,6 +10,6 @@
 **Fix.** A read that has waited 1 s for a worker is refused, as an overload, so the client narrows its window and refuses the excess.
 The run at 6 ms then had 17,925 successes and no `UNKNOWN` (one run each, on a busy machine).
 
-**Test.** `TestClientReadThatHasWaitedTooLongDoesNotStart`.
+**Test.** `TestClientReadThatHasWaitedTooLongDoesNotStart`, `TestFullReadQueueIsReportedAsAnOverload`.
 
 **Cost.** Two clock readings for each table lookup.

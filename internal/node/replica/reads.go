@@ -163,7 +163,8 @@ func (r *Replica) handleReadError(err error) wire.Response {
 	if !errors.Is(err, engine.ErrOverloaded) {
 		r.env.ReportError(r.partition, err)
 	}
-	return wire.Response{Status: wire.StatusTryAgain, Detail: err.Error()}
+	isOverloaded := errors.Is(err, engine.ErrOverloaded) && !errors.Is(err, engine.ErrScansOverloaded)
+	return wire.Response{Status: wire.StatusTryAgain, Detail: err.Error(), Overloaded: isOverloaded}
 }
 
 // expireReads refuses the unconfirmed reads that have waited for readTimeout.
