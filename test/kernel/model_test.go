@@ -330,8 +330,11 @@ func TestIncident38WriteToAStalePageStoresAllOfIt(t *testing.T) {
 	runOnSubjects(t, 4*sectorSize, func(t *testing.T, f *fixture) {
 		cached, durable := f.loseWrites(syscall.EIO)
 		f.useFile(func(file vfs.File, _ vfs.KernelFile) {
+			// One write touches both appended sectors, since a direct write to either would evict the folio that they share.
+			for _, offset := range []int{sectorSize + 100, 5*sectorSize - 5} {
+				writeAt(t, file, cached[offset:][:10], offset)
+			}
 			for _, offset := range []int{sectorSize, 4 * sectorSize, 5 * sectorSize} {
-				writeAt(t, file, cached[offset+100:][:10], offset+100)
 				copy(durable[offset:], newContent)
 			}
 			require.NoError(t, file.Sync())

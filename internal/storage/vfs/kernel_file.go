@@ -62,6 +62,12 @@ func (f SectorFile) ReadDeviceAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f SectorFile) WriteAt(data []byte, offset int64) (int, error) {
+	if kernel, isOS := f.KernelFile.(osFile); isOS && offset >= 0 && len(data) > 0 && kernel.hasUnwrittenExtent(alignRange(offset, len(data))) {
+		if err := f.writeWholeSectors(f.ReadAt, data, offset); err != nil {
+			return 0, err
+		}
+		return len(data), nil
+	}
 	count, err := f.KernelFile.WriteAt(data, offset)
 	if !IsBadSector(err) {
 		return count, err
@@ -71,21 +77,21 @@ func (f SectorFile) WriteAt(data []byte, offset int64) (int, error) {
 	if _, readErr := f.KernelFile.ReadAt(make([]byte, end-start), start); !IsBadSector(readErr) {
 		return count, err
 	}
-	if err := f.writeWholeSectors(data, offset); err != nil {
+	if err := f.writeWholeSectors(f.ReadDirectAt, data, offset); err != nil {
 		return count, err
 	}
 	return len(data), nil
 }
 
-// writeWholeSectors completes data to whole sectors, which the kernel can write without reading any.
-func (f SectorFile) writeWholeSectors(data []byte, offset int64) error {
+// writeWholeSectors completes data to whole sectors through read, and writes them past the page cache.
+func (f SectorFile) writeWholeSectors(read func([]byte, int64) (int, error), data []byte, offset int64) error {
 	size, err := f.Size()
 	if err != nil {
 		return err
 	}
 	start, end := alignRange(offset, len(data))
 	sectors := NewAlignedBuffer(int(end - start))
-	if _, _, err := ReadAroundBadSectors(f.ReadDirectAt, sectors, start); err != nil && !errors.Is(err, io.EOF) {
+	if _, _, err := ReadAroundBadSectors(read, sectors, start); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	copy(sectors[offset-start:], data)

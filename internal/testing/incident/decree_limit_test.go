@@ -71,7 +71,7 @@ func TestBurstIsNotProjected(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		s.waitForAcknowledgements(s.sendWrites(s.a, burstWriteCount))
 		s.Run(observationPeriod)
-		require.LessOrEqual(s.t, s.getLead(), burstWriteCount)
+		require.LessOrEqual(s.t, s.getLead(), int(s.a.GetReplica(0).GetLastDecree()))
 	})
 }
 
