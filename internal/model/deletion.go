@@ -1,6 +1,9 @@
 package model
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 //msgp:vartuple Deletion
 
@@ -18,7 +21,8 @@ type Deletion struct {
 	// UsesFilter spares the keys that the filter of a block's table excludes. Without it, the block's whole range is deleted.
 	// It and the next field need cluster version 3.
 	UsesFilter bool
-	// IsRetroactive is set for the approvals of cluster version 1, which were applied without a Deletion. Checkpoint is zero.
+	// IsRetroactive is set for the approvals of cluster version 1, which were applied without a Deletion. Checkpoint is zero,
+	// and the Keys of a block are only bounds.
 	IsRetroactive bool
 }
 
@@ -41,4 +45,15 @@ func (r *Record) ListApprovalsWithoutDeletion() []LostBlock {
 	}
 	slices.SortFunc(deleted, LostBlock.Compare)
 	return slices.DeleteFunc(slices.Clone(r.AcceptedBlocks), func(block LostBlock) bool { return block.IsIn(deleted) })
+}
+
+// IsSummary reports whether the deletion replaces several others.
+func (d Deletion) IsSummary() bool { return d.Checkpoint == Digest{} && !d.IsRetroactive }
+
+// AddUpperBound returns the same keys as a range that has an End.
+func (r KeyRange) AddUpperBound() KeyRange {
+	if len(r.End) == 0 {
+		r.End = bytes.Repeat([]byte{0xff}, MaxKeySize)
+	}
+	return r
 }

@@ -12,6 +12,9 @@ import (
 // still fits in one record of a node's log.
 const maxEarlierDeletionSize = 1 << 20
 
+// maxReportedKeySize bounds the keys that a retroactive deletion takes from the history.
+const maxReportedKeySize = 256 << 10
+
 // planDeletion stores the deletion of approved blocks that the primary asks for, and reports whether it did.
 func (p *Planner) planDeletion(record *model.Record, primary *model.Copy) bool {
 	request := p.FindRequest(wire.ChangeDeletion, primary)
@@ -21,8 +24,27 @@ func (p *Planner) planDeletion(record *model.Record, primary *model.Copy) bool {
 	}
 	next := metastate.NewEpoch(record)
 	next.Deletions = append(summarizeDeletions(record.Deletions), *request.Deletion)
+	if added := &next.Deletions[len(next.Deletions)-1]; added.IsRetroactive {
+		added.Blocks = addReportedKeys(added.Blocks, p.State.Partitions[record.Partition].GetEvents())
+	}
 	p.proposeRecord(next, nil)
 	return true
+}
+
+// addReportedKeys returns a copy of sorted with the keys that the approvals among events have reported, up to maxReportedKeySize.
+func addReportedKeys(sorted []model.LostBlock, events []metastate.Event) []model.LostBlock {
+	sorted, size := slices.Clone(sorted), 0
+	for _, event := range events {
+		if event.Loss == nil {
+			continue
+		}
+		for _, block := range event.Loss.Blocks {
+			if index, found := slices.BinarySearchFunc(sorted, block, model.LostBlock.Compare); found && size < maxReportedKeySize {
+				sorted[index], size = block, size+len(block.Keys.Start)+len(block.Keys.End)
+			}
+		}
+	}
+	return sorted
 }
 
 // planApprovalEnd removes the approvals that the server has found to be unnecessary, unless the step has another change.
@@ -60,6 +82,7 @@ func summarizeDeletions(deletions []model.Deletion) []model.Deletion {
 		summary.Through = max(summary.Through, deletion.Through)
 		covering = metastate.CoverBlocks(covering, deletion.Blocks)
 	}
+	covering.Keys = covering.Keys.AddUpperBound()
 	summary.Blocks = []model.LostBlock{covering}
 	return append([]model.Deletion{summary}, deletions[count:]...)
 }

@@ -45,9 +45,7 @@ func (r *Replica) listApprovedBlocks() []model.LostBlock {
 // approval is in progress, which no other job may overtake.
 func (r *Replica) advanceApproval() bool {
 	primary, state := r.primary, &r.primary.checkpoints.approval
-	if state.phase == approvalRequested && state.request.Sequence < r.record.GetNextDeletionSequence() {
-		state.phase, state.request = approvalIdle, nil
-	}
+	r.finishDeletionRequest()
 	hasDeletions, approved := len(r.listDeletions()) > 0, r.listApprovedBlocks()
 	switch {
 	case state.phase == approvalRequested:
@@ -98,8 +96,32 @@ func (r *Replica) newDeletion(blocks []model.LostBlock) *model.Deletion {
 	return deletion
 }
 
-// tickApproval notes whether a primary's pending install has a source.
+// maybeRecordEarlierApprovals requests a deletion of the blocks that cluster version 1 has deleted without one. Only the record
+// binds a copy that has missed them, once a loss of decrees has removed their install entry.
+func (r *Replica) maybeRecordEarlierApprovals() {
+	state := &r.primary.checkpoints.approval
+	// A summary no longer names its blocks.
+	if state.phase != approvalIdle || !r.mayEndApprovals() || slices.ContainsFunc(r.record.Deletions, model.Deletion.IsSummary) {
+		return
+	}
+	if r.listUnusedApprovals(); len(r.tables.approvalEnd.unrecorded) > 0 {
+		state.phase, state.request = approvalRequested, r.newDeletion(r.tables.approvalEnd.unrecorded)
+		state.request.Checkpoint, state.request.UsesFilter, state.request.IsRetroactive = model.Digest{}, false, true
+		r.env.ScheduleChanges(r)
+	}
+}
+
+// finishDeletionRequest ends approvalRequested once the record has the deletion.
+func (r *Replica) finishDeletionRequest() {
+	if state := &r.primary.checkpoints.approval; state.phase == approvalRequested && state.request.Sequence < r.record.GetNextDeletionSequence() {
+		state.phase, state.request = approvalIdle, nil
+	}
+}
+
+// tickApproval records earlier approvals, and notes whether a primary's pending install has a source.
 func (r *Replica) tickApproval(now time.Duration) {
+	r.finishDeletionRequest()
+	r.maybeRecordEarlierApprovals()
 	state, fetch := &r.primary.checkpoints.approval, r.tables.installing
 	isSupplied := r.isSwitching() || fetch != nil && r.env.Tables.HasSource(r.partition, fetch.manifest)
 	if isSupplied || len(r.tables.installs) == 0 || state.suppliedAt == 0 {

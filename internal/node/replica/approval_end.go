@@ -18,6 +18,8 @@ type approvalEndState struct {
 	unused   []model.LostBlock
 	record   *model.Record
 	manifest *model.Manifest
+	// unrecorded holds the blocks that manifest has applied, and of which record has no deletion.
+	unrecorded []model.LostBlock
 }
 
 // listUnusedApprovals returns the approved blocks that neither a deletion nor the checkpoint has applied.
@@ -25,9 +27,14 @@ func (r *Replica) listUnusedApprovals() []model.LostBlock {
 	state := &r.tables.approvalEnd
 	if state.record != r.record || state.manifest != r.log.manifest {
 		state.record, state.manifest = r.record, r.log.manifest
-		state.unused = slices.DeleteFunc(r.record.ListApprovalsWithoutDeletion(), func(block model.LostBlock) bool {
-			return block.IsIn(r.log.manifest.AcceptedBlocks)
-		})
+		state.unused, state.unrecorded = nil, nil
+		for _, block := range r.record.ListApprovalsWithoutDeletion() {
+			if block.IsIn(r.log.manifest.AcceptedBlocks) {
+				state.unrecorded = append(state.unrecorded, block)
+			} else {
+				state.unused = append(state.unused, block)
+			}
+		}
 		state.ended = slices.DeleteFunc(slices.Clone(state.ended), func(block model.LostBlock) bool { return !block.IsIn(state.unused) })
 	}
 	return state.unused

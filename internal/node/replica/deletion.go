@@ -25,6 +25,8 @@ type deletion struct {
 	// isApplicable is set if the checkpoint shows which keys are deleted.
 	isApplicable bool
 	kind         table.GapKind
+	// bounds, if it has an End, contains the keys of the blocks that lack their Keys.
+	bounds model.KeyRange
 }
 
 func getGapKind(stored *model.Deletion) table.GapKind {
@@ -48,32 +50,43 @@ func (r *Replica) listDeletions() []deletion {
 		*cache = deletionCache{record: r.record, manifest: own}
 		for _, stored := range r.record.Deletions {
 			if stored.Sequence > own.DeletionSequence {
-				cache.deletions = append(cache.deletions, deletion{stored.Blocks, stored.Through, stored.Checkpoint == own.GetDigest(), getGapKind(&stored)})
+				cache.deletions = r.appendDeletion(cache.deletions, &stored)
 			}
 		}
 	}
 	if installed := r.findCommittedInstall(); installed != nil {
-		return r.appendUnrecordedDeletions(slices.Clip(cache.deletions), installed)
+		return r.appendUnrecordedDeletions(slices.Clip(cache.deletions), installed.AcceptedBlocks, installed.Position.Decree)
 	}
 	return cache.deletions
 }
 
-// appendUnrecordedDeletions adds the approvals that installed has applied without a model.Deletion, as cluster version 1
-// did. Only the replica's own checkpoint can tell their keys.
-func (r *Replica) appendUnrecordedDeletions(deletions []deletion, installed *model.Manifest) []deletion {
+func (r *Replica) appendDeletion(deletions []deletion, stored *model.Deletion) []deletion {
+	if stored.IsRetroactive {
+		return r.appendUnrecordedDeletions(deletions, stored.Blocks, stored.Through)
+	}
+	isApplicable := stored.Checkpoint == r.log.manifest.GetDigest()
+	return append(deletions, deletion{blocks: stored.Blocks, through: stored.Through, isApplicable: isApplicable, kind: getGapKind(stored)})
+}
+
+// appendUnrecordedDeletions adds the approvals of blocks that cluster version 1 has applied by the decree through. They name
+// no checkpoint, so only the replica's own can tell their keys.
+func (r *Replica) appendUnrecordedDeletions(deletions []deletion, blocks []model.LostBlock, through model.Decree) []deletion {
 	own := r.log.manifest
-	for _, block := range own.ListMissedApprovals(installed) {
+	for _, block := range own.ListMissedApprovals(&model.Manifest{AcceptedBlocks: blocks}) {
 		if isDeleted(deletions, block) {
 			continue
 		}
 		gapIndex := slices.IndexFunc(own.Gaps, func(gap model.Gap) bool { return gap.Lost.Compare(block) == 0 && !gap.Accepted })
-		isApplicable := gapIndex >= 0 || r.findFile(block.File) != nil
-		if gapIndex >= 0 {
+		isApplicable, bounds := gapIndex >= 0 || r.findFile(block.File) != nil, block.Keys
+		switch {
+		case gapIndex >= 0:
 			block = own.Gaps[gapIndex].Lost
-		} else if !isApplicable {
-			block.Keys.End = bytes.Repeat([]byte{0xff}, model.MaxKeySize)
+		case isApplicable:
+			block.Keys = model.KeyRange{}
+		default:
+			block.Keys = bounds.AddUpperBound()
 		}
-		deletions = append(deletions, deletion{[]model.LostBlock{block}, installed.Position.Decree, isApplicable, table.GapRangeDeleted})
+		deletions = append(deletions, deletion{[]model.LostBlock{block}, through, isApplicable, table.GapRangeDeleted, bounds})
 	}
 	return deletions
 }
@@ -110,6 +123,9 @@ func (r *Replica) getReadManifest() *model.Manifest {
 func (r *Replica) excludeDeletedKeys(older *model.Manifest) *model.Manifest {
 	result := older
 	for _, stored := range r.record.Deletions {
+		if stored.IsRetroactive {
+			continue // A checkpoint that lacks one of its blocks salvages nothing.
+		}
 		if stored.Checkpoint == older.GetDigest() {
 			result = table.HideLostBlocks(result, stored.Blocks, getGapKind(&stored))
 		} else if stored.Sequence > older.DeletionSequence {
@@ -129,7 +145,9 @@ func (r *Replica) needsDeletedRange(request *wire.Request) bool {
 	for _, pending := range r.listDeletions() {
 		for _, block := range pending.blocks {
 			keys := block.Keys
-			if hasUnknownKeys(block) {
+			if hasUnknownKeys(block) && len(pending.bounds.End) > 0 {
+				keys = pending.bounds
+			} else if hasUnknownKeys(block) {
 				keys = table.GetFileKeys(r.findFile(block.File))
 			} else if pending.isApplicable {
 				continue
