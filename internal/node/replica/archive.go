@@ -146,6 +146,10 @@ func (r *Replica) handleArchiveReply(reply *wire.EntryReply, err error) {
 	state := &r.assembly.restore
 	if reply.Checkpoint != nil {
 		state.staging = nil
+		if r.env.Identity.Definition.GetRestoreSource().HoldsHistory(r.record) && r.record.HasLostWrite(reply.Checkpoint) {
+			// The source has no other checkpoint for the restored position, so every copy starts from this one.
+			reply.Checkpoint = r.addLostEntries(reply.Checkpoint)
+		}
 	} else if r.getRestoredReplica() == r && len(r.log.damaged) == 0 && r.GetMemorySize() > r.env.RestoreFlushSize/loggedSizeDivisor {
 		state.staging = r.newStagingReplica()
 	}

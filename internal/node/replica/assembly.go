@@ -189,6 +189,9 @@ func (r *Replica) acceptDonation(from model.NodeID, reply *wire.EntryReply) dona
 	if reply.Checkpoint != nil && reply.Checkpoint.Position.Decree > assembly.target.Decree {
 		return donationUseless // The partition has opened without this replica, which has yet to learn that.
 	}
+	if reply.Checkpoint != nil && r.record.HasLostWrite(reply.Checkpoint) {
+		return donationUseless
+	}
 	if reply.Checkpoint != nil && isValid(reply.Checkpoint.Position) && reply.Checkpoint.Position.Decree > r.log.getIntactEnd() {
 		r.fetchCheckpoint(reply.Checkpoint, from, r.continueAssembly)
 		return donationReplacesLog

@@ -175,7 +175,7 @@ func (r *Replica) getJobOutput(offer *tableFetch) *model.Manifest {
 func (r *Replica) newBuildRequest(base *model.Manifest, through model.Decree, fileID model.FileID) engine.BuildRequest {
 	count := r.log.countThrough(through)
 	request := engine.BuildRequest{
-		Base: base, Entries: r.log.entries[:count], ID: fileID,
+		Base: r.addLostEntries(base), Entries: r.log.entries[:count], ID: fileID,
 		Position: r.log.getPrefixPosition(count), Time: r.log.manifest.Time, Receipts: r.buildReceiptTable(count),
 		ClusterTime: r.env.CommittedTime, KeepsDeletes: r.hasRecentApproval(),
 	}

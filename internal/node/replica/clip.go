@@ -27,7 +27,7 @@ func (r *Replica) clipLog(previous *model.Record) {
 	for count >= 0 && !r.record.IsValid(r.log.getPrefixPosition(count), settled.Decree) {
 		count--
 	}
-	if r.hasLostEntryInCheckpoint(previous, count) {
+	if r.record.HasLostWrite(r.log.manifest) {
 		count = -1
 	}
 	switch {
@@ -77,6 +77,8 @@ func (r *Replica) reportExcess(first model.Position) {
 		return fmt.Sprintf("this copy reached decree %d and had committed %d, %s; the excess is in quarantine", last.Decree, r.committed, cause)
 	}
 	switch {
+	case !r.record.IsVoid(last) && r.record.HasLostWrite(r.log.manifest):
+		r.env.RaiseAlarm(fmt.Sprintf("partition %d: %s", r.partition, describe("with a write of an approved loss in its tables")))
 	case seal.Approved && r.record.IsVoid(last):
 		// A copy's committed point lags, so any entry beyond an approval may have been acknowledged.
 		cause := fmt.Sprintf("beyond decree %d of an approved loss", seal.Position.Decree)

@@ -50,7 +50,7 @@ func findOldestLog(record *model.Record, items []*model.Quarantined, through mod
 		for _, item := range slices.Backward(items) {
 			log.appendChainedEntries(record.Partition, item.Entries)
 		}
-		if log.getLast().Decree >= through && !record.IsVoid(log.getPrefixPosition(log.countThrough(through))) {
+		if log.getLast().Decree >= through && !record.IsVoid(log.getPrefixPosition(log.countThrough(through))) && !record.HasLostWrite(log.manifest) {
 			return log
 		}
 	}

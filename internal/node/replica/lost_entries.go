@@ -23,24 +23,26 @@ func (r *Replica) isApprovedAsLost(entry *model.Entry) bool {
 	return entry.Decree <= r.record.LostThrough && entry.Kind != model.EntryLost && model.ContainsDecree(r.record.LostEntries, entry.Decree)
 }
 
-// hasLostEntryInCheckpoint reports whether the checkpoint includes an entry whose loss was approved after the record
-// previous, while the copy was absent. The other copies then lack that write, unless one of the log's first validCount
-// entries installs the checkpoint on them too.
-func (r *Replica) hasLostEntryInCheckpoint(previous *model.Record, validCount int) bool {
-	isNewLoss := func(decrees model.DecreeRange) bool {
-		return decrees.First <= r.log.getBase() && !slices.Contains(previous.LostEntries, decrees)
+// maxOmittedRangeCount is twice the most ranges that a record has.
+const maxOmittedRangeCount = 1024
+
+// addLostEntries returns base with the record's lost entries added to its own.
+func (r *Replica) addLostEntries(base *model.Manifest) *model.Manifest {
+	if len(r.record.LostEntries) == 0 {
+		return base
 	}
-	installsCheckpoint := func(entry model.Entry) bool {
-		var manifest model.Manifest
-		return entry.Kind == model.EntryInstall && model.Decode(entry.Key, &manifest) == nil && manifest.Position.Decree >= r.log.getBase()
-	}
-	return previous != nil && validCount >= 0 && slices.ContainsFunc(r.record.LostEntries, isNewLoss) &&
-		r.record.IsVoid(r.log.getLast()) && !slices.ContainsFunc(r.log.entries[:validCount], installsCheckpoint)
+	result := new(*base)
+	ranges := append(slices.DeleteFunc(slices.Clone(base.LostEntries), func(decrees model.DecreeRange) bool {
+		return slices.Contains(r.record.LostEntries, decrees)
+	}), r.record.LostEntries...)
+	result.LostEntries = ranges[max(0, len(ranges)-maxOmittedRangeCount):]
+	return result
 }
 
 // replaceLostEntries applies Record.LostEntries to the clipped log. That includes intact entries, which a copy has if it
 // was absent at the approval: all copies of one position must give the same answers.
 func (r *Replica) replaceLostEntries() {
+	r.tables.installs = slices.DeleteFunc(r.tables.installs, func(pending install) bool { return r.record.HasLostWrite(pending.manifest) })
 	log, isChanged := &r.log, false
 	for _, decrees := range r.record.LostEntries {
 		for index := log.countThrough(decrees.First - 1); index < log.countThrough(decrees.Last); index++ {

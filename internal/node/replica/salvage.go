@@ -153,7 +153,8 @@ func (r *Replica) acceptSalvageDonation(donor model.NodeID, checkpoint *model.Ma
 		return
 	}
 	source, previous := &state.source, state.end.Decree
-	if checkpoint != nil && checkpoint.Position.Decree > previous && r.record.IsValid(checkpoint.Position, checkpoint.Position.Decree) {
+	if checkpoint != nil && checkpoint.Position.Decree > previous && r.record.IsValid(checkpoint.Position, checkpoint.Position.Decree) &&
+		!r.record.HasLostWrite(checkpoint) {
 		source.Base, source.Entries, state.end = checkpoint, nil, checkpoint.Position
 	}
 	for _, entry := range entries {

@@ -162,7 +162,9 @@ func (r *Replica) trackInstall(entry *model.Entry) {
 		r.env.ReportError(r.partition, fmt.Errorf("install entry at decree %d: %w", entry.Decree, err))
 		return
 	}
-	r.tables.installs = append(r.tables.installs, install{entry.Decree, manifest})
+	if !r.record.HasLostWrite(manifest) {
+		r.tables.installs = append(r.tables.installs, install{entry.Decree, manifest})
+	}
 }
 
 // trackInstalls takes every install entry of the log as not applied.

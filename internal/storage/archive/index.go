@@ -78,10 +78,16 @@ func (h *history) getEnd() (end Point) {
 }
 
 // ReadCheckpoint returns the newest complete checkpoint from which the archived entries lead to the decree through. That
-// may be the empty manifest. It prefers one without lost keys. It returns nil if no range contains through.
+// may be the empty manifest. It prefers one without lost keys, and without a write whose loss is approved.
+// It returns nil if no range contains through.
 func (x *Index) ReadCheckpoint(through model.Decree) (*model.Manifest, error) {
 	h := x.current.Load()
 	newest, err := h.readCheckpoint(through, math.MaxInt64)
+	for older := newest; err == nil && older != nil && h.record.HasLostWrite(newest); {
+		if older, err = h.readCheckpoint(through, older.Time-1); older != nil && !h.record.HasLostWrite(older) {
+			newest = older
+		}
+	}
 	for older := newest; err == nil && older != nil && older.DeletionSequence == newest.DeletionSequence; {
 		if !HasLostKeys(older) {
 			return older, nil

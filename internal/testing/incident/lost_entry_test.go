@@ -2,9 +2,11 @@ package incident
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -52,8 +54,8 @@ func TestCheckpointWithALostEntryIsQuarantined(t *testing.T) {
 	})
 }
 
-// c has the install entry of the checkpoint of a and b, and may need their tables for it.
-func TestCheckpointThatTheBestCopyInstallsIsKept(t *testing.T) {
+// c has the install entry of the checkpoint of a and b, and its tables, which contain the write.
+func TestInstallEntryDoesNotRestoreALostEntry(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		damaged, later := s.writeKey(), s.writeKeys(5)
 		s.waitForIdleDisks()
@@ -72,15 +74,94 @@ func TestCheckpointThatTheBestCopyInstallsIsKept(t *testing.T) {
 		require.NotEmpty(s.t, loss.DamagedDecrees)
 		s.approveLoss(0, loss)
 		s.waitForReader(s.c)
+		s.requireAbsent(damaged)
 
 		s.startNodes(s.a, s.b)
 		s.waitUntilHealthy()
-		for _, item := range s.listQuarantine() {
-			require.Zero(s.t, item.CheckpointDecree)
+		s.requireAbsentOnEachCopy(damaged, later)
+	})
+}
+
+// requireAbsentOnEachCopy reads lost and kept from each member alone.
+func (s *scenario) requireAbsentOnEachCopy(lost *sim.Call, kept []*sim.Call) {
+	s.t.Helper()
+	for _, node := range s.getWriteSet() {
+		others := s.listOtherReplicas(node)
+		s.stopNodes(others...)
+		s.waitForReader(node)
+		s.requireAbsent(lost)
+		s.requireValues(kept...)
+		s.startNodes(others...)
+		s.waitUntilHealthy()
+	}
+}
+
+// approveEntryOfFlushedCopies leaves c as the lone reader without the first write, which the stopped a and b have in a table.
+func (s *scenario) approveEntryOfFlushedCopies(afterFlush func()) (damaged *sim.Call, later []*sim.Call) {
+	s.t.Helper()
+	damaged, later = s.writeKey(), s.writeKeys(5)
+	s.waitForIdleDisks()
+	s.dropReplica(s.c)
+	s.flushAllEntries()
+	afterFlush()
+	s.cutPower(s.a, s.b)
+	s.damageFrame(s.c, damaged, fault.ModeFlip)
+	s.startNodes(s.c)
+	s.requireStaysDead()
+	s.approveLoss(0, s.diagnosePartition(0).Loss)
+	s.waitForReader(s.c)
+	s.requireAbsent(damaged)
+	return damaged, later
+}
+
+// A answers other nodes, but has not received the record with the approval.
+func TestDonorThatMissedAnApprovalDoesNotRestoreALostEntry(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		var stale *model.Manifest
+		damaged, later := s.approveEntryOfFlushedCopies(func() { stale = s.getManifest() })
+		s.b.Wipe()
+		interceptMessages[*wire.Replication](s, s.c.Address(), anyAddress, sim.Drop, nil)
+		s.startNodes(s.a, s.b)
+		s.waitUntil("b is an assembler", func() bool { return getRole(s.b) == model.RoleAssembler })
+		for range 200 {
+			s.b.GetReplica(0).HandleEntryReply(s.a.ID, &wire.EntryReply{Epoch: s.GetRecord(0).FindCopy(s.b.ID).Since, Checkpoint: stale})
+			s.Run(10 * time.Millisecond)
 		}
-		s.requireValues(damaged)
-		s.stopNodes(s.a, s.b)
-		s.waitForReader(s.c)
-		s.requireValues(damaged)
+		s.restoreNetwork()
+		s.waitUntilHealthy()
+		for _, item := range s.listQuarantine() {
+			require.NotEqual(s.t, getName(s.b), item.Node, "b has adopted the checkpoint")
+		}
+		require.NotEqual(s.t, stale.Files, s.b.GetReplica(0).GetManifest().Files)
+		s.requireAbsentOnEachCopy(damaged, later)
+	})
+}
+
+func TestSalvageDoesNotRestoreALostEntry(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		damaged, _ := s.approveEntryOfFlushedCopies(func() {})
+		s.startNodes(s.a, s.b)
+		s.waitUntilHealthy()
+		s.flushAllEntries()
+		s.loseBlock(0)
+		s.Run(10 * time.Second)
+		require.False(s.t, s.Get(damaged.Key).Response.Found)
+	})
+}
+
+// The archive has the checkpoint with the write, and is unreachable during the approval.
+func TestRestoreDoesNotRestoreALostEntry(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		damaged, later := s.approveEntryOfFlushedCopies(func() {
+			require.NoError(s.t, s.SyncArchive())
+			s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
+		})
+		s.Store.Filter = nil
+		s.startNodes(s.a, s.b)
+		s.waitUntilHealthy()
+		s.waitUntilRestorable(s.writeKey())
+		target := s.restoreToTime(s.getArchivedTime(later[4]))
+		target.requireAbsent(damaged)
+		target.requireValues(later...)
 	})
 }

@@ -120,8 +120,8 @@
   test: TestRetryOfALostEntryEndsUnknown
 - name: checkpoint_with_a_lost_entry_is_void
   file: node/replica/clip.go
-  text: 'r.hasLostEntryInCheckpoint(previous, count)'
-  replacement: 'false'
+  text: 'if r.record.HasLostWrite(r.log.manifest) {'
+  replacement: 'if false {'
   package: testing/incident
   test: TestCheckpointWithALostEntryIsQuarantined
 - name: conditional_set_awaits_a_deletion

@@ -70,3 +70,15 @@
   replacement: ''
   package: testing/incident
   test: TestReplacedCopyShowsAContradictionAfterItsSealIsPruned
+- name: install_with_a_lost_entry_is_void
+  file: node/replica/lost_entries.go
+  text: 'return r.record.HasLostWrite(pending.manifest)'
+  replacement: 'return false'
+  package: testing/incident
+  test: TestInstallEntryDoesNotRestoreALostEntry
+- name: donation_with_a_lost_entry_is_void
+  file: node/replica/assembly.go
+  text: 'r.record.HasLostWrite(reply.Checkpoint)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestDonorThatMissedAnApprovalDoesNotRestoreALostEntry
