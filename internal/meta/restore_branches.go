@@ -92,12 +92,22 @@ func settleEntries(copies []*heldCopy) {
 // mayPrecede reports whether nothing shows h to be on another branch than later, or after it.
 func (h *heldCopy) mayPrecede(later *heldCopy) bool {
 	return h == later || (later.isLost || !h.isLost) && metastate.MayPrecede(h.record, later.record) &&
-		!metastate.ExcludesWithoutApproval(later.record, h.settled)
+		!metastate.ExcludesWithoutApproval(later.record, h.settled) && !later.hasOtherEntry(h.settled)
 }
 
-// isCoveredBy reports whether each entry of h that may be acknowledged is in the history of record, or is an approved loss.
-func (h *heldCopy) isCoveredBy(record *model.Record) bool {
-	return h.log != nil && metastate.CoversEntry(record, h.record, h.getAcknowledgedEnd())
+// hasOtherEntry reports whether the log has committed another entry at the decree of position, beyond every approved loss.
+func (h *heldCopy) hasOtherEntry(position model.Position) bool {
+	return h.log != nil && slices.ContainsFunc(h.log.Spans, func(span model.Span) bool {
+		isInSpan := span.First <= position.Decree && position.Decree <= min(span.Last.Decree, h.settled.Decree)
+		isOther := span.Last.Ballot != position.Ballot || span.Last.Decree == position.Decree && span.Last != position
+		return isInSpan && isOther && position.Decree > h.record.LostThrough
+	})
+}
+
+// isCoveredBy reports whether each entry of h that may be acknowledged is in the history of head, or is an approved loss.
+func (h *heldCopy) isCoveredBy(head *heldCopy) bool {
+	end := h.getAcknowledgedEnd()
+	return h.log != nil && metastate.CoversEntry(head.record, h.record, end, head.isLost && !h.isLost) && !head.hasOtherEntry(end)
 }
 
 // describeContradiction returns the entries of h that the history of record is not known to have. h.log must not be nil.
@@ -135,7 +145,7 @@ func chooseBranch(copies []*heldCopy) (best *branch) {
 			if held.mayPrecede(head) {
 				continue
 			}
-			if candidate.foreign = append(candidate.foreign, held); !held.isCoveredBy(head.record) {
+			if candidate.foreign = append(candidate.foreign, held); !held.isCoveredBy(head) {
 				candidate.diverged = append(candidate.diverged, held)
 			}
 		}

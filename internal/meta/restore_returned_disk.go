@@ -74,9 +74,9 @@ func mergeReturnedCopy(partition *metastate.Partition, returned *heldCopy, unhea
 	isSuccessor := order > 0 && keepsCommitted && metastate.MayFollowSeal(record, next.LastSeal())
 	isPredecessor := order <= 0 && metastate.MayFollowSeal(next, record.LastSeal()) && !metastate.ExcludesWithoutApproval(next, returned.settled)
 	// A record whose ballot is its last fence was sealed, so its history ends at that seal.
-	coversSource := next.Ballot == next.LastSeal().Fence && metastate.CoversEntry(record, next, next.LastSeal().Position)
+	coversSource := next.Ballot == next.LastSeal().Fence && metastate.CoversEntry(record, next, next.LastSeal().Position, false)
 	switch {
-	case isPredecessor || !isSuccessor && returned.isCoveredBy(next):
+	case isPredecessor || !isSuccessor && returned.isCoveredBy(&heldCopy{record: next}):
 	case isSuccessor || coversSource || len(next.Copies) == 1 && next.Copies[0].Node == returned.node:
 		next = metastate.AdoptLaterRecord(next, record, unheard)
 	default:

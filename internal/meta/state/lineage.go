@@ -46,19 +46,33 @@ func ExcludesWithoutApproval(record *model.Record, position model.Position) bool
 }
 
 // CoversEntry reports whether the entry at position, which is in the history of other, is also in that of record or in one
-// of its approved losses. Two branches can issue the same ballot, so a ballot counts only if its preceding seals are common.
-func CoversEntry(record, other *model.Record, position model.Position) bool {
-	followsForeignSeal := slices.ContainsFunc(other.Seals, func(seal model.Seal) bool {
-		return seal.Fence < position.Ballot && !MayFollowSeal(record, seal)
-	})
+// of its approved losses. The records are on different branches. isOtherRestored tells that other's is the later one.
+func CoversEntry(record, other *model.Record, position model.Position, isOtherRestored bool) bool {
+	isSealed := slices.ContainsFunc(record.Seals, func(seal model.Seal) bool { return seal.Position == position })
 	switch {
-	case position.Decree == 0 || record.IsVoid(position) && record.MayBeApprovedLoss(position):
+	case position.Decree == 0 || isSealed || record.IsVoid(position) && record.MayBeApprovedLoss(position):
 		return true
-	case followsForeignSeal || record.IsVoid(position) || record.ConflictsWithSeal(position):
+	case !sharesBallot(record, other, position.Ballot, isOtherRestored) || record.IsVoid(position) || record.ConflictsWithSeal(position):
 		return false
-	default:
-		return position.Ballot < record.LastSeal().Fence || position.Ballot == record.Ballot
 	}
+	// One ballot follows each seal, and two branches may have opened the same sealed record.
+	if _, next := record.GetDecreeBound(position.Ballot); next != nil {
+		return position.Ballot == next.Position.Ballot || next.Pruned != model.PrunedNone
+	}
+	return position.Ballot == record.Ballot
+}
+
+// sharesBallot reports whether record follows the seal from which other opened ballot. Two branches can issue the same ballot.
+func sharesBallot(record, other *model.Record, ballot model.Ballot, isOtherRestored bool) bool {
+	// A seal that only the later branch has is newer than all of the earlier one, so only that one's pruning hides none.
+	isOtherLater := isOtherRestored || other.LastSeal().Time > record.LastSeal().Time
+	for _, seal := range slices.Backward(other.Seals) {
+		if seal.Fence < ballot {
+			return slices.ContainsFunc(record.Seals, func(held model.Seal) bool { return isSameSeal(held, seal) }) ||
+				isOtherLater && MayFollowSeal(record, seal)
+		}
+	}
+	return isOtherLater
 }
 
 // FindCommonDecree returns the newest sealed decree that the histories of both records are known to share, or 0.

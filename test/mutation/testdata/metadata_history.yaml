@@ -19,13 +19,13 @@
   test: TestRebuildUndoesTheSealOfAStaleCopy
 - name: history_second_branch_is_reported
   file: meta/restore_branches.go
-  text: '!held.isCoveredBy(head.record)'
+  text: '!held.isCoveredBy(head)'
   replacement: 'false'
   package: testing/incident
   test: TestRebuildReportsTheWritesOfASecondBranch
 - name: history_ballot_needs_common_seals
   file: meta/state/lineage.go
-  text: 'seal.Fence < position.Ballot && !MayFollowSeal(record, seal)'
+  text: '!sharesBallot(record, other, position.Ballot, isOtherRestored)'
   replacement: 'false'
   package: testing/incident
   test: TestRebuildReportsTheWritesOfASecondBranch
