@@ -222,7 +222,15 @@ func runRecommission(c *cluster) {
 	}
 }
 
-// runRollingUpgrade follows the documented procedure, with one binary in both roles. The restarts of the members and
+// runRollingUpgradeFromPreviousBinary gives the nodes the current binary, and then the members.
+func runRollingUpgradeFromPreviousBinary(c *cluster) {
+	c.binary = c.currentBinary
+	runRollingRestart(c)
+	c.stopLoad = c.startLoad(false)
+	runRollingUpgrade(c)
+}
+
+// runRollingUpgrade follows the documented procedure, once the nodes have c.binary. The restarts of the members and
 // the finalization must fail no request.
 func runRollingUpgrade(c *cluster) {
 	start := c.getTime()

@@ -29,6 +29,9 @@ var (
 	previousBinary = flag.String("previous-binary", "", "absolute path of an earlier salvor binary; empty skips the upgrade scenarios")
 )
 
+// smallMemoryTable is the setting that makes flushes frequent.
+const smallMemoryTable = "memory_table_size=512KiB"
+
 type scenario struct {
 	name         string
 	run          func(*cluster)
@@ -138,6 +141,7 @@ var scenarios = []scenario{
 	{name: "recommission", run: runRecommission},
 	{name: "export_of_decommissioned_nodes", run: runExportOfDecommissionedNodes, receiptsOnly: true},
 	{name: "rolling_upgrade", run: runRollingUpgrade},
+	{name: "rolling_upgrade_from_previous_binary", run: runRollingUpgradeFromPreviousBinary, isUpgrade: true},
 	{name: "upgrade_with_faults", run: runUpgradeWithFaults, isUpgrade: true},
 	{name: "long_outage_during_merges", run: runLongOutageDuringMerges, upFlags: "--set replace_after=2s", isShort: true, markHolders: "3"},
 	{name: "returning_copies_during_merges", run: runReturningCopiesDuringMerges, replacesCopies: true},
@@ -256,7 +260,7 @@ func runScenario(c *cluster, current scenario) {
 	c.keyCount = max(keyCount, 12*current.partitionCount)
 	settings := current.upFlags
 	if !current.keepsLogs {
-		settings += " --set memory_table_size=512KiB"
+		settings += " --set " + smallMemoryTable
 	}
 	if current.replacesCopies {
 		settings += " --set replace_lone_after=500ms --set replace_after=1s"

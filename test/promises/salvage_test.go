@@ -136,6 +136,8 @@ func (c *cluster) damageTable(node, name string) {
 func (c *cluster) createLostBlock(options lostBlockOptions) (block lostBlock) {
 	id := c.random.Uint64N(partitionCount)
 	block.partition = id
+	// A flush between the checkpoints would split the table that is to be damaged, and give a part to the former copy.
+	c.requireExitCode(0, nil, "settings", "set", "memory_table_size=64MiB")
 	c.startTableKeyLoad(id)
 	c.requireSuccess("PUT", selectKeys(c.tableKeys, 4, 0), c.nodes...)
 	c.requireExitCode(0, nil, "checkpoint")
@@ -168,6 +170,7 @@ func (c *cluster) createLostBlock(options lostBlockOptions) (block lostBlock) {
 	table := c.getLargestTable(primary, id)
 	_, holdsTable := c.listTables(block.formerNode, id)[table]
 	require.Equal(c.t, options.holdsTable, holdsTable, "precondition: whether %s holds %s", block.formerNode, table)
+	c.requireExitCode(0, nil, "settings", "set", smallMemoryTable)
 	if !options.isIdle {
 		c.requireSuccess("PUT", selectKeys(c.tableKeys, 20, 2), others...)
 		c.requireSuccess("DEL", selectKeys(c.tableKeys, 20, 5), others...)

@@ -3,8 +3,10 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
@@ -132,7 +134,7 @@ func (s *schedule) isLossExplained(partition model.PartitionID, source string) b
 	if source == recovery.SourceBlock {
 		isOfPartition := func(name string) bool { return path.Base(path.Dir(name)) == fmt.Sprintf("%d", partition) }
 		return slices.ContainsFunc(s.Store.corruptTables, isOfPartition) ||
-			slices.ContainsFunc(s.machines, func(truth machineTruth) bool { return truth.hasDamagedTables })
+			slices.ContainsFunc(s.damagedFiles, func(name string) bool { return strings.HasPrefix(name, fmt.Sprintf("tables/%d-", partition)) })
 	}
 	if record.Sealed {
 		// Any copy that holds the sealed position intact is a proof.
@@ -143,9 +145,9 @@ func (s *schedule) isLossExplained(partition model.PartitionID, source string) b
 	}
 	witnessCount := 0
 	for _, member := range record.WriteSet {
-		truth, r := s.machines[member.Node], s.Nodes[member.Node].GetReplica(partition)
+		truth := s.machines[member.Node]
 		isNewGeneration := s.GetState().GetNode(member.Node).Generation != member.Generation
-		if truth.hasReplacedDisk && (isNewGeneration || truth.hasDamagedLog) || r != nil && r.CountDamagedEntries() > 0 {
+		if truth.hasReplacedDisk && (isNewGeneration || truth.hasDamagedLog) {
 			continue
 		}
 		witnessCount++
@@ -171,9 +173,17 @@ func (s *schedule) hasCrashedUnverifiably(record *model.Record, member model.Mem
 	return s.machines[member.Node].hasDamagedLog && marked != nil && run.highestMark > marked.End
 }
 
+// hasDamagedEntries reports whether an entry of partition is damaged in one log, and intact in none.
 func (s *schedule) hasDamagedEntries(partition model.PartitionID) bool {
-	return slices.ContainsFunc(s.Nodes, func(node *Node) bool {
-		r := node.GetReplica(partition)
-		return r != nil && r.CountDamagedEntries() > 0
-	})
+	isIntact := map[model.Position]bool{}
+	for _, node := range s.Nodes {
+		if r := node.GetReplica(partition); r != nil {
+			entries, damaged := r.GetEntries()
+			for index := range entries {
+				position := entries[index].Position()
+				isIntact[position] = isIntact[position] || !slices.Contains(damaged, position.Decree)
+			}
+		}
+	}
+	return slices.Contains(slices.Collect(maps.Values(isIntact)), false)
 }

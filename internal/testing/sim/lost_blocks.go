@@ -66,7 +66,7 @@ func (s *schedule) damageSharedBlocks(spared *Node) {
 		}
 		for _, node := range s.Nodes {
 			if node != spared && fault.DamageSector(node.Disk.FS(), sector, fault.ModeFlip, s.random.Uint64()) == nil {
-				s.machines[node.ID].hasDamagedTables = true
+				s.machines[node.ID].hasDamagedTables, s.damagedFiles = true, append(s.damagedFiles, sector.File)
 			}
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // Each schedule ends with the loss of a suffix of the metadata log, or of all of it, amid writes and node faults.
 func TestRebuildKeepsEveryAcknowledgedWrite(t *testing.T) {
-	count, incompleteCount := *scheduleCount/20, uint64(0)
+	count := *scheduleCount / 20
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		s := newSchedule(seed, getTrace())
 		s.faults = []func(*schedule, *Node){(*schedule).killNode, (*schedule).cutPower, (*schedule).isolateNode, (*schedule).stopNode}
@@ -36,17 +36,13 @@ func TestRebuildKeepsEveryAcknowledgedWrite(t *testing.T) {
 		s.Run(time.Second)
 		result, err := s.RebuildMeta()
 		require.NoError(t, err, "seed %d", seed)
-		if result.Incomplete > 0 {
-			incompleteCount++ // A replacement copy had not received its first record.
-		} else {
-			require.True(t, s.RunUntil(time.Minute, s.IsHealthy), "seed %d: %v", seed, s.Err())
-			_, err = s.VerifyHistory()
-			require.NoError(t, err, "seed %d", seed)
-		}
+		require.Zero(t, result.Incomplete, "seed %d", seed)
+		require.True(t, s.RunUntil(time.Minute, s.IsHealthy), "seed %d: %v", seed, s.Err())
+		_, err = s.VerifyHistory()
+		require.NoError(t, err, "seed %d", seed)
 		require.NoError(t, s.Err(), "seed %d", seed)
 		s.Close()
 	}
-	require.LessOrEqual(t, incompleteCount, count/10)
 }
 
 func TestRebuildNeedsEveryNodeAndAnApprovalForALostOne(t *testing.T) {

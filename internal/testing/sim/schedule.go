@@ -41,6 +41,8 @@ type schedule struct {
 	// unroutedNode, if not nil, is named by no stale route.
 	unroutedNode *Node
 	triggers     []trigger
+	// damagedFiles lists the files that have had a bad sector on any node.
+	damagedFiles []string
 }
 
 // RunSchedule runs the random schedule of seed, and checks safety throughout and liveness at its end.
