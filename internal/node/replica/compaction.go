@@ -21,6 +21,8 @@ type mergeState struct {
 	garbage     garbageState
 	rewrites    rewriteState
 	protections []protection
+	// nearlyFullUntil is nearlyFullDuration after a member was last full.
+	nearlyFullUntil time.Duration
 	// lowSpaceUntil is when a follower's last report of low space expires.
 	lowSpaceUntil time.Duration
 }
@@ -31,7 +33,7 @@ func (r *Replica) maybeStartCompaction() {
 	r.endExcessiveProtections()
 	request := engine.CompactionRequest{
 		Manifest: r.log.manifest, Protected: r.listProtectedFiles(),
-		IsDiskFull:  r.FindFullMember() != "",
+		IsDiskFull:  r.FindFullMember() != "" || r.env.Now() < state.merges.nearlyFullUntil,
 		GarbageSize: max(r.getGarbageSize(), r.getFlushedRewrittenSize()), Unfinished: state.merges.unfinished, ClusterTime: r.env.CommittedTime,
 	}
 	if !request.IsDue() {

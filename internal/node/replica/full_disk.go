@@ -22,6 +22,9 @@ func (r *Replica) FindFullMember() string {
 const (
 	// mergeTurnTimeout is how long a merge that installs nothing delays those of the node's other primaries.
 	mergeTurnTimeout = 10 * time.Second
+	// nearlyFullDuration is how long merges still treat a disk as full. A reclamation of the log can lift a node just above its
+	// reserve while the deletes that answer a refusal are being flushed.
+	nearlyFullDuration = time.Minute
 	// fullOfferTimeout is how long the output of a merge waits for a full follower, if a merge in steps is due instead.
 	fullOfferTimeout = 5 * time.Second
 )
@@ -75,13 +78,22 @@ func (r *Replica) tickFullDisk(now time.Duration) {
 		return
 	}
 	state := &r.primary.checkpoints
-	state.merges.mayBeDue = true
+	state.merges.mayBeDue, state.merges.nearlyFullUntil = true, now+nearlyFullDuration
 	if r.HasUnflushedWrites(r.committed) {
 		r.RequestCheckpoint()
 	}
 	job := state.compaction
-	if job.isOffered() && now-job.offeredAt > fullOfferTimeout && job.compaction.GetUnfinishedMerge() == nil &&
-		!state.merges.unfinished.AppliesTo(r.log.manifest) && r.getGarbageSize() > job.offer.Manifest.GetSize()/2 {
+	if !job.isOffered() || now-job.offeredAt <= fullOfferTimeout || job.compaction.GetUnfinishedMerge() != nil {
+		return
+	}
+	switch unfinished := state.merges.unfinished; {
+	case !unfinished.AppliesTo(r.log.manifest):
+		if r.getGarbageSize() > job.offer.Manifest.GetSize()/2 {
+			r.abandonCompaction()
+		}
+	case len(r.log.manifest.Files) > len(unfinished.ListFiles()):
+		// The last step does not fit, and only a new merge includes the deletes that have been flushed since.
+		state.merges.unfinished = nil
 		r.abandonCompaction()
 	}
 }

@@ -9,8 +9,9 @@ import (
 
 const (
 	freeSpaceInterval = 100 * time.Millisecond
-	// maxMergeMargin bounds the space that a merge leaves for the log and for flushes, which is as large as its output.
-	maxMergeMargin = 64 << 20
+	// A merge leaves as much space as its output for the log and for flushes, up to 1/mergeMarginDivisor of the tables, within
+	// minMergeMargin and maxMergeMargin. With more, the step that holds all newer runs would not fit in a full node's reserve.
+	minMergeMargin, maxMergeMargin, mergeMarginDivisor = 8 << 20, 64 << 20, 32
 	// Space is low once less than 1/lowSpaceDivisor of the tables' size would be free during a full merge.
 	lowSpaceDivisor = 4
 	// Concurrent catch-ups leave 1/catchUpMarginDivisor of the tables' size free.
@@ -40,7 +41,7 @@ func (e *Engine) HasSpaceForMerge(size int64) bool {
 		return true
 	}
 	available := e.getFreeSize() - e.space.mergeSize - e.GetStats().BytesUnshipped
-	return size+min(size, maxMergeMargin) <= available
+	return size+min(size, max(e.Store.GetCompleteBytes()/mergeMarginDivisor, minMergeMargin), maxMergeMargin) <= available
 }
 
 // HasSpaceForCatchUp reports whether the disk can take size bytes of tables beside those that they replace. While other
