@@ -7,5 +7,6 @@ been archived 10 s earlier read nil.
 server as proof that no earlier server's batch leads further, and skipped those batches.
 
 **Fix.** The reader skips only the servers below the ballot of the segment's last entry, which cannot have a later one.
+The same reader applied a segment's next batch number to every run of its ballot, and now applies it only to the run that wrote it.
 
-**Test.** `TestFailoverHidesNoArchivedBatch`. **Cost.** After a failover, a reader also lists the former server's batches until a segment has an entry of the new ballot.
+**Tests.** `TestFailoverHidesNoArchivedBatch`, `TestSegmentHidesNoBatchOfAnotherRunAtItsBallot`. **Cost.** After a failover, a reader also lists the former server's batches until a segment has an entry of the new ballot.

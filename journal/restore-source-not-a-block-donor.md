@@ -5,5 +5,6 @@
 **Cause.** Once a partition was open, block requests went only to the cluster's own archive.
 
 **Fix.** A request for a table from before the restore goes on to the source if the own archive lacks the table.
+Likewise, a restored cluster without an archive of its own offered to restart a destroyed partition empty. Its report now includes the source.
 
-**Test.** `TestRestoredClusterRepairsABlockFromItsSource`. **Cost.** One more request to a store for such a repair.
+**Tests.** `TestRestoredClusterRepairsABlockFromItsSource`, `TestRestoredClusterWithoutAnArchiveRecoversFromItsSource`. **Cost.** One more request to a store for such a repair.

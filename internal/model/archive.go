@@ -151,5 +151,5 @@ func (d *Definition) GetRestoreSource() *RestoreSource {
 
 // HasArchive reports whether an archive may hold the history of record.
 func (d *Definition) HasArchive(record *Record) bool {
-	return d.Settings.Archive != "" || d.RestoreSource.HoldsHistory(record)
+	return d.Settings.Archive != "" || d.RestoreSource.HoldsHistory(record) || d.RestoreSource.GetSourceRecord(record) != nil
 }

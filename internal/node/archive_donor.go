@@ -60,7 +60,7 @@ func (n *Node) readArchiveEvidence(record *model.Record, done func(wire.TaskRepl
 	source, mustVerify := n.identity.current.Definition.GetRestoreSource(), n.getOrEmptyReplica(record.Partition).HasArchiveFailed()
 	restored := source.GetSourceRecord(record)
 	preferred, other := archivedHistory{n.getOwnArchive(), record}, archivedHistory{n.getSourceArchive(), restored}
-	if restored != nil && source.HoldsHistory(record) {
+	if restored != nil && (source.HoldsHistory(record) || preferred.archive == nil) {
 		preferred, other = other, preferred
 	}
 	lacksRestoredPosition := func(found *model.Evidence) bool {

@@ -179,7 +179,7 @@ func (b *historyBuilder) readFollowingBatches() error {
 		if writer.Ballot < previous.Last.Ballot || len(b.unusedSegments) > 0 && writer.Start >= b.unusedSegments[0].after {
 			continue
 		}
-		if writer.Ballot == previous.WriterBallot {
+		if writer.Ballot == previous.WriterBallot && writer.Run == previous.WriterRun {
 			writer.FirstSequence = max(writer.FirstSequence, previous.NextSequence)
 		}
 		for _, later := range b.records[index:] {

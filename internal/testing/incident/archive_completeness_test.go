@@ -103,3 +103,20 @@ func TestRestoredClusterRepairsABlockFromItsSource(t *testing.T) {
 		target.requireValues(writes...)
 	})
 }
+
+func TestRestoredClusterWithoutAnArchiveRecoversFromItsSource(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		writes := s.writeTable(20)
+		require.NoError(s.t, s.SyncArchive())
+		target := s.restoreToTime(archive.Latest)
+		require.NoError(s.t, target.SetSettings("archive=none"))
+		for _, node := range target.Nodes {
+			node.Wipe()
+		}
+		target.startNodes(target.Nodes...)
+		target.requireStaysDead()
+		target.approveLoss(0, target.diagnosePartition(0).Loss)
+		target.waitUntilHealthy()
+		target.requireValues(writes...)
+	})
+}
