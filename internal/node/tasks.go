@@ -147,6 +147,7 @@ func (n *Node) dumpRecords() *wire.RecordDump {
 		Definition: identity.Definition, Software: model.GetSoftware(), ClusterTime: max(n.time.logged, n.time.received),
 	}
 	switch {
+	case n.IsReadOnly(): // The newest records may be in the bad sectors.
 	case identity.Registered:
 		dump.Address.Run = identity.Run
 	case identity.Generation != 0: // A disk without a generation continues no registered run, however often it has started.

@@ -41,7 +41,7 @@ var faultKinds = []func(*schedule, *Node){
 	(*schedule).changeSettings, (*schedule).startOnEmptyDisk, (*schedule).recommissionNode, (*schedule).loseBlock,
 	(*schedule).failFileSync, (*schedule).evictCache, (*schedule).denyAccess, (*schedule).exhaustDescriptors,
 	(*schedule).overloadNodes, (*schedule).disturbMessageType,
-	(*schedule).leaveLoneSurvivor, (*schedule).changeHolderCount,
+	(*schedule).leaveLoneSurvivor, (*schedule).changeHolderCount, (*schedule).replaceLogFiles,
 }
 
 func (s *schedule) restartLater(node *Node) {

@@ -10,3 +10,15 @@ func (n *Node) acceptLostFiles() {
 	n.Kill()
 	_ = vfs.WriteAtomic(n.Disk.FS(), node.AcceptFile, nil) // After an injected error, the caller finds the node as before.
 }
+
+// replaceLogFiles renames an identical copy over each file of the log that it can copy, as rsync does.
+func (s *schedule) replaceLogFiles(target *Node) {
+	s.countFault("log files replaced by copies", target.Address())
+	fileSystem := target.Disk.FS()
+	names, _ := fileSystem.List("log")
+	for _, name := range names {
+		if content, err := vfs.ReadFile(fileSystem, "log/"+name); err == nil {
+			_ = vfs.WriteAtomic(fileSystem, "log/"+name, content)
+		}
+	}
+}

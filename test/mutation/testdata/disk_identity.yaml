@@ -100,3 +100,9 @@
   replacement: ''
   package: testing/incident
   test: TestFullDisksServeReadsAfterAPowerCut
+- name: read_only_run_is_unheard
+  file: node/tasks.go
+  text: 'case n.IsReadOnly():'
+  replacement: 'case false:'
+  package: testing/incident
+  test: TestReadOnlyRunIsUnheardInARebuild
