@@ -54,8 +54,8 @@ func (c *keyCheck) checkPlainOperations() keyResult {
 	}
 	if conflict := findNonLinearizable(operations); conflict != nil {
 		result.finding = newFinding(NotLinearizable, conflict...)
-	} else if conflict := findLateWrite(operations); conflict != nil {
-		result.finding = newFinding(LateWrite, conflict...)
+	} else {
+		result.finding = checkWriteOrder(operations)
 	}
 	return result
 }

@@ -264,8 +264,6 @@ func TestIncident56CheckerFindsLateWritesAsASearchDoes(t *testing.T) {
 		case isValid:
 			require.NoError(t, result.GetError(), "%+v", operations)
 		case result.Verdict == VerdictPassed:
-			// An absent read does not name its delete, so the checker accepts any that could be its source.
-			require.True(t, slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Kind == Delete }), "%+v", operations)
 			missedCount++
 		case result.Violations[0].Kind == LateWrite:
 			foundCount++
@@ -273,7 +271,7 @@ func TestIncident56CheckerFindsLateWritesAsASearchDoes(t *testing.T) {
 	}
 	t.Logf("%d late writes found, %d missed", foundCount, missedCount)
 	require.Greater(t, foundCount, 200)
-	require.Less(t, missedCount*20, foundCount)
+	require.Zero(t, missedCount)
 }
 
 func TestHotKeyWithHighConcurrencyIsDecided(t *testing.T) {

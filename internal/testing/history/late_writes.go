@@ -32,13 +32,48 @@ func (t timeline) findHighestBefore(time int64) *Operation {
 	return t[count-1].write
 }
 
-// findLateWrite returns a write that ended UNKNOWN, a write that was called after that, and a read that saw the former
-// after the latter had taken effect. It returns nil if there are none. The operations are one key's, and linearizable.
-func findLateWrite(operations []*Operation) []*Operation {
+// checkWriteOrder returns a finding if a write that ended UNKNOWN has taken effect over a later one. The operations are one
+// key's, and linearizable.
+//
+// An absent read does not name its delete. A conflict for every delete is a violation, and no conflict for the deletes that
+// assignAbsentReads selects proves that there is none. A search decides the rest.
+func checkWriteOrder(operations []*Operation) *Finding {
 	if !slices.ContainsFunc(operations, func(operation *Operation) bool { return operation.Outcome == Unknown }) {
 		return nil
 	}
 	puts, deletes, absentReads := groupOperations(operations)
+	if conflict := findLateWrite(puts, deletes, absentReads); conflict != nil {
+		return newFinding(LateWrite, conflict...)
+	}
+	assignAbsentReads(absentReads, &version{write: initialDelete}, puts, deletes)
+	conflict := findLateWrite(puts, deletes, nil)
+	if conflict == nil {
+		return nil
+	}
+	finding := findIllegalOrder(listObservableOperations(operations, puts), keyModel{})
+	if finding == nil || finding.Kind == CheckTimeout {
+		return finding
+	}
+	return newFinding(LateWrite, conflict...)
+}
+
+// listObservableOperations returns plain copies of operations, without those of puts that may have had no effect.
+func listObservableOperations(operations []*Operation, puts []*version) (observable []*Operation) {
+	isOptional := map[*Operation]bool{}
+	for _, put := range puts {
+		isOptional[put.write] = put.write.isUndetermined() && put.firstRead == nil
+	}
+	for _, operation := range operations {
+		if plain := *operation; !isOptional[operation] {
+			plain.Extension, observable = nil, append(observable, &plain)
+		}
+	}
+	return observable
+}
+
+// findLateWrite returns a write that ended UNKNOWN, a write that was called after that, and a read that saw the former
+// after the latter had taken effect. It returns nil if there are none.
+func findLateWrite(puts, deletes []*version, absentReads []*Operation) []*Operation {
 	clipDeadline := newDeadlineClipper(puts)
 	// applied ranks the writes by their calls, from the times by which they have taken effect.
 	var appliedElements, deleteElements []timelineElement
@@ -55,11 +90,11 @@ func findLateWrite(operations []*Operation) []*Operation {
 		}
 		return nil
 	}
-	for _, put := range puts {
-		if put.lastRead == nil {
+	for _, current := range slices.Concat(puts, deletes) {
+		if current.lastRead == nil {
 			continue
 		}
-		if conflict := checkRead(put.write, put.lastRead); conflict != nil {
+		if conflict := checkRead(current.write, current.lastRead); conflict != nil {
 			return conflict
 		}
 	}

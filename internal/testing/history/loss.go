@@ -55,6 +55,8 @@ type lossBounds struct {
 	// end is the first return of an acknowledged write at or above LastDecree. A write that is called
 	// after end has a higher decree.
 	end int64
+	// blockEnd is the same for BestCopy, which no write in a lost block follows.
+	blockEnd int64
 }
 
 // partitionLosses holds the loss reports of one partition.
@@ -63,7 +65,8 @@ type partitionLosses []*lossBounds
 func indexLosses(operations []Operation, losses []Loss) map[model.PartitionID]partitionLosses {
 	index := map[model.PartitionID]partitionLosses{}
 	for _, loss := range losses {
-		index[loss.Partition] = append(index[loss.Partition], &lossBounds{Loss: loss.Report, start: math.MinInt64, end: math.MaxInt64})
+		bounds := &lossBounds{Loss: loss.Report, start: math.MinInt64, end: math.MaxInt64, blockEnd: math.MaxInt64}
+		index[loss.Partition] = append(index[loss.Partition], bounds)
 	}
 	for operationIndex := range operations {
 		write := &operations[operationIndex]
@@ -76,6 +79,9 @@ func indexLosses(operations []Operation, losses []Loss) map[model.PartitionID]pa
 			}
 			if write.Receipt.Decree >= bounds.LastDecree {
 				bounds.end = min(bounds.end, write.Return)
+			}
+			if last := bounds.BestCopy.Decree; last != 0 && write.Receipt.Decree >= last && write.Receipt.Ballot >= bounds.BestCopy.Ballot {
+				bounds.blockEnd = min(bounds.blockEnd, write.Return)
 			}
 		}
 	}
@@ -108,7 +114,13 @@ func (l partitionLosses) isContradicted(write *Operation) bool {
 // covers reports whether a report announces that write may be lost.
 func (l partitionLosses) covers(write *Operation) bool {
 	return l.findDecreeRange(write, write.getDeadline()) != nil ||
-		slices.ContainsFunc(l, func(bounds *lossBounds) bool { return bounds.IsInLostBlock([]byte(write.Key)) })
+		slices.ContainsFunc(l, func(bounds *lossBounds) bool { return bounds.mayBeInLostBlock(write) })
+}
+
+// mayBeInLostBlock reports whether the key of write is in a lost block, and write may precede the report.
+func (b *lossBounds) mayBeInLostBlock(write *Operation) bool {
+	isLater := write.Call > b.blockEnd || b.BestCopy.Decree != 0 && write.Receipt.Decree > b.BestCopy.Decree
+	return !isLater && b.IsInLostBlock([]byte(write.Key))
 }
 
 // mayCover reports whether operation may be an applied write that a report announces as lost.
@@ -119,7 +131,7 @@ func (l partitionLosses) mayCover(operation *Operation) bool {
 // removeLosses returns the operations of one key that must be linearizable in spite of the losses.
 //
 // A write in a decree range may be visible for a time and then vanish, so it is removed with the reads
-// that can have observed it. A key in a lost block becomes absent once, as if by a delete without a reply.
+// that can have observed it. A key in a lost block becomes absent once, as if by a delete that ends UNKNOWN at blockEnd.
 func (l partitionLosses) removeLosses(key string, operations []*Operation) []*Operation {
 	removedValues := l.findPutsAtRisk(operations)
 	operations = slices.DeleteFunc(slices.Clone(operations), func(operation *Operation) bool { return removedValues[operation.Value] })
@@ -135,7 +147,7 @@ func (l partitionLosses) removeLosses(key string, operations []*Operation) []*Op
 	}
 	for _, bounds := range l {
 		if bounds.IsInLostBlock([]byte(key)) {
-			operations = append(operations, &Operation{Key: key, Kind: Delete, Call: math.MinInt64 + 1})
+			operations = append(operations, &Operation{Key: key, Kind: Delete, Outcome: Unknown, Call: math.MinInt64 + 1, Return: bounds.blockEnd})
 		}
 	}
 	return operations
