@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,9 +38,10 @@ func (l *Leader) listConditions(status *admin.Status) (conditions []admin.Condit
 			conditions = append(conditions, admin.NewCondition(kind, admin.SubjectCluster, cause))
 		}
 	}
-	if l.state.Rollback != "" {
-		addConditions(admin.ConditionMetadataLost, l.CheckReady(nil).Error())
+	if err := l.CheckReady(nil); errors.Is(err, ErrRolledBack) || errors.Is(err, ErrNotBootstrapped) {
+		addConditions(admin.ConditionMetadataLost, err.Error())
 	}
+	addConditions(admin.ConditionNetworkSplit, l.listSplitAlarms()...)
 	conditions = append(conditions, status.Partitions.ListConditions()...)
 	addConditions(admin.ConditionPartitionStopped, l.listStopAlarms()...)
 	for _, alarm := range l.listMarkAlarms() {
@@ -71,6 +73,30 @@ func (l *Leader) listConditions(status *admin.Status) (conditions []admin.Condit
 		conditions = append(conditions, admin.ListCertificateConditions(name, l.clientExpiries[name], report.ToTime(l.driver.GetWallTime()))...)
 	}
 	return conditions
+}
+
+// listSplitAlarms reports the silent links for which the detector blames no node.
+func (l *Leader) listSplitAlarms() []string {
+	const maxListedLinkCount = 9
+	links := l.detector.ListUnexplainedLinks()
+	if len(links) == 0 {
+		return nil
+	}
+	var names []string
+	for _, link := range links[:min(len(links), maxListedLinkCount)] {
+		names = append(names, strings.Join(l.GetNodeNames(link[:]), " to "))
+	}
+	return []string{fmt.Sprintf("%d links between live nodes carry no message (%s), so partitions that span them may refuse writes; "+
+		"repair the network", len(links), strings.Join(names, ", "))}
+}
+
+// addExpiredCertificates makes check fail if one of the named running processes could not connect again after a stop.
+func (l *Leader) addExpiredCertificates(check *admin.StopCheck, names []string) {
+	for _, name := range names {
+		if found := l.listCertificateConditions(name); len(found) > 0 && found[0].Kind == admin.ConditionCertificateExpired {
+			check.OK, check.ExpiredCertificates = false, append(check.ExpiredCertificates, name)
+		}
+	}
 }
 
 func (l *Leader) listNodeConditions(session *session) []admin.Condition {

@@ -60,6 +60,8 @@ func (l *Leader) checkNodeStop(names []string, done func(admin.StopCheck, error)
 			}
 			slices.Sort(waitingFor)
 			check.OK, check.WaitingFor = len(check.AtRisk) == 0, l.GetNodeNames(slices.Compact(waitingFor))
+			live := slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool { return !l.getSession(node).isLive() })
+			l.addExpiredCertificates(&check, l.GetNodeNames(live))
 			done(check, err)
 		})
 }

@@ -65,7 +65,7 @@ func (l *Leader) listMemberConditions() (conditions []admin.Condition) {
 // targets: nodes, members, racks or zones. A process counts only if it answers now, so "cannot tell" is no.
 func (l *Leader) CheckStop(targets []string, answer func(admin.StopCheck, error)) {
 	done := func(check admin.StopCheck, err error) {
-		check.Conditions = l.listConditionsOf(check.WaitingFor)
+		check.Conditions = l.listConditionsOf(slices.Concat(check.WaitingFor, check.ExpiredCertificates))
 		answer(check, err)
 	}
 	nodes, stopped, err := l.expandTargets(targets)
@@ -96,6 +96,11 @@ func (l *Leader) CheckStop(targets []string, answer func(admin.StopCheck, error)
 			l.checkNodeStop(nodes, func(check admin.StopCheck, err error) {
 				if check.LosesQuorum = !keepsQuorum(); check.LosesQuorum {
 					check.OK, check.WaitingFor = false, append(listUnconfirmed(), check.WaitingFor...)
+				}
+				for _, member := range l.listMembers() {
+					if member.Alive && slices.Contains(stopped, member.Name) {
+						l.addExpiredCertificates(&check, []string{member.Name})
+					}
 				}
 				done(check, err)
 			})

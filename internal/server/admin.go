@@ -73,13 +73,8 @@ func (s *metaServer) newAdminHandler() http.Handler {
 			leader.PollTask(kind, request.TaskID, done)
 		})
 	}
-	handleAdmin(mux, s, admin.PathQuarantineList, func(leader *meta.Leader, _ *admin.Request, done func(admin.QuarantineList, error)) {
-		leader.ListQuarantine(done)
-	})
-	handleAdmin(mux, s, admin.PathQuarantineExport,
-		func(leader *meta.Leader, request *admin.Request, done func(admin.QuarantinePage, error)) {
-			leader.ExportQuarantine(request.Node, request.Name, request.Cursor, done)
-		})
+	handleAdmin(mux, s, admin.PathQuarantineList, (*meta.Leader).PollQuarantineList)
+	handleAdmin(mux, s, admin.PathQuarantineExport, (*meta.Leader).PollQuarantinePage)
 	handleAdmin(mux, s, admin.PathQuarantinePurge, func(leader *meta.Leader, request *admin.Request, done func(admin.TaskState, error)) {
 		leader.PollPurge(request.TaskID, request.Node, request.Names, done)
 	})

@@ -14,6 +14,8 @@ const (
 	retransmissionTimeout = 200 * time.Millisecond
 	// singleLinkDelay is the further silence after which one link suffices. It covers a second and a third timeout.
 	singleLinkDelay = (2 + 4 - 1) * retransmissionTimeout
+	// splitDelay is the further silence after which a link is reported although neither end is blamed.
+	splitDelay = 3 * time.Second
 )
 
 // nodePair is the two ends of a link, the lower first.
@@ -94,6 +96,17 @@ func (d *Detector) blameUnreachable(links []silentLink, isRecovering bool) {
 			d.nodes[suspect.node].unreached = unreached[:min(len(unreached), checkPeerCount)]
 		}
 	}
+}
+
+// ListUnexplainedLinks returns the ends of each link that stays silent although neither end is impaired, as when no
+// minority of the nodes explains a split of the network.
+func (d *Detector) ListUnexplainedLinks() (pairs [][2]model.NodeID) {
+	for _, link := range d.listSilentLinks() {
+		if !d.isExplained(link) && link.silence >= d.getSilenceTimeout()+splitDelay {
+			pairs = append(pairs, newNodePair(link.reporter, link.peer))
+		}
+	}
+	return pairs
 }
 
 // suspect is a node with the links that it explains.

@@ -223,7 +223,9 @@ type StopCheck struct {
 	LocalErrors []string `json:"local_errors"`
 	// LosesQuorum is set if too few current metadata members would remain. WaitingFor then names the others too.
 	LosesQuorum bool `json:"loses_quorum"`
-	// Conditions holds those of WaitingFor. PathDrain omits them.
+	// ExpiredCertificates names the running targets that could not connect again, because their certificates have expired.
+	ExpiredCertificates []string `json:"expired_certificates,omitempty"`
+	// Conditions holds those of WaitingFor and ExpiredCertificates. PathDrain omits them.
 	Conditions []Condition `json:"conditions"`
 }
 

@@ -33,6 +33,7 @@ const (
 	ConditionPartitionsDead     ConditionKind = "partitions_dead"
 	ConditionPartitionsDamaged  ConditionKind = "partitions_damaged"
 	ConditionPartitionsReadOnly ConditionKind = "partitions_read_only"
+	ConditionNetworkSplit       ConditionKind = "network_split"
 	ConditionDisksFull          ConditionKind = "disks_full"
 	ConditionRelocationWaiting  ConditionKind = "relocation_waiting"
 	ConditionEvidenceOverdue    ConditionKind = "evidence_overdue"
@@ -77,6 +78,7 @@ var ConditionRules = []ConditionRule{
 	{ConditionPartitionsDead, SeverityCritical, false, "salvor diagnose"},
 	{ConditionPartitionsDamaged, SeverityCritical, false, "salvor diagnose"},
 	{ConditionPartitionsReadOnly, SeverityCritical, false, "salvor rebuild status"},
+	{ConditionNetworkSplit, SeverityCritical, true, "salvor status --nodes"},
 	{ConditionDisksFull, SeverityCritical, true, "salvor status --nodes"},
 	{ConditionRelocationWaiting, SeverityCritical, true, "salvor diagnose"},
 	{ConditionEvidenceOverdue, SeverityCritical, true, showNodeLog},

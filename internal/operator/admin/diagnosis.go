@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -21,9 +22,14 @@ type Diagnosis struct {
 // IsComplete reports whether every live node that was asked could examine its copies.
 func (d *Diagnosis) IsComplete() bool { return len(d.LocalErrors) == 0 && len(d.Unresponsive) == 0 }
 
-// IsAllWell reports whether a diagnosis of the whole cluster is the leader's, is complete, and lists no partition.
+// IsAllWell reports whether a diagnosis of the whole cluster is the leader's, is complete, and has neither a partition nor a split.
 func (d *Diagnosis) IsAllWell() bool {
-	return !d.Provisional && d.IsComplete() && len(d.Partitions) == 0
+	return !d.Provisional && d.IsComplete() && len(d.Partitions) == 0 && !d.HasNetworkSplit()
+}
+
+// HasNetworkSplit reports whether partitions that are not dead may refuse requests, because live nodes cannot reach each other.
+func (d *Diagnosis) HasNetworkSplit() bool {
+	return slices.ContainsFunc(d.Conditions, func(condition Condition) bool { return condition.Kind == ConditionNetworkSplit })
 }
 
 // Point is a position without its digest.

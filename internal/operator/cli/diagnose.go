@@ -21,7 +21,7 @@ func newDiagnoseCommand() *cobra.Command {
 		Use:   "diagnose [--partition N | --key K | --keys FILE] [--csv]",
 		Short: "Explain why partitions are dead or damaged, and what would recover them",
 		Long: `Explain why partitions are dead or damaged, and what would recover them. Changes nothing.
-The exit code is 3 if any partition is dead or has unrepairable damage, or a live node has a local error or
+The exit code is 3 if any partition is dead or has unrepairable damage, the network is split, or a live node has a local error or
 sends no evidence. Without a metadata quorum it is 3 too: the command then names the members to power on, and
 gives a provisional diagnosis from the processes that run.`,
 	}
@@ -84,9 +84,12 @@ func diagnosePartition(o operation, partition model.PartitionID) error {
 	if err != nil {
 		return err
 	}
-	isAllWell := !diagnosis.Provisional && diagnosis.IsComplete() && !slices.ContainsFunc(diagnosis.Partitions, needsAttention)
+	isAllWell := !diagnosis.Provisional && diagnosis.IsComplete() && !diagnosis.HasNetworkSplit() &&
+		!slices.ContainsFunc(diagnosis.Partitions, needsAttention)
 	return printAssessment(o.Command, diagnosis, isAllWell, func(output io.Writer) {
-		printProvenance(output, diagnosis.Provenance)
+		if printProvenance(output, diagnosis.Provenance); diagnosis.HasNetworkSplit() {
+			printAlarmSummary(output, diagnosis.Conditions, o.suggester)
+		}
 		printLocalErrors(output, diagnosis.LocalErrors)
 		printUnresponsive(output, diagnosis.Unresponsive)
 		for _, partition := range diagnosis.Partitions {

@@ -40,6 +40,9 @@ func describeStopRisk(check *admin.StopCheck) string {
 	if check.LosesQuorum {
 		risks = append(risks, "the metadata service would lose its quorum, which stops every partition at the isolation timeout")
 	}
+	if names := check.ExpiredCertificates; len(names) > 0 {
+		risks = append(risks, "these processes could not return, because their certificates have expired: "+formatList(names, maxListedRows))
+	}
 	if len(check.AtRisk) > 0 {
 		risks = append(risks, fmt.Sprintf("%s would not be writable (%s)",
 			formatCount(len(check.AtRisk), "partition"), formatList(check.AtRisk, maxListedRows)))

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
@@ -23,6 +24,12 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 	if err != nil {
 		return err
 	}
+	var status *admin.Status
+	if slices.ContainsFunc(diagnosis.Partitions, func(found admin.PartitionDiagnosis) bool { return len(found.Survivors) == 0 }) {
+		if status, err = o.client.GetStatus(o.Context()); err != nil {
+			return err
+		}
+	}
 	var preview recoveryPreview
 	for _, found := range diagnosis.Partitions {
 		point := found.RecoveryPoint
@@ -35,7 +42,7 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 		}
 		switch {
 		case found.State != stateDead:
-		case point != nil:
+		case point != nil && (len(found.Survivors) > 0 || point.Decree > 0 || slices.ContainsFunc(status.Nodes, acceptsCopies)):
 			preview.WouldRecover = append(preview.WouldRecover, admin.Recovered{ID: found.ID, RecoveryPoint: *point})
 		default:
 			preview.Unrecovered = append(preview.Unrecovered, found.ID)
@@ -50,6 +57,11 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 		}
 		printUnrecovered(output, "Would stay dead", preview.Unrecovered, o.suggester)
 	})
+}
+
+// acceptsCopies reports whether node can restart a partition that has no survivor.
+func acceptsCopies(node admin.NodeStatus) bool {
+	return node.Alive && !node.Decommissioned && !node.Draining
 }
 
 // diagnoseSelection diagnoses partition, or the whole cluster if that is nil.

@@ -52,3 +52,33 @@
   replacement: '} else if false {'
   package: operator/replay
   test: TestLostExpiryIsNotPresentInAKeyWithTheSameValue
+- name: block_loss_excuses_no_later_write
+  file: testing/history/loss.go
+  text: 'return !isLater && '
+  replacement: 'return (isLater || true) && '
+  package: testing/history
+  test: TestLostBlockExcusesNoLaterWrite
+- name: empty_service_is_an_alarm
+  file: meta/conditions.go
+  text: ' || errors.Is(err, ErrNotBootstrapped)'
+  replacement: ''
+  package: testing/incident
+  test: TestEmptyMetadataServiceIsACriticalAlarm
+- name: split_network_is_an_alarm
+  file: meta/conditions.go
+  text: 'len(links) == 0'
+  replacement: 'len(links) >= 0'
+  package: testing/incident
+  test: TestEvenSplitOfTheNodesIsACriticalAlarm
+- name: expired_certificate_prevents_a_stop
+  file: meta/conditions.go
+  text: 'check.ExpiredCertificates = false,'
+  replacement: 'check.ExpiredCertificates = check.OK,'
+  package: testing/incident
+  test: TestNodeWithAnExpiredCertificateIsNotSafeToStop
+- name: dry_run_needs_a_live_node
+  file: operator/cli/recover_dry_run.go
+  text: 'node.Alive && '
+  replacement: ''
+  package: operator/cli
+  test: TestDryRunRecoversNoEmptyPartitionWithoutALiveNode

@@ -1,0 +1,17 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+)
+
+func TestDryRunRecoversNoEmptyPartitionWithoutALiveNode(t *testing.T) {
+	for isAlive, exitCode := range map[bool]int{false: exitNotAllWell, true: exitDone} {
+		startFakeLeader(t, map[string]any{
+			admin.PathStatus:   admin.Status{Leader: "m0", Nodes: []admin.NodeStatus{{Name: "n0", Alive: isAlive}}},
+			admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{{State: stateDead, Sealed: true, RecoveryPoint: &admin.Point{}}}},
+		})
+		requireOutput(t, runCommandLine(t, "recover", "--dry-run"), exitCode)
+	}
+}
