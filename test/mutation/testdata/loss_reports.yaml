@@ -139,7 +139,7 @@
 - name: purge_keeps_a_write_that_a_replay_blocks
   file: operator/replay/send.go
   text: ' || hasLostValue'
-  replacement: ''
+  replacement: ' || false && hasLostValue'
   package: operator/replay
   test: TestWriteThatAnEarlierReplayBlocksNeedsAReview
 - name: assembly_keeps_old_seals

@@ -130,8 +130,8 @@
   test: TestStoppedWriteIsNotAttemptedAgain
 - name: write_checker_late_write
   file: testing/history/check_key.go
-  text: 'findLateWrite(operations); conflict != nil'
-  replacement: 'findLateWrite(operations); false'
+  text: 'checkWriteOrder(operations)'
+  replacement: 'nil'
   package: testing/history
   test: TestIncident56CheckerFindsLateWritesAsASearchDoes
 - name: write_unknown_entry_kind
