@@ -100,6 +100,9 @@ func (r Reporter) ExplainDecision(record *model.Record, decision *recovery.Decis
 	}
 	if decision.Point.Decree == 0 {
 		reason += "; an approval restarts the partition EMPTY"
+	} else if slices.ContainsFunc(record.Deletions, model.Deletion.IsSummary) && !slices.ContainsFunc(decision.Survivors, hasEveryApproval) {
+		reason += "; the best copy may have missed more deletions of approved blocks than the record lists, " +
+			"and the keys between those blocks would answer DAMAGED, with their values in quarantine"
 	} else if record.HasApprovalWithoutDeletion() && !slices.ContainsFunc(decision.Survivors, hasEveryApproval) {
 		reason += "; the decrees at risk may include the deletion of approved lost blocks, " +
 			"whose keys would then RETURN with their values in the best copy"

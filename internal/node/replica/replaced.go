@@ -10,6 +10,9 @@ import (
 // An assembler switches to a fetched checkpoint before it has read that back, since the partition waits for it. The
 // tables and entries that the checkpoint replaces stay, across restarts, until the read-back has found no lost block.
 
+// maxReplacedManifestSize keeps a stored state, which has both manifests, within one log record.
+const maxReplacedManifestSize = (wal.MaxRecordLength - maxManifestSize) * 7 / 8
+
 // replacedPhase is the progress of the read-back.
 type replacedPhase uint8
 
@@ -29,7 +32,7 @@ type replacedData struct {
 func (r *Replica) mayDeferReadBack(fetch *tableFetch) bool {
 	return r.assembly != nil && r.tables.replaced == nil && r.env.Identity.Definition.HasVersion(3) &&
 		len(r.log.damaged) == 0 && r.GetLastDecree() < fetch.manifest.Position.Decree &&
-		!r.hasLostBlocks() && !r.needsSalvage(&r.log, fetch.manifest)
+		!r.hasLostBlocks() && !r.needsSalvage(&r.log, fetch.manifest) && len(model.Append(nil, r.log.manifest)) <= maxReplacedManifestSize
 }
 
 // switchBeforeReadBack is switchManifest, except that the replica keeps its data.

@@ -1,0 +1,56 @@
+package incident
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// C misses more deletions than a record keeps exactly, and is then the only copy.
+func TestCopyBehindASummaryOfDeletionsAnswersNothingWrong(t *testing.T) {
+	t.Parallel()
+	runScenario(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		s.SetValueSize(4096)
+		var writes []*sim.Call
+		for index := range 800 {
+			writes = append(writes, s.putKey(fmt.Sprintf("%-*d", model.MaxKeySize, 1000+index)))
+		}
+		s.flushAllEntries()
+		s.dropReplica(s.c)
+		for block := range int64(190) {
+			s.damageBlock(s.getManifest().Files[0], 4*block)
+		}
+		require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
+		s.approveLostBlocks()
+		s.Run(20 * time.Second)
+		require.True(s.t, s.GetRecord(0).Deletions[0].IsSummary())
+		present, absent := s.splitByPresence(writes)
+
+		s.a.Wipe()
+		s.b.Wipe()
+		s.startNodes(s.a, s.b, s.c)
+		s.requireStaysDead()
+		diagnosis := s.diagnosePartition(0)
+		require.Contains(s.t, diagnosis.Reason, "would answer DAMAGED")
+		s.approveLoss(0, diagnosis.Loss)
+		s.waitUntilHealthy()
+		s.Run(2 * observationPeriod)
+		for _, write := range absent {
+			require.False(s.t, s.Get(write.Key).Response.Found)
+		}
+		readable := slices.DeleteFunc(slices.Clone(present), func(write *sim.Call) bool {
+			return s.Get(write.Key).Response.Status == wire.StatusDamaged
+		})
+		s.requireValues(readable...)
+		require.NotEmpty(s.t, s.listQuarantine())
+		knownbug.ExpectSymptom(s.t, 154, len(readable) < len(present), "intact keys between the summarized blocks answer DAMAGED")
+	})
+}
