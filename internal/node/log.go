@@ -183,6 +183,9 @@ func (n *Node) maintainLog(now time.Duration) {
 	if log.reclaiming || now < log.reclaimAt || len(n.quarantine.queue) > 0 {
 		return
 	}
+	if n.mayLackRecords() {
+		return // Only the hole in the log tells a later run so.
+	}
 	if log.damaged {
 		log.damaged = false
 		n.reclaimLog(log.Rotate(), true)

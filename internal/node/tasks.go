@@ -139,6 +139,12 @@ func (n *Node) tickTasks(now time.Duration) {
 	n.tickScrub(now)
 }
 
+// mayLackRecords reports whether bad sectors may have taken the node's newest partition records, and no assignment has
+// replaced them since.
+func (n *Node) mayLackRecords() bool {
+	return n.IsReadOnly() || n.identity.unidentifiedLoss && n.lease.applied == model.Revision{}
+}
+
 // dumpRecords returns what a rebuild of the metadata service needs from this node.
 func (n *Node) dumpRecords() *wire.RecordDump {
 	identity := &n.identity.current
@@ -147,7 +153,7 @@ func (n *Node) dumpRecords() *wire.RecordDump {
 		Definition: identity.Definition, Software: model.GetSoftware(), ClusterTime: max(n.time.logged, n.time.received),
 	}
 	switch {
-	case n.IsReadOnly(): // The newest records may be in the bad sectors.
+	case n.mayLackRecords():
 	case identity.Registered:
 		dump.Address.Run = identity.Run
 	case identity.Generation != 0: // A disk without a generation continues no registered run, however often it has started.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // Bad sectors take all that a and b have logged since c was dropped, so every record that they still have names c.
@@ -39,5 +40,28 @@ func TestReadOnlyRunIsUnheardInARebuild(t *testing.T) {
 		damage(s, write)
 		s.loseMetadata()
 		require.Equal(s.t, getNames(s.a), s.rebuildMetadata().Unheard)
+	})
+}
+
+func TestLogWithLostRecordsIsUnheardInARebuildUntilItsNextAssignment(t *testing.T) {
+	variants := map[string]sim.Fate{"without an assignment": sim.Drop, "after an assignment": sim.Deliver}
+	runVariants(t, withoutRemoteMarks, variants, func(s *scenario, fate sim.Fate) {
+		writes := s.writeKeys(2)
+		s.waitForIdleDisks()
+		s.killNodes(s.Nodes...)
+		for _, sector := range s.findLogSectors(s.a, writes[0].Key) {
+			s.damageSector(s.a, sector, fault.ModeFlip)
+		}
+		interceptMessages[*wire.Assignment](s, sim.Meta, s.a.Address(), fate, nil)
+		s.a.Start()
+		s.Run(fileCheckPeriod)
+		s.killNodes(s.a)
+		s.restoreNetwork()
+		s.loseMetadata()
+		if unheard := s.rebuildMetadata().Unheard; fate == sim.Drop {
+			require.Equal(s.t, getNames(s.a), unheard)
+		} else {
+			require.Empty(s.t, unheard)
+		}
 	})
 }
