@@ -27,3 +27,10 @@ Four checks asserted the rule that caused the bug, and now assert the new one: `
 A first version had steady traffic on both sides, and depended on the seed: two measurements of one rate differ.
 
 **Cost.** In the first minute of steady traffic, a loss report's proven bound is up to 1,024 decrees beyond the last write, as in 877d2b1.
+
+## A second cause
+
+`TestInstalledBinary/rolling_upgrade` then failed once with one `UNAVAILABLE`, at a load of over 80 on 32 cores. The load keeps no error texts. By reading, a client that had
+seen no leader for 1.5 s ended every request at its first refusal, even a transient one, where 877d2b1 retried until the request's timeout.
+Requests now wait for their timeouts until the leader has been missing for 5 s. `TestRequestOutlastsASlowElection` fails without that.
+In a real loss of the quorum, the first refusals come up to 3.5 s later.

@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// leaderlessTimeout is how long the members may show no sign of a leader before a Router stops expecting new routes.
-	// It exceeds an election and the interval of a leader's replies.
+	// leaderlessTimeout is how long the members may show no sign of a leader before a call's timeout is attributed to that.
+	// It exceeds the interval of a leader's replies.
 	leaderlessTimeout = 1500 * time.Millisecond
+	// maxElectionDuration is that time before calls stop waiting for their timeouts. Busy members need seconds for an election.
+	maxElectionDuration = 5 * time.Second
 	// unreachableTimeout is the silence after which a node then counts as down.
 	unreachableTimeout = 500 * time.Millisecond
 )
@@ -22,9 +24,9 @@ var errLeaderless = errors.New("no server takes the request, and the metadata se
 
 // watchLeader ends, for as long as the metadata service has no leader, the calls that only a new route could complete.
 func (s *subscription) watchLeader() {
-	for delay := leaderlessTimeout; sleep.ForDuration(s.router.ctx, delay) == nil; {
+	for delay := maxElectionDuration; sleep.ForDuration(s.router.ctx, delay) == nil; {
 		s.router.mutex.Lock()
-		if delay = leaderlessTimeout - time.Since(s.leaderSeenAt); delay <= 0 {
+		if delay = maxElectionDuration - time.Since(s.leaderSeenAt); delay <= 0 {
 			s.router.failUndeliverableCalls(clock.Now())
 		}
 		s.router.unlockAndNotify()
@@ -44,10 +46,15 @@ func (s *subscription) recordRedirect(redirect *wire.Redirect) {
 func (r *Router) failUndeliverableCalls(now time.Duration) {
 	for _, element := range slices.Clone(r.timers) {
 		// A new call first gets the time for one dial and one attempt.
-		if call := element.call; now-call.attemptsStart >= probeInterval && !call.attempts.MayHaveEffect() && r.isUndeliverable(call, now) {
+		if call := element.call; now-call.attemptsStart >= probeInterval && r.needsLeader(call, now) {
 			r.failCall(call, call.newError(ErrUnavailable, errLeaderless))
 		}
 	}
+}
+
+// needsLeader reports whether call has had no effect, and only a new route could complete it.
+func (r *Router) needsLeader(call *Call, now time.Duration) bool {
+	return !call.attempts.MayHaveEffect() && r.isUndeliverable(call, now)
 }
 
 // isUndeliverable reports whether the partition of call has no server, or one that is unreachable or has refused call.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,4 +45,17 @@ func TestSentWriteIsNeverUnavailableWithoutALeader(t *testing.T) {
 	require.ErrorIs(t, executeRequest(t, router, newGet(cluster.FindKey(0))), errLeaderless)
 	router.Close()
 	require.ErrorIs(t, routertest.Receive(t, outcome), ErrUnknown)
+}
+
+func TestRequestOutlastsASlowElection(t *testing.T) {
+	cluster, router := startRouter(t)
+	electedAt := time.Now().Add(leaderlessTimeout + 500*time.Millisecond)
+	cluster.Nodes[0].Intercept(func(request *wire.Request) *wire.Response {
+		if time.Now().Before(electedAt) {
+			return &wire.Response{ID: request.ID, Status: wire.StatusTryAgain}
+		}
+		return &wire.Response{ID: request.ID}
+	})
+	cluster.SetLeader("")
+	require.NoError(t, executeRequest(t, router, newGet(cluster.FindKey(0))))
 }

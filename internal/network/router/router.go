@@ -59,6 +59,8 @@ type Router struct {
 	// routes is indexed by partition, and is nil until the first use.
 	routes []route
 	links  map[model.NodeID]*nodeLink
+	// subscription is nil until the first use.
+	subscription *subscription
 	// noRoutesErr is errNoRoutes with the last failure to reach a member.
 	noRoutesErr error
 	// timers holds every pending call. timer fires at timerTime, which is no later than any wakeTime.

@@ -58,6 +58,7 @@ func (s *routeStream) getTimeUntilSuspicion() time.Duration {
 
 func startSubscription(router *Router) {
 	subscription := &subscription{router: router, searchStart: time.Now(), leaderSeenAt: time.Now()}
+	router.subscription = subscription
 	go subscription.watchLeader()
 	for _, member := range router.cluster.Metas {
 		go subscription.followMember(member)

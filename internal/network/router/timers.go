@@ -105,6 +105,8 @@ func (r *Router) expireCall(call *Call) {
 		r.abortCall(call, call.stopCause)
 	case r.routes[call.request.Partition].state == wire.RouteUnavailable:
 		r.abortCall(call, errNoReplica)
+	case time.Since(r.subscription.leaderSeenAt) >= leaderlessTimeout && r.needsLeader(call, clock.Now()):
+		r.failCall(call, call.newError(ErrUnavailable, errLeaderless))
 	case call.link != nil && call.connection == nil && call.link.dialErr != nil:
 		r.abortCall(call, call.link.dialErr)
 	case call.link != nil:
