@@ -17,3 +17,4 @@ those two answers. A retry that gets a new decree does not wait. No message chan
 
 **Cost.** `UNKNOWN` at the timeout replaces an early `READONLY` for writes that were in flight. A primary without a lease confirms its first read
 only after its backups' first sync. Backups that run the previous release do not wait for that sync.
+In the simulation, a failover under a write takes the same time with and without it, with 50 to 1,200 ms of disk latency.

@@ -8,7 +8,7 @@
 | 75 of 100 did, after `isolation_timeout` was shortened | The present timeout was added to the last renewal | The leader remembers until when it granted each former timeout | `TestShorterIsolationTimeoutDoesNotEndTheTimeWindowEarlier` |
 | In `inspect`, all 50 preceded `from_time` | A span that a seal clipped kept the time of its last void entry | That time counts only as an upper bound | `TestTimeWindowDoesNotStartAtAVoidEntry` |
 
-The second case passed before its fix, because cluster version 3 usually stores the end of the timeout before the former value expires. The test failed in version 2.
+The second case passed before its fix, presumably because cluster version 3 usually stores the end of the timeout before the former value expires. Without the fix, the test fails in versions 2 and 3.
 
 **The same mistake elsewhere.** The clipping for pruned seals stored a lower bound in the span, which `to_time` then used as an upper bound.
 

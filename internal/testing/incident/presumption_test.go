@@ -112,3 +112,20 @@ func TestNewLeaderKeepsADecommissionedWitnessBesideUnheardMembers(t *testing.T) 
 		s.requireValues(write)
 	})
 }
+
+// Each node's first request arrives while the leader still presumes its earlier run alive. Its later requests are lost.
+func TestNewLeaderRegistersRestartedNodesWithoutARepeatedRequest(t *testing.T) {
+	runScript(t, withLease(longLease), func(s *scenario) {
+		s.DeposeLeader(0)
+		s.killNodes(s.Nodes...)
+		s.ElectLeader()
+		hasRequested := map[string]bool{}
+		interceptMessages(s, anyAddress, sim.Meta, sim.Drop, func(request *wire.Register) bool {
+			isRepeated := hasRequested[request.Address.Name]
+			hasRequested[request.Address.Name] = !request.Stored
+			return isRepeated
+		})
+		s.startNodes(s.Nodes...)
+		s.verifyLosslessRecovery()
+	})
+}

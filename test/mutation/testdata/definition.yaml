@@ -105,7 +105,7 @@
   text: ' && l.registerRestartedNodes()'
   replacement: ''
   package: testing/incident
-  test: TestRecoverFollowsNodesThatRestartedWithTheLeader
+  test: TestNewLeaderRegistersRestartedNodesWithoutARepeatedRequest
 - name: disk_of_another_bootstrap_is_refused
   file: meta/registration.go
   text: 'origin == l.cluster.Origin'
