@@ -69,7 +69,7 @@ func (r *Replica) donateEntries(to model.NodeID, request wire.EntryRequest, log 
 		r.HandleEntryReply(to, &reply)
 		return
 	}
-	outbox := r.env.GetOutbox(to, size)
+	outbox := r.env.GetOutbox(to, size+getEncodedSize(reply.Checkpoint))
 	outbox.EntryReplies = append(outbox.EntryReplies, reply)
 }
 

@@ -107,8 +107,19 @@ func (r *Replica) sendPrepare(follower *progress, prepare wire.Prepare, size int
 		prepare.Offers = r.primary.checkpoints.listOffers()
 	}
 	follower.sentCommitted, follower.sentCheck, follower.offersChanged = r.committed, prepare.Check, false
-	outbox := r.env.GetOutbox(follower.grant.Node, size)
+	for _, offer := range prepare.Offers {
+		size += getEncodedSize(offer.Manifest)
+	}
+	outbox := r.env.GetOutbox(follower.grant.Node, size+getEncodedSize(prepare.Checkpoint))
 	outbox.Prepares = append(outbox.Prepares, prepare)
+}
+
+// getEncodedSize bounds the bytes of manifest, which may be nil, in a message.
+func getEncodedSize(manifest *model.Manifest) int64 {
+	if manifest == nil {
+		return 0
+	}
+	return int64(manifest.Msgsize())
 }
 
 func (r *Replica) sendProbe(follower *progress) {
