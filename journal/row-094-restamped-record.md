@@ -23,9 +23,10 @@ can reuse or pass every term, epoch and ballot of the lost one.
 5. Any other copy leaves the record, so no recovery mixes two histories, and its entries become a contradiction, which needs an approval.
 
 The weak point is "precedes". Records carry no lineage, so it only means that nothing contradicts it. With the halted log it is exact between that log
-and the lost branch. On emptied members it rests on seals, their wall times and the logs. A lost branch is then missed if the restored one has pruned
-its seals and taken a checkpoint, or if its only extra write is uncommitted on every disk and missing from a lying one. Both need a restored service
-that has sealed a stale copy uncontradicted, which is outside the fault model. A lineage in each record would close this, at a cost in every change.
+and the lost branch. On emptied members it rests on seals, their wall times, the logs, and one more rule: a record whose whole write set holds no later
+one has no later write set, unless a relocation follows it. A lost branch is missed only if that rule does not apply, and the restored branch has pruned its
+seals and taken a checkpoint, or the lost writes are uncommitted on every disk. That needs a restored service that has sealed a stale copy uncontradicted,
+which is outside the fault model. A lineage in each record would close this, at a cost in every change.
 
 ## Wrong guesses
 

@@ -13,3 +13,4 @@ for good. Marking only the two members stale was rejected: four restored members
 
 **Cost.** Two fields in a file that was already written once a second. A commit in the last 1.5 s before a power cut is not saved; saving
 each would add a rewrite of that file to every entry.
+`TestCommitThatWasNotSavedRevealsNoRestore` shows that as an expected failure.

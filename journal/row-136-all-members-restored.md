@@ -10,3 +10,5 @@ no effect.
 **Test.** `TestRebuildFollowsARestoreOfEveryMember`; `test/runbook` runs the section as written.
 
 **Cost.** None.
+
+The original script omits the runbook's new step, so it still finds no leader. A copy that follows the runbook, and also reads every key back, passes.

@@ -104,6 +104,16 @@ func (h *heldCopy) hasOtherEntry(position model.Position) bool {
 	})
 }
 
+// isUnsucceeded reports whether no later write set can have followed the record of h on its branch. Such a write set has a
+// member of this one, which then holds a later record or none, or else it follows a relocation.
+func (h *heldCopy) isUnsucceeded(copies []*heldCopy, definition *model.Definition) bool {
+	mayHaveRelocated := !definition.HasVersion(3) || definition.FindRelocation(h.record.Partition).Ballot >= h.record.Ballot
+	return !mayHaveRelocated && len(h.record.WriteSet) > 0 && !slices.ContainsFunc(h.record.WriteSet, func(member model.Member) bool {
+		held := findHeldCopy(copies, member.Node)
+		return held == nil || !metastate.MayPrecede(held.record, h.record)
+	})
+}
+
 // isCoveredBy reports whether each entry of h that may be acknowledged is in the history of head, or is an approved loss.
 func (h *heldCopy) isCoveredBy(head *heldCopy) bool {
 	end := h.getAcknowledgedEnd()
@@ -132,17 +142,20 @@ type branch struct {
 }
 
 // chooseBranch returns the branch that a rebuild continues, or nil if copies is empty.
-func chooseBranch(copies []*heldCopy) (best *branch) {
+func chooseBranch(copies []*heldCopy, definition *model.Definition) (best *branch) {
 	settleEntries(copies)
+	isPredecessor := func(held, later *heldCopy) bool {
+		return held.mayPrecede(later) && (held.record.Ballot == later.record.Ballot || !held.isUnsucceeded(copies, definition))
+	}
 	for _, head := range copies {
 		if slices.ContainsFunc(copies, func(other *heldCopy) bool {
-			return other.record.Revision.IsAfter(head.record.Revision) && head.mayPrecede(other)
+			return other.record.Revision.IsAfter(head.record.Revision) && isPredecessor(head, other)
 		}) {
 			continue
 		}
 		candidate := &branch{head: head, copies: copies}
 		for _, held := range copies {
-			if held.mayPrecede(head) {
+			if isPredecessor(held, head) {
 				continue
 			}
 			if candidate.foreign = append(candidate.foreign, held); !held.isCoveredBy(head) {

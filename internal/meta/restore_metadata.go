@@ -160,6 +160,10 @@ func checkDumps(definition *model.Definition, dumps []*wire.RecordDump) error {
 		case len(dump.Records) > 0:
 			origin := cmp.Or(dump.Definition.GetOrigin(), unrecordedOrigin) // Only a disk of format version 1 has none.
 			namesByOrigin[origin] = append(namesByOrigin[origin], name)
+			if held := dump.Definition; held != nil && held.Origin == definition.Origin && !hasNamePrefix(definition, held.NodeNames) {
+				return fmt.Errorf("the records of %s use other node IDs than those of the newest definition; "+
+					"stop the node, pass --gone for it, and start it after the rebuild", name)
+			}
 			if recorded, isKnown := nodeOfRun[dump.Address.Run]; isKnown && dump.Address.Run != 0 && recorded != node {
 				return fmt.Errorf("the records name %s as node %d, and the cluster file as node %d; "+
 					"restart the members with the nodes in their original order", name, recorded, node)
@@ -176,6 +180,11 @@ func checkDumps(definition *model.Definition, dumps []*wire.RecordDump) error {
 			strings.Join(empty, ", "))
 	}
 	return nil
+}
+
+// hasNamePrefix reports whether definition gives each of names its index as the ID. Two branches can give one ID to two nodes.
+func hasNamePrefix(definition *model.Definition, names []string) bool {
+	return len(names) <= len(definition.NodeNames) && slices.Equal(names, definition.NodeNames[:len(names)])
 }
 
 func isValidRecord(record *model.Record, partitionCount int) bool {
@@ -222,7 +231,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 	}
 	branches := make([]*branch, len(copies))
 	for partition := range copies {
-		branches[partition] = chooseBranch(copies[partition])
+		branches[partition] = chooseBranch(copies[partition], definition)
 	}
 	images := l.findImages(definition, dumps, branches)
 	unheard := metastate.UnheardDisks{Quorum: definition.GetRelocationQuorum(), DefinitionRevision: definition.Revision}

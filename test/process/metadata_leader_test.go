@@ -1,7 +1,9 @@
 package process
 
 import (
+	"context"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,6 +30,18 @@ func TestLeaderThatHearsNoNodeHandsOver(t *testing.T) {
 	leader := c.waitForStatus(hasHealthyPartition).Leader
 	require.NoError(t, c.Isolate([]string{leader}, []string{"nodes"}, false))
 	c.waitForStatus(func(status *admin.Status) bool { return status.Leader != leader && hasHealthyPartition(status) })
+}
+
+func TestLeaderWithoutAQuorumAnswersNoCommand(t *testing.T) {
+	c := startThreeMembers(t)
+	leader, client := c.waitForStatus(hasHealthyPartition).Leader, admin.NewClient(c.Config)
+	_, err := client.GetSettings(c.newContext())
+	require.NoError(t, err)
+	require.NoError(t, c.Kill(slices.DeleteFunc([]string{"m0", "m1", "m2"}, func(name string) bool { return name == leader })...))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = client.GetSettings(ctx)
+	require.Error(t, err)
 }
 
 func TestRebuildFollowsARestoreOfEveryMember(t *testing.T) {

@@ -1,10 +1,13 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // forkGroup returns a group in which m0 and m1 run on images and have committed a command. The stopped m2 has committed
@@ -55,6 +58,20 @@ func TestIntactMemberStopsARestoredMajority(t *testing.T) {
 			require.Equal(t, DiskRestored, g.getProcess("m0").GetDisk())
 		})
 	}
+}
+
+func TestCommitThatWasNotSavedRevealsNoRestore(t *testing.T) {
+	g := forkGroup(t, false)
+	// m2 has lost power before it saved its last commit.
+	state, err := openStateStore(g.createConfig("m2"), func(error) {})
+	require.NoError(t, err)
+	require.NoError(t, state.update(func(state *memberState) { state.Committed = position{} }))
+	g.start("m2")
+	intact := g.getProcess("m2")
+	waitUntil(t, "m2 has followed or contradicted the others", func() bool {
+		return intact.isForked.Load() || slices.Contains(intact.machine.getCommands(), "restored")
+	})
+	knownbug.ExpectSymptom(t, 98, !intact.isForked.Load(), "a restored majority replaces an entry whose commit was not saved")
 }
 
 func TestAppendNeverReplacesACommittedEntry(t *testing.T) {

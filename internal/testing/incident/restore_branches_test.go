@@ -12,6 +12,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // restoreVariant varies what a rebuild can learn from terms and from the halted log.
@@ -197,6 +198,24 @@ func TestRebuildReportsTheWritesOfASecondBranch(t *testing.T) {
 		for _, node := range []*sim.Node{s.a, s.b} {
 			require.True(s.t, slices.ContainsFunc(s.listQuarantine(), func(item admin.QuarantineItem) bool { return item.Node == getName(node) }))
 		}
+	})
+}
+
+func TestRebuildFindsALostBranchThatLooksStale(t *testing.T) {
+	runScript(t, quickReplacement, func(s *scenario) {
+		variant := restoreVariant{restoredElectionCount: 2, isWiped: true}
+		lost, _ := s.writeOnTwoBranches(variant)
+		for range 4 { // The restored branch prunes the seals that contradict the lost one.
+			s.killNodes(s.a, s.b)
+			s.startNodes(s.a, s.b)
+			s.waitForWriteSet(s.a, s.b)
+			s.writeKey()
+		}
+		s.runTask(wire.TaskCheckpoint)
+		s.Run(time.Second)
+		s.haltMetadata(variant)
+		require.Equal(s.t, []model.PartitionID{0}, s.rebuildMetadata().Unproven)
+		s.approveReportedWrites(lost)
 	})
 }
 

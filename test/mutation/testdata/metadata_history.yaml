@@ -89,3 +89,9 @@
   replacement: 'requiredCount >= 0 &&'
   package: meta
   test: TestDecommissionWaitsForItsOwnEntry
+- name: history_whole_write_set_ends_its_branch
+  file: meta/restore_branches.go
+  text: '!held.isUnsucceeded(copies, definition)'
+  replacement: 'true'
+  package: testing/incident
+  test: TestRebuildFindsALostBranchThatLooksStale
