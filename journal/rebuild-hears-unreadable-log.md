@@ -12,3 +12,6 @@ restart finds the hole again. A read-only run stores no assignment, and is never
 **Tests.** `TestReadOnlyRunIsUnheardInARebuild` and `TestLogWithLostRecordsIsUnheardInARebuildUntilItsNextAssignment`.
 
 **Cost.** If a node loses both copies of a log record together with the metadata, its partitions need an approval.
+
+The leader checks this too, for each partition. A member whose log has lost records counts as missing in the rebuild, when it returns, and in the rule
+`all_copies` (`TestMemberThatHasLostLogRecordsMayHideALaterWriteSet`).

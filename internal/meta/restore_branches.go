@@ -63,6 +63,11 @@ func (h *heldCopy) getPrepared() model.Position {
 	return h.log.GetPrepared()
 }
 
+// hasNewestRecord reports whether the copy exists, and its log is not known to have lost records. The receiver may be nil.
+func (h *heldCopy) hasNewestRecord() bool {
+	return h != nil && (h.log == nil || h.log.Tail != model.TailUnbounded)
+}
+
 // getAcknowledgedEnd returns the last entry of the log that may have been acknowledged under the copy's record.
 func (h *heldCopy) getAcknowledgedEnd() model.Position {
 	if isInWriteSet(h.record, h.node) {
@@ -110,7 +115,7 @@ func (h *heldCopy) isUnsucceeded(copies []*heldCopy, definition *model.Definitio
 	mayHaveRelocated := !definition.HasVersion(3) || definition.FindRelocation(h.record.Partition).Ballot >= h.record.Ballot
 	return !mayHaveRelocated && len(h.record.WriteSet) > 0 && !slices.ContainsFunc(h.record.WriteSet, func(member model.Member) bool {
 		held := findHeldCopy(copies, member.Node)
-		return held == nil || !metastate.MayPrecede(held.record, h.record)
+		return !held.hasNewestRecord() || !metastate.MayPrecede(held.record, h.record)
 	})
 }
 
@@ -182,11 +187,11 @@ func (b *branch) getRank() []uint64 {
 		uint64(b.head.settled.Decree), uint64(record.Ballot), uint64(record.Epoch))
 }
 
-// lacksMember reports whether a member of the write set, other than the nodes in excused, has no record of the partition.
-// Any other copy may have stopped before it stored its first one.
+// lacksMember reports whether a member of the write set, other than the nodes in excused, has no record of the partition, or
+// may have lost its newest one. Any other copy may have stopped before it stored its first one.
 func (b *branch) lacksMember(excused []model.NodeID) bool {
 	return slices.ContainsFunc(b.head.record.WriteSet, func(member model.Member) bool {
-		return findHeldCopy(b.copies, member.Node) == nil && !slices.Contains(excused, member.Node)
+		return !findHeldCopy(b.copies, member.Node).hasNewestRecord() && !slices.Contains(excused, member.Node)
 	})
 }
 

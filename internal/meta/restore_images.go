@@ -1,6 +1,9 @@
 package meta
 
 import (
+	"slices"
+
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -61,7 +64,7 @@ func collectRuns(node model.NodeID, dump *wire.RecordDump, partitionCount int) m
 // listMembersWithoutBallot returns the members of the write set that have neither an entry nor the record of a ballot
 // under which the branch has committed. It returns none if the one lying disk of a write set explains that.
 func (b *branch) listMembersWithoutBallot() (nodes []model.NodeID) {
-	ballot := max(b.head.record.LastSeal().Position.Ballot, b.head.settled.Ballot)
+	ballot := b.head.getCommittedBallot()
 	isVerified := false
 	for _, member := range b.head.record.WriteSet {
 		held := findHeldCopy(b.copies, member.Node)
@@ -76,4 +79,28 @@ func (b *branch) listMembersWithoutBallot() (nodes []model.NodeID) {
 		return nil
 	}
 	return nodes
+}
+
+// getCommittedBallot returns the highest ballot under which the copy knows its branch to have committed.
+func (h *heldCopy) getCommittedBallot() model.Ballot {
+	return max(h.record.LastSeal().Position.Ballot, h.settled.Ballot)
+}
+
+// findDisprovedDisks returns the nodes that were heard, and that the copies of a returned disk show to be images: they were
+// members under a grant or a ballot that no heard disk had.
+func (l *Leader) findDisprovedDisks(returned map[model.PartitionID]*heldCopy) (images []model.NodeID) {
+	for partition, held := range returned {
+		if !metastate.IsSuspended(l.getRecord(partition)) {
+			continue
+		}
+		source := metastate.GetSource(l.getRecord(partition))
+		for _, member := range held.record.WriteSet {
+			grant := held.record.FindCopy(member.Node)
+			isLater := source.Ballot < held.getCommittedBallot() || grant != nil && grant.Role.IsMember() && source.Epoch < grant.Since
+			if isLater && !slices.Contains(l.state.Unheard.Nodes, member.Node) && !slices.Contains(images, member.Node) {
+				images = append(images, member.Node)
+			}
+		}
+	}
+	return images
 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -17,4 +19,22 @@ func TestRebuildRefusesRecordsWithOtherNodeIDs(t *testing.T) {
 	}
 	require.NoError(t, checkNames("n0", "n1"))
 	require.ErrorContains(t, checkNames("n0", "n2"), "other node IDs")
+}
+
+func TestMemberThatHasLostLogRecordsMayHideALaterWriteSet(t *testing.T) {
+	for tail, isProven := range map[model.Tail]bool{model.TailUnverified: true, model.TailUnbounded: false} {
+		record := &model.Record{Epoch: 1, Ballot: 5, Seals: []model.Seal{{}}}
+		var copies []*heldCopy
+		var evidence []model.Evidence
+		for node, ownTail := range []model.Tail{tail, model.TailVerified, model.TailVerified} {
+			holder := model.Copy{Node: model.NodeID(node), Role: model.RoleBackup, Generation: 1}
+			record.Copies, evidence = append(record.Copies, holder), append(evidence, model.Evidence{Epoch: 2, Member: holder.GetMember(), Tail: ownTail})
+			copies = append(copies, &heldCopy{node: holder.Node, record: record, log: &recovery.Survivor{Evidence: evidence[node]}})
+		}
+		metastate.SetWriteSet(record)
+		restored := chooseBranch(copies, nil).restoreRecord(&metastate.UnheardDisks{Nodes: []model.NodeID{3}, Quorum: 2}, nil)
+		require.Equal(t, isProven, !metastate.IsSuspended(restored))
+		// A record that a returned disk has supplied meets that member only in the recovery.
+		require.Equal(t, isProven, recovery.Decide(metastate.RestoreRecord(record), 0, evidence).Loss == nil)
+	}
 }

@@ -47,6 +47,9 @@ func (l *Leader) mergeReturnedDisk(connection Connection, session *session, dump
 	}
 	l.proposeDefinition(&definition)
 	l.command.ReturnedDisk = returned
+	images := l.findDisprovedDisks(held)
+	doubted := unheard
+	doubted.Nodes = slices.Concat(unheard.Nodes, images)
 	for index, partition := range l.state.Partitions {
 		next := partition.Record
 		if !metastate.IsSuspended(next) || l.partitions[index].proposed {
@@ -55,7 +58,11 @@ func (l *Leader) mergeReturnedDisk(connection Connection, session *session, dump
 		if returnedCopy := held[next.Partition]; returnedCopy != nil {
 			next = mergeReturnedCopy(&partition, returnedCopy, &unheard)
 		}
-		if metastate.IsResumable(next) && !unheard.MayHoldLaterHistory(next, &definition) {
+		switch {
+		case !metastate.IsResumable(next):
+		case slices.ContainsFunc(images, func(node model.NodeID) bool { return next.FindCopy(node) != nil }):
+			next = metastate.ClearWitnesses(metastate.NewEpoch(next))
+		case !doubted.MayHoldLaterHistory(next, &definition):
 			next = metastate.ResumeRecord(next)
 		}
 		if next != partition.Record {
@@ -79,6 +86,12 @@ func mergeReturnedCopy(partition *metastate.Partition, returned *heldCopy, unhea
 	case isPredecessor || !isSuccessor && returned.isCoveredBy(&heldCopy{record: next}):
 	case isSuccessor || coversSource || len(next.Copies) == 1 && next.Copies[0].Node == returned.node:
 		next = metastate.AdoptLaterRecord(next, record, unheard)
+		wasHeard := func(member model.Member) bool {
+			return member.Node != returned.node && !slices.Contains(unheard.Nodes, member.Node)
+		}
+		if !metastate.IsResumable(partition.Record) && slices.ContainsFunc(record.WriteSet, wasHeard) {
+			metastate.ClearWitnesses(next) // That member may be why the partition has no witness.
+		}
 	default:
 		// The disk has writes of another branch.
 		diverged := []*heldCopy{returned}
@@ -126,7 +139,7 @@ func (l *Leader) indexReturnedRecords(node model.NodeID, dump *wire.RecordDump) 
 		if holder := record.FindCopy(node); holder != nil && holder.Generation != 0 && metastate.IsSuspended(record) {
 			// A disk without the record that made it a member is an image.
 			returned := held[record.Partition]
-			isUsable = isUsable && returned != nil && returned.record.Epoch >= holder.Since && dump.Generation >= holder.Generation
+			isUsable = isUsable && returned.hasNewestRecord() && returned.record.Epoch >= holder.Since && dump.Generation >= holder.Generation
 		}
 	}
 	return held, isUsable

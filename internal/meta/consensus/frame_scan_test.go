@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 )
 
@@ -20,5 +21,20 @@ func TestScrubRestoresTheSecondCopyOfTheLastFrame(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, expected, isRewritten)
 		}
+	}
+}
+
+func TestAppendFollowsTheNameOfTheLog(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		disk := createFiles(t)
+		s := loadValidStorage(t, disk)
+		content, err := vfs.ReadFile(disk.FS(), logFileName)
+		require.NoError(t, err)
+		if require.NoError(t, disk.FS().Remove(logFileName)); !isDeleted {
+			require.NoError(t, vfs.WriteAtomic(disk.FS(), logFileName, content))
+		}
+		require.NoError(t, appendCommand(s))
+		require.NoError(t, disk.CutPower(fault.PowerCut{}))
+		require.EqualValues(t, 6, loadValidStorage(t, disk).log.getLast().Index)
 	}
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,8 @@ type logStore struct {
 	// damaged file is kept until a leader supplies entries.
 	file   vfs.File
 	frames frameFile
+	// inode identifies file.
+	inode uint64
 
 	// mutex is never held during I/O. Changing entries needs both mutexes.
 	mutex sync.RWMutex
@@ -67,7 +70,7 @@ func (s *logStore) load(scanner *frameScanner) error {
 // resume prepares a loaded, undamaged file for appends. It removes a torn tail.
 func (s *logStore) resume(scan scanResult) (err error) {
 	s.frames = scan.frameFile
-	if s.file, err = s.fileSystem.Open(logFileName); err != nil {
+	if err = s.openFile(); err != nil {
 		return err
 	}
 	if err = s.file.Truncate(s.frames.size); err == nil {
@@ -89,6 +92,42 @@ func (s *logStore) reset(base position) {
 	defer s.mutex.Unlock()
 	s.entries = []*raft.Log{
 		{Term: base.Term, Index: base.Index, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(s.state.configuration)},
+	}
+}
+
+func (s *logStore) openFile() error {
+	info, err := s.fileSystem.Stat(logFileName)
+	if s.inode = info.Inode; err == nil {
+		s.file, err = s.fileSystem.Open(logFileName)
+	}
+	return err
+}
+
+// closeReplacedFile closes the file if it has been deleted, replaced or truncated, since the next start would not read it.
+func (s *logStore) closeReplacedFile() error {
+	info, err := s.fileSystem.Stat(logFileName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if err != nil || info.Inode != s.inode || info.Size < s.frames.size {
+		s.closeFile()
+	}
+	return nil
+}
+
+// appendBatch returns nil once batch is durable in the file that has the log's name.
+func (s *logStore) appendBatch(batch []*raft.Log) error {
+	for isAppended := false; ; isAppended = true {
+		if err := s.closeReplacedFile(); err != nil || isAppended && s.file != nil {
+			return err
+		}
+		if s.file == nil {
+			if err := s.rewriteFile(); err != nil {
+				return err
+			}
+		}
+		if err := s.frames.appendFrame(s.file, getPosition(batch[len(batch)-1]), encodeEntries(batch)); err != nil {
+			return err
+		}
 	}
 }
 
@@ -117,7 +156,7 @@ func (s *logStore) rewriteFile() error {
 	if err := writer.commit(); err != nil {
 		return err
 	}
-	if s.file, err = s.fileSystem.Open(logFileName); err == nil {
+	if err = s.openFile(); err == nil {
 		s.frames = writer.frameFile
 	}
 	return err
@@ -223,12 +262,7 @@ func (s *logStore) StoreLogs(batch []*raft.Log) error {
 		if err := s.state.prepareLogEnd(last); err != nil {
 			return err
 		}
-		if s.file == nil {
-			if err := s.rewriteFile(); err != nil {
-				return err
-			}
-		}
-		if err := s.frames.appendFrame(s.file, last, encodeEntries(batch)); err != nil {
+		if err := s.appendBatch(batch); err != nil {
 			return err
 		}
 		if err := s.recordEnd(last); err != nil {

@@ -179,7 +179,13 @@ func findBound(record *model.Record, survivors []Survivor) (bound, Problem) {
 		}
 	}
 	compareDecrees := func(a, b model.Position) int { return cmp.Compare(a.Decree, b.Decree) }
+	// The records that a member's log has lost may include a later write set.
+	hasLostRecords := func(s Survivor) bool {
+		return s.Tail == model.TailUnbounded && slices.Contains(record.WriteSet, s.Member)
+	}
 	switch {
+	case record.Rebuilt && slices.ContainsFunc(survivors, hasLostRecords):
+		return bound{rule: RuleNone}, ProblemMissingCopy
 	case record.Rebuilt && (len(survivors) < len(record.Copies) || len(ends) < 2):
 		return bound{rule: RuleNone}, ProblemMissingCopy
 	case record.Rebuilt:

@@ -307,6 +307,20 @@ func TestImagesThatReturnAfterARebuildAreNoWitnesses(t *testing.T) {
 	})
 }
 
+func TestReturnedDiskDisprovesTheImagesThatWereHeard(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		images, _ := s.imageTwoMembers()
+		s.replaceMembers(s.c)
+		s.writeKey()
+		s.a.Restore(images[s.a])
+		s.b.Restore(images[s.b])
+		s.loseMetadata(s.c)
+		result := s.rebuildMetadata(s.c)
+		s.startNodes(s.c)
+		s.requireNeedsApproval(result)
+	})
+}
+
 func TestGoneNodeWithHigherTermsReturnsAsAStaleCopy(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
 		s.DeposeLeader(0)

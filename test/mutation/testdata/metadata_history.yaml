@@ -95,3 +95,21 @@
   replacement: 'true'
   package: testing/incident
   test: TestRebuildFindsALostBranchThatLooksStale
+- name: history_member_with_lost_records_is_missing
+  file: meta/restore_branches.go
+  text: 'h.log.Tail != model.TailUnbounded'
+  replacement: 'true'
+  package: meta
+  test: TestMemberThatHasLostLogRecordsMayHideALaterWriteSet
+- name: history_returned_disk_disproves_images
+  file: meta/restore_returned_disk.go
+  text: 'l.findDisprovedDisks(held)'
+  replacement: 'l.findDisprovedDisks(nil)'
+  package: testing/incident
+  test: TestReturnedDiskDisprovesTheImagesThatWereHeard
+- name: history_append_follows_the_name
+  file: meta/consensus/log_store.go
+  text: ' || info.Inode != s.inode'
+  replacement: ''
+  package: meta/consensus
+  test: TestAppendFollowsTheNameOfTheLog
