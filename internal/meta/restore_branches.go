@@ -63,9 +63,10 @@ func (h *heldCopy) getPrepared() model.Position {
 	return h.log.GetPrepared()
 }
 
-// hasNewestRecord reports whether the copy exists, and its log is not known to have lost records. The receiver may be nil.
-func (h *heldCopy) hasNewestRecord() bool {
-	return h != nil && (h.log == nil || h.log.Tail != model.TailUnbounded)
+// hasNewestRecord reports whether the copy is on the disk of member, and its log is not known to have lost records. Another
+// disk may have its record from a restored service. The receiver may be nil.
+func (h *heldCopy) hasNewestRecord(member model.Member) bool {
+	return h != nil && (h.log == nil || h.log.Tail != model.TailUnbounded && h.log.Member.Generation == member.Generation)
 }
 
 // getAcknowledgedEnd returns the last entry of the log that may have been acknowledged under the copy's record.
@@ -115,7 +116,7 @@ func (h *heldCopy) isUnsucceeded(copies []*heldCopy, definition *model.Definitio
 	mayHaveRelocated := !definition.HasVersion(3) || definition.FindRelocation(h.record.Partition).Ballot >= h.record.Ballot
 	return !mayHaveRelocated && len(h.record.WriteSet) > 0 && !slices.ContainsFunc(h.record.WriteSet, func(member model.Member) bool {
 		held := findHeldCopy(copies, member.Node)
-		return !held.hasNewestRecord() || !metastate.MayPrecede(held.record, h.record)
+		return !held.hasNewestRecord(member) || !metastate.MayPrecede(held.record, h.record)
 	})
 }
 
@@ -191,7 +192,7 @@ func (b *branch) getRank() []uint64 {
 // may have lost its newest one. Any other copy may have stopped before it stored its first one.
 func (b *branch) lacksMember(excused []model.NodeID) bool {
 	return slices.ContainsFunc(b.head.record.WriteSet, func(member model.Member) bool {
-		return !findHeldCopy(b.copies, member.Node).hasNewestRecord() && !slices.Contains(excused, member.Node)
+		return !findHeldCopy(b.copies, member.Node).hasNewestRecord(member) && !slices.Contains(excused, member.Node)
 	})
 }
 

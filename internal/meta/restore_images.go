@@ -25,6 +25,7 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 		if id, isKnown := l.nodeIDs[definition.NodeNames[node]]; isKnown && l.state.Contains(dump.Newest) && !knownRuns[node][l.getRun(id)] {
 			images[node] = true
 		}
+		images[node] = images[node] || l.mayReplaceLostDisk(node, dump, definition.Partitions)
 	}
 	for _, chosen := range branches {
 		if chosen == nil {
@@ -45,6 +46,17 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 		}
 	}
 	return images
+}
+
+// mayReplaceLostDisk reports whether dump may be from an empty disk that has registered with a restored service. It then
+// knows nothing of the relocations that the node's earlier disk had stored.
+func (l *Leader) mayReplaceLostDisk(node model.NodeID, dump *wire.RecordDump, partitionCount int) bool {
+	hasEntry := slices.ContainsFunc(dump.Evidence, func(evidence model.Evidence) bool { return evidence.GetPrepared().Decree > 0 })
+	isMember := slices.ContainsFunc(listValidRecords(dump, partitionCount), func(record *model.Record) bool {
+		return slices.Contains(record.WriteSet, model.Member{Node: node, Generation: dump.Generation})
+	})
+	// Emptied members cannot tell with which service a later generation has registered.
+	return !hasEntry && !isMember && (l.state.Contains(dump.Newest) || l.state.Definition == nil && dump.Generation > 1)
 }
 
 // collectRuns returns run 0, and the runs of node that its identity or one of its records names.

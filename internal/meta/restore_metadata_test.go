@@ -36,5 +36,8 @@ func TestMemberThatHasLostLogRecordsMayHideALaterWriteSet(t *testing.T) {
 		require.Equal(t, isProven, !metastate.IsSuspended(restored))
 		// A record that a returned disk has supplied meets that member only in the recovery.
 		require.Equal(t, isProven, recovery.Decide(metastate.RestoreRecord(record), 0, evidence).Loss == nil)
+
+		copies[1].log.Member.Generation++
+		require.True(t, chooseBranch(copies, nil).lacksMember(nil), "another disk stands in for a member")
 	}
 }

@@ -139,7 +139,7 @@ func (l *Leader) indexReturnedRecords(node model.NodeID, dump *wire.RecordDump) 
 		if holder := record.FindCopy(node); holder != nil && holder.Generation != 0 && metastate.IsSuspended(record) {
 			// A disk without the record that made it a member is an image.
 			returned := held[record.Partition]
-			isUsable = isUsable && returned.hasNewestRecord() && returned.record.Epoch >= holder.Since && dump.Generation >= holder.Generation
+			isUsable = isUsable && returned.hasNewestRecord(holder.GetMember()) && returned.record.Epoch >= holder.Since && dump.Generation >= holder.Generation
 		}
 	}
 	return held, isUsable

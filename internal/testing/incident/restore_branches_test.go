@@ -321,6 +321,40 @@ func TestReturnedDiskDisprovesTheImagesThatWereHeard(t *testing.T) {
 	})
 }
 
+func TestWipedDisksThatARestoredServiceRegistersAreNotHeard(t *testing.T) {
+	// Each variant moves the partition, and returns the nodes that hold its last write.
+	variants := map[string]func(*scenario) []*sim.Node{
+		"through a member": func(s *scenario) []*sim.Node {
+			s.killNodes(s.b, s.c)
+			s.waitUntil("b and c are replaced", func() bool { return len(s.getWriteSet()) == 2 && !slices.Contains(s.getWriteSet(), s.b) })
+			s.Run(quietPeriod)
+			s.writeKey()
+			return s.getWriteSet()
+		},
+		"by a relocation": func(s *scenario) []*sim.Node {
+			s.relocatePartition()
+			return s.listNodesExcept(s.a, s.b, s.c)
+		},
+	}
+	options := quickReplacement
+	options.Nodes = 12 // Two unheard nodes are fewer than the relocation quorum.
+	runVariants(t, options, variants, func(s *scenario, movePartition func(*scenario) []*sim.Node) {
+		s.waitForRelocationQuorum(3)
+		variant := restoreVariant{isWiped: s.seed%2 == 0}
+		length := s.backUpMetadata(variant)
+		s.setRebuild(admin.RebuildChange{Paused: new(false)}) // Every node sees this entry.
+		s.Run(time.Second)
+		wiped := movePartition(s)
+		s.DeposeLeader(0)
+		for _, node := range wiped {
+			node.Wipe()
+		}
+		s.restoreMetadata(variant, length, wiped...)
+		s.haltMetadata(variant)
+		s.requireNeedsApproval(s.rebuildMetadata())
+	})
+}
+
 func TestGoneNodeWithHigherTermsReturnsAsAStaleCopy(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
 		s.DeposeLeader(0)

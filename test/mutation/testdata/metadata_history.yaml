@@ -113,3 +113,15 @@
   replacement: ''
   package: meta/consensus
   test: TestAppendFollowsTheNameOfTheLog
+- name: history_member_needs_its_generation
+  file: meta/restore_branches.go
+  text: ' && h.log.Member.Generation == member.Generation'
+  replacement: ''
+  package: meta
+  test: TestMemberThatHasLostLogRecordsMayHideALaterWriteSet
+- name: history_replacement_disk_is_unheard
+  file: meta/restore_images.go
+  text: 'return !hasEntry && !isMember &&'
+  replacement: 'return false && !hasEntry && !isMember &&'
+  package: testing/incident
+  test: TestWipedDisksThatARestoredServiceRegistersAreNotHeard
