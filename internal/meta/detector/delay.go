@@ -16,6 +16,8 @@ const (
 	outlierFactor = 8
 	// noiseFactor is the least ratio of a blamed node's sustained delay to window.noise.
 	noiseFactor = 4
+	// A delay of at most usualDelayFactor times the noise is one that any node may have.
+	usualDelayFactor = 2
 	// A node is short of CPU time if its disk and link delays are of one magnitude, both above saturationFactor times the
 	// median, and both below maxSaturationDelay. Neither delay counts then. Beyond that, the node makes writes time out.
 	saturationFactor   = 2
@@ -64,8 +66,8 @@ type delayHistory struct {
 	samples     [signalCount][]time.Duration
 	// outlierDelays holds, for each of the last windows, the delay that made the node an outlier, or 0.
 	outlierDelays [historyLength]time.Duration
-	// recent holds the greater of the disk and link delays of each of the last windows.
-	recent [historyLength]time.Duration
+	// recent holds the greater of the disk and link delays of each of the last windows, and recentLinks the link delay.
+	recent, recentLinks [historyLength]time.Duration
 	// pausedAt is the end of the last window with a pause that outlasted the lease, or 0.
 	pausedAt time.Duration
 }
@@ -83,6 +85,8 @@ type window struct {
 	// noise is the highest recent delay that more working nodes have reached than may be slow at once. In an overload,
 	// queues move from node to node, while the median of each window stays low.
 	noise time.Duration
+	// linkNoise is the noise of the round trips alone.
+	linkNoise time.Duration
 	// index locates the newest window in the arrays of a delayHistory.
 	index int
 }
@@ -157,17 +161,33 @@ func (d *Detector) getMaxSlowCount() int { return max(1, d.countNodes(d.isSteady
 
 func (d *Detector) updateNoise(delays []signalDelays) {
 	d.window.index = (d.window.index + 1) % historyLength
-	var peaks []time.Duration
+	var peaks, linkPeaks []time.Duration
 	for index, state := range d.nodes {
 		if state.impairment == wire.ImpairmentNone {
 			state.delays.recent[d.window.index] = max(delays[index][signalDisk], delays[index][signalLink])
 			peaks = append(peaks, slices.Max(state.delays.recent[:]))
+			state.delays.recentLinks[d.window.index] = delays[index][signalLink]
+			linkPeaks = append(linkPeaks, slices.Max(state.delays.recentLinks[:]))
 		}
 	}
 	slices.Sort(peaks)
+	slices.Sort(linkPeaks)
 	if index := len(peaks) - 1 - d.getMaxSlowCount(); index >= 0 {
-		d.window.noise = peaks[index]
+		d.window.noise, d.window.linkNoise = peaks[index], linkPeaks[index]
 	}
+}
+
+// getToleratedSilence returns by how much an overload may delay an echo. Beyond MaxGracePeriod a failover would come too late for
+// the waiting requests, so only the round trips of working links justify more.
+func (d *Detector) getToleratedSilence() time.Duration {
+	return max(min(outlierFactor*d.window.noise, MaxGracePeriod), usualDelayFactor*d.window.linkNoise)
+}
+
+func (d *Detector) isUsualDelay(found outlier) bool {
+	if found.kind == signalDisk {
+		return found.delay <= usualDelayFactor*d.window.noise
+	}
+	return found.delay <= usualDelayFactor*d.window.linkNoise
 }
 
 // outlier is a node whose delay in one window is far above the baseline.
@@ -258,9 +278,12 @@ func (d *Detector) closeWindow(conditions Conditions) {
 }
 
 // confirmOutlier prolongs an impairment. The end of a cut delivers old probes, so the first slow window of an unreachable
-// node does not change the cause.
+// node does not change the cause. Such a node has never been found slow, so the queues of an overload are not held against it.
 func (d *Detector) confirmOutlier(found outlier) {
 	state := d.nodes[found.node]
+	if state.impairment == wire.ImpairmentUnreachable && d.isUsualDelay(found) {
+		return
+	}
 	if state.impairment != wire.ImpairmentUnreachable || slices.Max(state.delays.outlierDelays[:]) > 0 {
 		d.blameNode(found.node, signalRules[found.kind].impairment, found.delay)
 	}

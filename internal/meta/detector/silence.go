@@ -34,7 +34,7 @@ func (l silentLink) hasEnd(node model.NodeID) bool { return l.reporter == node |
 
 // getSilenceTimeout returns the silence of two links of a node for which it is blamed.
 func (d *Detector) getSilenceTimeout() time.Duration {
-	return d.lease + retransmissionTimeout + max(d.GetGracePeriod(d.now, d.lease), outlierFactor*d.window.noise)
+	return d.lease + retransmissionTimeout + max(d.GetGracePeriod(d.now, d.lease), d.getToleratedSilence())
 }
 
 // listSilentLinks returns each silent link once, in a deterministic order.
