@@ -54,7 +54,7 @@ func (l *Leader) listConditions(status *admin.Status) (conditions []admin.Condit
 	rebuildStatus := &status.Rebuild
 	if nodes := rebuildStatus.ConflictNodes; len(nodes) > 0 {
 		addConditions(admin.ConditionRebuildHindered, fmt.Sprintf(
-			"the rebuild exceeds the latency budget on %d nodes, such as %s, to keep its deadline of %v",
+			"the rebuild exceeds the latency budget on %d nodes, such as %s, for second copies, at its lowest rate, or to keep its deadline of %v",
 			len(nodes), nodes[0], l.getRebuildDeadline()))
 	}
 	if rebuildStatus.MissingBytes > rebuildStatus.SpareBytes {

@@ -9,7 +9,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-// A copy does not converge once it has received divergenceFactor times the size of its partition.
+// A copy does not converge once it has received divergenceFactor times the size of its partition. Delayed merges
+// raise that size, so the same holds for a copy that has received that multiple of what it first lacked, and now lacks more.
 const divergenceFactor = 2
 
 // partitionAlarms has one alarm for each cause, which counts the partitions and describes the first.
@@ -57,7 +58,7 @@ func (l *Leader) listRebuildAlarms() (alarms []string) {
 			case progress.phase == copyStalled:
 				cause = "a copy receives nothing; check the disks of its node and its sources, and the network between them"
 			case !progress.isRunning():
-			case progress.receivedBytes > divergenceFactor*state.size && state.size > 0:
+			case progress.isDiverging || progress.receivedBytes > divergenceFactor*state.size && state.size > 0:
 				cause = "a copy is slower than the writes that replace its tables; raise the rebuild's rate, or add disk space on its sources"
 			case isOverdue(partition):
 				cause = overdue

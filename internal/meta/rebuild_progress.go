@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -49,6 +50,9 @@ type copyProgress struct {
 	enteredAt, advancedAt time.Duration
 	// remainingBytes is the node's last report, or the partition's size before that. receivedBytes sums its decreases.
 	remainingBytes, receivedBytes int64
+	// initialBytes is the first report. isDiverging is set if the last increase of remainingBytes exceeded that.
+	initialBytes int64
+	isDiverging  bool
 	// hasReceived is set by a decrease since the last tickProgress.
 	isReported, hasReceived bool
 }
@@ -165,6 +169,9 @@ func (l *Leader) enterCopyPhase(record *model.Record, progress *copyProgress, ph
 func (p *copyProgress) noteRemainingBytes(remainingBytes int64) {
 	if p.isReported && remainingBytes < p.remainingBytes {
 		p.receivedBytes, p.hasReceived = p.receivedBytes+p.remainingBytes-remainingBytes, true
+	}
+	if p.initialBytes = cmp.Or(p.initialBytes, remainingBytes); remainingBytes > p.remainingBytes {
+		p.isDiverging = remainingBytes > p.initialBytes && p.receivedBytes > divergenceFactor*p.initialBytes
 	}
 	p.remainingBytes, p.isReported = remainingBytes, true
 }

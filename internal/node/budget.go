@@ -38,6 +38,10 @@ func (n *Node) tickBudget(now time.Duration) {
 	// The leader learns of a rebuild only from the next heartbeat.
 	budget := state.assigned
 	state.applied = budget
+	if budget.Paused {
+		// Only returning copies use the rate. The floor and the activity that the leader reports include the stopped copies.
+		budget.Paused, budget.Active, budget.Floor = false, false, 0
+	}
 	budget.Active = budget.Active || n.env.Tables.IsRebuilding()
 	inbound, outbound := n.env.Tables.GetTraffic()
 	state.rate = state.controller.UpdateRate(now, budget, rebuild.Usage{
@@ -47,16 +51,18 @@ func (n *Node) tickBudget(now time.Duration) {
 	})
 	limits := transfer.Limits{
 		Rate: state.rate, Floor: state.rate, Quantum: state.controller.GetQuantum(), Jitter: state.controller.GetJitter(),
-		SendsTimes: n.identity.current.Definition.HasVersion(3), OnTransit: state.controller.AddTransit,
+		SendsTimes: n.identity.current.Definition.HasVersion(3), OnTransit: state.controller.AddTransit, IsPaused: state.assigned.Paused,
 	}
-	if !budget.Paused && budget.FixedRate == 0 {
+	if budget.FixedRate == 0 {
 		limits.Rate, limits.Floor = state.rate+state.controller.GetLiveRate(), max(state.rate/guaranteedRateDivisor, budget.Floor)
-		limits.PacesAll = state.assigned.Active && state.controller.HasCapacity()
+		limits.PacesAll = state.assigned.Active && budget.Active && state.controller.HasCapacity()
 	}
 	n.env.Tables.SetBudget(limits)
 	n.env.CatchUpWindow = 0
-	if budget.Active && !budget.Paused {
+	if budget.Active {
 		n.env.CatchUpWindow = n.env.Tables.GetRequestSize()
+	} else if state.assigned.Paused {
+		state.rate = 0
 	}
 }
 

@@ -60,7 +60,7 @@ type RebuildReport struct {
 	FreeBytes                int64
 	// Rate is the node's budget in bytes per second, and LiveP99 its write p99 in nanoseconds.
 	Rate, LiveP99 int64
-	// InConflict is set while the floor keeps the p99 above the latency budget.
+	// InConflict is set while the p99 exceeds the latency budget, and the rate may fall no further.
 	InConflict bool
 	// Zone is that of the node's line in its cluster file. It and the later fields need cluster version 3.
 	Zone string

@@ -20,6 +20,10 @@ type backstop struct {
 	pendingWindowCount int
 }
 
+// isExhausted reports whether decreases that helped have led to the lowest share. The caller then skips endWindow
+// while the p99 exceeds its budget, since a share that cannot fall shows nothing about the cause.
+func (b *backstop) isExhausted() bool { return b.share <= minBackstopShare }
+
 func (b *backstop) endWindow(latency *latencyMonitor, latencyFactor float64) {
 	if b.pendingWindowCount = max(b.pendingWindowCount-1, 0); b.pendingWindowCount > 0 {
 		return

@@ -94,12 +94,13 @@ func (c *Controller) getTolerance() time.Duration {
 // HasCapacity reports whether the rate follows from a measured capacity.
 func (c *Controller) HasCapacity() bool { return c.capacity.state != capacitySearching }
 
-// IsInConflict reports whether the floor holds the rate up while the latency exceeds its budget.
+// IsInConflict reports whether the latency exceeds its budget while the floor, a second copy or the backstop's bound holds
+// the rate up.
 func (c *Controller) IsInConflict() bool { return c.isInConflict }
 
 // UpdateRate returns the rate from now on. The node calls it when IsUpdateDue, and every 100 ms.
 func (c *Controller) UpdateRate(now time.Duration, budget wire.Budget, usage Usage) int64 {
-	isCopying := budget.Active && !budget.Paused
+	isCopying := budget.Active
 	isControlling := isCopying && budget.FixedRate == 0
 	hasWindowEnded := c.latency.endWindow(now, !isCopying)
 	c.updateThroughput(usageMark{usage, now})
@@ -117,7 +118,8 @@ func (c *Controller) UpdateRate(now time.Duration, budget wire.Budget, usage Usa
 	if !usage.HasSecondCopy {
 		rate *= c.backstop.share
 	}
-	c.isInConflict = isCopying && float64(budget.Floor) > rate && c.latency.exceedsBaseline(budget.LatencyFactor)
+	cannotSlowDown := float64(budget.Floor) > rate || usage.HasSecondCopy || c.backstop.isExhausted()
+	c.isInConflict = isControlling && cannotSlowDown && c.latency.exceedsBaseline(budget.LatencyFactor)
 	// Until a measurement is confirmed, the p99 shows its queue.
 	if hasWindowEnded && isControlling && !usage.HasSecondCopy && !c.isInConflict && c.capacity.state != capacityMeasured {
 		c.backstop.endWindow(&c.latency, budget.LatencyFactor)
@@ -126,8 +128,6 @@ func (c *Controller) UpdateRate(now time.Duration, budget wire.Budget, usage Usa
 		rate *= drainShare
 	}
 	switch {
-	case budget.Paused:
-		return 0
 	case budget.FixedRate > 0:
 		return budget.FixedRate
 	case usage.HasSecondCopy:

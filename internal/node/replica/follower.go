@@ -90,7 +90,12 @@ func (r *Replica) HandlePrepare(from model.NodeID, run model.RunID, prepare *wir
 	}
 	if prepare.Checkpoint != nil {
 		if prepare.Checkpoint.Position.Decree > r.log.getIntactEnd() {
-			r.fetchCheckpoint(prepare.Checkpoint, from, r.requestResend)
+			if r.mustAwaitMerge(prepare.Checkpoint) {
+				follower.next.LowSpace = true
+				r.deleteAbandonedTables()
+			} else {
+				r.fetchCheckpoint(prepare.Checkpoint, from, r.requestResend)
+			}
 			return
 		}
 		r.requestResend()

@@ -101,6 +101,8 @@ type Environment struct {
 	restoreFlushCount uint64
 	retries           retrySet
 	mergeTurn         mergeTurn
+	// retainers includes each primary that retains entries for a learner.
+	retainers []*Replica
 	// scratch spares an allocation for each stored entry.
 	scratch struct {
 		header model.LogHeader

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// backupWindow and learnerWindow bound the bytes of entries in flight to one follower.
+	// backupWindow and learnerWindow bound the bytes of entries in flight to one follower. New writes widen the second.
 	backupWindow  = 4 << 20
 	learnerWindow = 256 << 10
 	// nearlyCurrentSize is the lag in bytes below which a primary starts to wait for a learner.
@@ -46,6 +46,7 @@ type progress struct {
 	advancedAt, probedAt time.Duration
 	// awaitedAt is when a learner became awaited.
 	awaitedAt time.Duration
+	catchUp   catchUpState
 }
 
 func (p *progress) hasFetched(job *tableJob) bool { return slices.Contains(p.fetched, job.offer.ID) }
@@ -129,15 +130,18 @@ func (r *Replica) sendProbe(follower *progress) {
 
 // sendEntries sends up to maxSize bytes of the entries after follower.sent, up to the decree through.
 func (r *Replica) sendEntries(follower *progress, through model.Decree, maxSize int64) {
-	if follower.sent < r.log.getBase() {
+	source := r.findEntrySource(follower)
+	if source == nil {
+		checkpoint := r.protectCheckpoint(follower.grant.Node, follower.sent)
 		follower.streaming = false
-		r.sendPrepare(follower, wire.Prepare{Checkpoint: r.protectCheckpoint(follower.grant.Node, follower.sent)}, 0)
+		follower.catchUp.noteCheckpoint(follower.sent, checkpoint)
+		r.sendPrepare(follower, wire.Prepare{Checkpoint: checkpoint}, 0)
 		return
 	}
-	if entries := r.log.getIntactSlice(follower.sent, through, maxSize); len(entries) > 0 {
+	if entries := source.getIntactSlice(follower.sent, through, maxSize); len(entries) > 0 {
 		after := follower.sent
 		follower.sent = entries[len(entries)-1].Decree
-		size := r.log.getSize(after, follower.sent)
+		size := source.getSize(after, follower.sent)
 		r.sendPrepare(follower, wire.Prepare{Entries: entries}, size)
 	}
 }
@@ -149,11 +153,7 @@ func (r *Replica) sendPrepares() {
 	last := r.log.getLast().Decree
 	for _, follower := range r.primary.followers {
 		if follower.streaming && follower.sent < last {
-			window := r.limitWindow(learnerWindow)
-			if follower.awaited {
-				window = backupWindow
-			}
-			r.sendEntries(follower, last, window-r.log.getSize(follower.received, follower.sent))
+			r.sendEntries(follower, last, r.getSendableSize(follower))
 		}
 		if follower.awaited && (follower.offersChanged || follower.sentCheck < r.primary.reads.check) {
 			r.sendPrepare(follower, wire.Prepare{}, 0)
@@ -194,6 +194,9 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 			r.sendEntries(follower, ack.DamagedThrough, learnerWindow)
 		}
 	}
+	if !follower.awaited {
+		r.advanceCatchUpRound(follower, ack.Resend && !isRepeated)
+	}
 	if !follower.awaited && r.isNearlyCurrent(follower) {
 		follower.awaited, follower.offersChanged = true, true
 		follower.advancedAt, follower.awaitedAt = r.env.Now(), r.env.Now()
@@ -219,7 +222,7 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 // isNearlyCurrent reports whether follower lags so little that commits can wait for it.
 func (r *Replica) isNearlyCurrent(follower *progress) bool {
 	return follower.streaming && follower.prepared >= r.log.getBase() &&
-		r.log.getSize(follower.prepared, r.committed) < r.limitWindow(nearlyCurrentSize)
+		(follower.catchUp.hasConverged || r.log.getSize(follower.prepared, r.committed) < r.limitWindow(nearlyCurrentSize))
 }
 
 // isPromotable reports whether follower is a learner that holds every committed entry, and will hold
@@ -277,6 +280,7 @@ func (r *Replica) suspectFollower(follower *progress) {
 func (r *Replica) tickPrimary(now time.Duration) {
 	primary := r.primary
 	for _, follower := range primary.followers {
+		r.releaseRetainedEntries(follower)
 		behind := follower.prepared < r.log.getLast().Decree || follower.awaited && follower.check < primary.reads.check
 		if !behind && follower.awaited {
 			follower.advancedAt = now

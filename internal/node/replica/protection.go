@@ -17,8 +17,10 @@ const (
 	// maxProtectedRunCount bounds the cost of a lookup, since each new primary and each fetch protects further runs.
 	maxProtectedRunCount = 32
 	fetchRequestTimeout  = 10 * retryInterval
-	// lowSpaceTimeout is how long a follower's report of low space holds. It repeats the report for each offer.
+	// lowSpaceTimeout is how long a follower's report of low space holds. It repeats the report for each offer or checkpoint.
 	lowSpaceTimeout = time.Minute
+	// maxMergedPercent is the size of an unprotected checkpoint during a full merge, as a percentage of its oldest run.
+	maxMergedPercent = 150
 )
 
 // protectionPhase tells why a copy's tables are protected.
@@ -134,4 +136,19 @@ func (r *Replica) replacesProtectedFile(next *model.Manifest) bool {
 	return slices.ContainsFunc(r.log.manifest.Files, func(file model.TableFile) bool {
 		return protected[file.ID] && !slices.Contains(next.Files, file)
 	})
+}
+
+// mustAwaitMerge reports whether a learner lacks the space for checkpoint, whose protection may have accumulated replaced
+// records. The learner frees its tables only by fetching the result of their merge, so it keeps the space for that.
+func (r *Replica) mustAwaitMerge(checkpoint *model.Manifest) bool {
+	tables := r.env.Tables
+	if r.tables.checkpoint != nil || r.log.manifest.IsEmpty() || tables.GetStats().IsCopying || !r.env.Identity.Definition.HasVersion(3) {
+		return false
+	}
+	missingSize, newerSize := tables.CountMissingBytes(r.partition, checkpoint), table.GetNewerSize(checkpoint)
+	oldestSize, freedSize := checkpoint.GetSize()-newerSize, listAddedFiles(checkpoint, r.log.manifest).GetSize()
+	mergedSize := oldestSize * maxMergedPercent / 100
+	takesMergedSpace := newerSize > oldestSize && missingSize > freedSize &&
+		tables.HasSpaceForCatchUp(oldestSize) && !tables.HasSpaceForCatchUp(missingSize-freedSize+mergedSize)
+	return takesMergedSpace || !tables.HasSpaceForCatchUp(missingSize)
 }

@@ -19,6 +19,9 @@ func (r *Replica) GetCommittedEntries() []model.Entry {
 
 // reportReleasedEntries precedes a switch to the checkpoint next.
 func (r *Replica) reportReleasedEntries(next *model.Manifest) {
+	if r.primary != nil {
+		r.retainReleasedEntries(next)
+	}
 	count := r.log.countThrough(min(next.Position.Decree, r.log.getIntactEnd()))
 	if r.env.OnRelease != nil && count > 0 && r.log.getPrefixPosition(count) == next.Position {
 		r.env.OnRelease(ReleasedEntries{r.partition, r.log.manifest.Position, r.log.entries[:count:count], r.log.getPrefixSize(count) - r.log.start})

@@ -120,10 +120,12 @@ func (r *Replica) getUrgency(manifest *model.Manifest) transfer.Urgency {
 		return transfer.Recovery
 	case r.assembly != nil && r.grant.Second:
 		return transfer.SecondCopy
-	case isNew || r.grant.Role == model.RoleLearner && r.env.Tables.CountMissingBytes(r.partition, manifest) > catchUpSize:
+	case !isNew && (r.grant.Role != model.RoleLearner || r.env.Tables.CountMissingBytes(r.partition, manifest) <= catchUpSize):
+		return transfer.CatchUp
+	case isNew || r.tables.isNewCopy:
 		return transfer.Rebuild
 	default:
-		return transfer.CatchUp
+		return transfer.LongCatchUp
 	}
 }
 

@@ -140,7 +140,7 @@ type RebuildStatus struct {
 	LatencyFactor       float64 `json:"latency_factor"`
 	// FixedRate is each node's bytes per second, or 0 if the controller finds the rate.
 	FixedRate int64 `json:"fixed_rate"`
-	// ConflictNodes exceed the latency budget in order to keep the deadline.
+	// ConflictNodes exceed the latency budget at the lowest rate that the deadline, a second copy or the backstop allows.
 	ConflictNodes []string `json:"conflict_nodes"`
 	// MissingBytes is the size of the copies that no live node has been given, and SpareBytes what the live nodes can take.
 	MissingBytes int64 `json:"missing_bytes"`

@@ -93,7 +93,7 @@ func printRebuildStatus(output io.Writer, status *admin.RebuildStatus) {
 			formatSeconds(status.DeadlineSeconds), status.LatencyFactor)
 	}
 	if len(status.ConflictNodes) > 0 {
-		fmt.Fprintf(table, "Conflict\tover the latency budget to keep the deadline: %s\n", formatList(status.ConflictNodes, maxListedNames))
+		fmt.Fprintf(table, "Conflict\tover the latency budget at the lowest allowed rate: %s\n", formatList(status.ConflictNodes, maxListedNames))
 	}
 	table.Flush()
 }

@@ -39,6 +39,8 @@ type Limits struct {
 	Jitter time.Duration
 	// PacesAll tells that the Rate is near the capacity. Checkpoints and catch-up then wait for it too, ahead of the rebuild.
 	PacesAll bool
+	// IsPaused stops the requests for new copies. Holders do not check it, since they cannot tell those from a LongCatchUp.
+	IsPaused bool
 	// SendsTimes allows wire.BlockRequest.Transit and wire.BlockReply.Held.
 	SendsTimes bool
 	// OnTransit, if not nil, receives the transit time of each paced request, sent or served.

@@ -17,6 +17,8 @@ type Urgency uint8
 const (
 	// Rebuild fills a new copy, within the budget.
 	Rebuild Urgency = iota
+	// LongCatchUp is a Rebuild of a returning copy that is far behind. A pause does not stop it.
+	LongCatchUp
 	// SecondCopy is a Rebuild for a partition that has one copy. It overtakes the others.
 	SecondCopy
 	// Checkpoint ships the files that a primary has just built.
@@ -31,8 +33,10 @@ func (u Urgency) isRebuild() bool { return u <= SecondCopy }
 
 // getPriority returns the Priority of a paced wire.BlockRequest. It follows the order of advancePulls.
 func (u Urgency) getPriority() uint8 {
-	return [...]uint8{Rebuild: 1, SecondCopy: 2, CatchUp: 3, Checkpoint: 4}[u]
+	return [...]uint8{Rebuild: 1, LongCatchUp: 1, SecondCopy: 2, CatchUp: 3, Checkpoint: 4}[u]
 }
+
+func (b *budget) isStopped(u Urgency) bool { return b.IsPaused && (u == Rebuild || u == SecondCopy) }
 
 func (b *budget) getClass(u Urgency) trafficClass {
 	switch {

@@ -122,7 +122,7 @@ func (m *Manager) stopPull(p *pull, err error) {
 // because it is small and releases log space.
 func (m *Manager) advancePulls() {
 	now := m.Host.Now()
-	for _, urgency := range [...]Urgency{Recovery, Checkpoint, CatchUp, SecondCopy, Rebuild} {
+	for _, urgency := range [...]Urgency{Recovery, Checkpoint, CatchUp, SecondCopy, LongCatchUp, Rebuild} {
 		if m.budget.getClass(urgency) == pacedClass {
 			m.advancePacedPulls(urgency, now)
 			continue
@@ -144,7 +144,7 @@ func (m *Manager) advancePull(p *pull, now time.Duration) {
 		m.probeHolders(p, now, false)
 	}
 	for index := 0; index < len(p.pending) && !p.pageInFlight; {
-		if m.budget.getClass(p.urgency) == pacedClass && !m.hasInboundBudget(now) {
+		if m.budget.isStopped(p.urgency) || m.budget.getClass(p.urgency) == pacedClass && !m.hasInboundBudget(now) {
 			break
 		}
 		if p.urgency.isRebuild() {

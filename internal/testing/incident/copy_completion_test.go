@@ -1,0 +1,142 @@
+package incident
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// overwriteUntil overwrites keys open loop at 1.1 MB/s, and requests a flush once in each flushInterval, until condition holds.
+func (s *scenario) overwriteUntil(keys []string, flushInterval, timeout time.Duration, condition func() bool) {
+	s.t.Helper()
+	const writeInterval = 15 * time.Millisecond
+	for index, deadline := 1, s.Now()+timeout; !condition(); index++ {
+		require.Less(s.t, s.Now(), deadline, "timeout under overwrites")
+		s.RouteWrite(wire.OperationSet, keys[index%len(keys)], 5*time.Second)
+		if index%int(flushInterval/writeInterval) == 0 {
+			s.getServer().GetReplica(0).RequestCheckpoint()
+		}
+		s.Run(writeInterval)
+	}
+}
+
+// Each fetch of a checkpoint outlasts the flush interval, and each acknowledgement takes longer than the writes need to
+// fill the catch-up window.
+func TestCopyJoinsUnderWritesDespiteDiskLatency(t *testing.T) {
+	t.Parallel()
+	const flushInterval = 150 * time.Millisecond
+	// Each variant has one seed, and they run in turn, since the written data makes each run large.
+	for name, latency := range map[string]struct{ source, target time.Duration }{
+		"all disks":         {30 * time.Millisecond, 30 * time.Millisecond},
+		"the target's disk": {0, 15 * time.Millisecond},
+	} {
+		runScenario(t, filledOptions, func(s *scenario) {
+			s.description = name
+			keys := s.fillWithRuns()
+			s.setRebuild(admin.RebuildChange{FixedRate: new(int64(3e6))})
+			s.dropReplica(s.c)
+			s.c.Wipe()
+			s.startNodes(s.c)
+			s.a.SlowDisk(latency.source)
+			s.b.SlowDisk(latency.source)
+			s.c.SlowDisk(latency.target)
+			s.overwriteUntil(keys, flushInterval, waitTimeout, func() bool { return getRole(s.c) == model.RoleBackup })
+			for _, node := range s.Nodes {
+				node.EndSlowness()
+			}
+			s.setRebuild(admin.RebuildChange{FixedRate: new(int64(1 << 30))})
+			s.Run(time.Second)
+			s.verifySoleCopy(s.c)
+		})
+	}
+}
+
+// The node receives blocks whenever it is up, but needs a hundred such periods for its copy.
+func TestWipedNodeInACrashLoopIsReplaced(t *testing.T) {
+	variants := map[string]func(*sim.Node){"wiped once": (*sim.Node).Kill, "wiped by each crash": (*sim.Node).Wipe}
+	runVariants(t, sim.Options{Nodes: 4, Configure: keepEntriesInLog}, variants, func(s *scenario, crash func(*sim.Node)) {
+		s.fillTables(16 * rebuildKeyCount)
+		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate / 8))})
+		s.b.Wipe()
+		for deadline := s.Now() + 2*s.Config.Settings.ReplaceLoneAfter; len(s.GetRecord(0).Copies) == model.ReplicaCount; {
+			require.Less(s.t, s.Now(), deadline, "no replacement has started")
+			s.b.Start()
+			s.Run(700 * time.Millisecond)
+			crash(s.b)
+			s.Run(6300 * time.Millisecond)
+		}
+		s.pollUntil(3*time.Minute, "the replacement has joined", s.IsHealthy)
+	})
+}
+
+func TestPauseSparesAReturningCopyThatIsFarBehind(t *testing.T) {
+	t.Parallel()
+	const valueSize, missedSize, rate = 512 << 10, 66 << 20, 16 << 20
+	runScenario(t, sim.Options{Configure: func(settings *config.Settings) {
+		settings.LogSize, settings.MemoryTableSize = 256<<20, 128<<20
+	}}, func(s *scenario) {
+		s.dropReplica(s.c)
+		s.SetValueSize(valueSize)
+		s.writeKeys(missedSize / valueSize)
+		s.runTask(wire.TaskCheckpoint)
+		s.setRebuild(admin.RebuildChange{Paused: new(true), FixedRate: new(int64(rate))})
+		inbound := s.measureBlocks(anyAddress, s.c.Address())
+		s.startNodes(s.c)
+		s.waitUntilHealthy()
+		require.GreaterOrEqual(s.t, inbound.total, missedSize)
+		for _, size := range inbound.bySecond {
+			require.Less(s.t, size, rate*5/4)
+		}
+	})
+}
+
+// The rate is below that of the writes, so each fetch is larger than the one before. The disk holds five times the live data.
+func TestDivergingCopyRaisesAnAlarmAndLeavesSpaceToFinish(t *testing.T) {
+	t.Parallel()
+	runScenario(t, filledOptions, func(s *scenario) {
+		keys := s.fillWithRuns()
+		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(800e3))})
+		s.dropReplica(s.c)
+		s.c.Wipe()
+		s.startNodes(s.c)
+		s.c.Disk.SetFreeBytes(new(int64(5 * filledSize)))
+		hasAlarm := false
+		for range 60 {
+			end := s.Now() + time.Second
+			s.overwriteUntil(keys, 500*time.Millisecond, time.Minute, func() bool { return s.Now() >= end })
+			keys = slices.Concat(keys[67:], keys[:67])
+			hasAlarm = hasAlarm || strings.Contains(strings.Join(s.listAlarms(), "\n"), "a copy is slower than the writes")
+		}
+		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(1 << 30))})
+		s.pollUntil(time.Minute, "the copy has joined", s.IsHealthy)
+		require.True(s.t, hasAlarm)
+	})
+}
+
+func TestRecommissionedNodeDeletesItsReplacedCopy(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
+		writes := s.writeTable(100)
+		s.removeWhileDown()
+		_, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(struct{}, error)) {
+			leader.Recommission(getNames(s.b), func(err error) { done(struct{}{}, err) })
+		})
+		require.NoError(s.t, err)
+		s.startNodes(s.b)
+		s.pollUntil(time.Minute, "only the three members have tables", func() bool {
+			return s.IsHealthy() && !slices.ContainsFunc(s.Nodes, func(node *sim.Node) bool {
+				return s.measureTables(node) > 0 && !getRole(node).IsMember()
+			})
+		})
+		s.requireValues(writes...)
+	})
+}
