@@ -13,6 +13,10 @@ can reuse or pass every term, epoch and ballot of the lost one.
 
 **Cost.** A dump has one more element for each copy. Doubt costs an approval.
 
+A new leader [no longer appoints learners](row-160-new-leader-drops-witness.md) while it presumes nodes alive, which was the first trigger. So the scripts let
+the restored leader seal a stale copy instead, a harder case. That seal itself breaks the simulation's invariants, so they are off, and the scripts check the
+clients' history after the rebuild.
+
 ## The argument
 
 1. Each member of a write set stores its record before it prepares under it. So every branch that has acknowledged a write leaves a record and that

@@ -120,6 +120,14 @@ func (h *heldCopy) isUnsucceeded(copies []*heldCopy, definition *model.Definitio
 	})
 }
 
+// isSucceeded reports whether a member of the write set, other than the nodes in gone, holds a later record or none.
+func (h *heldCopy) isSucceeded(copies []*heldCopy, gone []model.NodeID) bool {
+	return slices.ContainsFunc(h.record.WriteSet, func(member model.Member) bool {
+		held := findHeldCopy(copies, member.Node)
+		return !slices.Contains(gone, member.Node) && (held == nil || !metastate.MayPrecede(held.record, h.record))
+	})
+}
+
 // isCoveredBy reports whether each entry of h that may be acknowledged is in the history of head, or is an approved loss.
 func (h *heldCopy) isCoveredBy(head *heldCopy) bool {
 	end := h.getAcknowledgedEnd()
@@ -148,9 +156,12 @@ type branch struct {
 }
 
 // chooseBranch returns the branch that a rebuild continues, or nil if copies is empty.
-func chooseBranch(copies []*heldCopy, definition *model.Definition) (best *branch) {
+func chooseBranch(copies []*heldCopy, definition *model.Definition, gone ...model.NodeID) (best *branch) {
 	settleEntries(copies)
 	isPredecessor := func(held, later *heldCopy) bool {
+		if !metastate.MayFollowSeal(later.record, held.record.LastSeal()) && !held.isSucceeded(copies, gone) {
+			return false // Wall times count only where the write set cannot tell.
+		}
 		return held.mayPrecede(later) && (held.record.Ballot == later.record.Ballot || !held.isUnsucceeded(copies, definition))
 	}
 	for _, head := range copies {

@@ -207,6 +207,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 		Definition: definition, Partitions: make([]metastate.Partition, definition.Partitions), TermOffset: l.state.TermOffset + l.term,
 		Time: l.state.Time,
 	}
+	var gone []model.NodeID
 	copies := make([][]*heldCopy, definition.Partitions)
 	for _, address := range listFileAddresses(l.file, definition) {
 		state.GetOrCreateNode(address.Node).Address = address
@@ -214,7 +215,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 	for node, dump := range dumps {
 		stored := state.GetOrCreateNode(model.NodeID(node))
 		if dump == nil {
-			stored.Decommissioned = true
+			stored.Decommissioned, gone = true, append(gone, model.NodeID(node))
 			continue
 		}
 		dump.Address.Node = model.NodeID(node)
@@ -231,7 +232,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 	}
 	branches := make([]*branch, len(copies))
 	for partition := range copies {
-		branches[partition] = chooseBranch(copies[partition], definition)
+		branches[partition] = chooseBranch(copies[partition], definition, gone...)
 	}
 	images := l.findImages(definition, dumps, branches)
 	unheard := metastate.UnheardDisks{Quorum: definition.GetRelocationQuorum(), DefinitionRevision: definition.Revision}

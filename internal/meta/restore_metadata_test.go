@@ -41,3 +41,13 @@ func TestMemberThatHasLostLogRecordsMayHideALaterWriteSet(t *testing.T) {
 		require.True(t, chooseBranch(copies, nil).lacksMember(nil), "another disk stands in for a member")
 	}
 }
+
+func TestClockJumpMakesNoBranchOfAStaleCopy(t *testing.T) {
+	writeSet := []model.Member{{Node: 0}, {Node: 1}}
+	stale := &model.Record{Epoch: 2, Ballot: 5, WriteSet: writeSet, Seals: []model.Seal{{Fence: 4, Time: 100}}}
+	seal := model.Seal{Fence: 20, Time: 50, Pruned: model.PrunedProven, Position: model.Position{Ballot: 19, Decree: 9}}
+	current := &model.Record{Revision: model.Revision{Index: 9}, Epoch: 9, Ballot: 21, WriteSet: writeSet, Seals: []model.Seal{seal}}
+	require.Empty(t, chooseBranch([]*heldCopy{{node: 0, record: stale}, {node: 1, record: current}}, nil).foreign)
+	require.Len(t, chooseBranch([]*heldCopy{{node: 0, record: stale}, {node: 2, record: current}}, nil, 1).foreign, 1,
+		"without the other member, only the times tell")
+}

@@ -159,6 +159,7 @@ func (s *metaServer) Apply(revision model.Revision, command []byte) {
 			s.loop.stopped, s.loop.flush = true, func() {}
 			s.exitOnError(err)
 		}
+		s.member.SetRebuildEntry(s.service.GetState().GetRebuildEntry())
 	})
 }
 
@@ -178,7 +179,10 @@ func (s *metaServer) Restore(reader io.Reader) error {
 	var data bytes.Buffer
 	_, err := io.Copy(&data, reader)
 	if err == nil {
-		s.loop.run(func() { err = s.service.Restore(data.Bytes()) })
+		s.loop.run(func() {
+			err = s.service.Restore(data.Bytes())
+			s.member.SetRebuildEntry(s.service.GetState().GetRebuildEntry())
+		})
 	}
 	return err
 }

@@ -10,7 +10,7 @@ import (
 // A majority that is restored from images of its current runs has valid disks, and commits new entries at the indexes of
 // those that it has lost. Raft would then overwrite or, if the terms coincide, extend the log of an intact member. So each
 // member keeps its committed position, and no two members whose committed entries differ exchange an entry. Neither can
-// tell which log is the right one, so the whole group stops.
+// tell which log is the right one, so the whole group stops, unless one log has a rebuild, which supersedes the other.
 
 const forkAdvice = "members have committed different entries, because a majority was restored from old images; " +
 	"stop every member, move its data directory away, and rebuild the metadata"
@@ -79,13 +79,35 @@ func (m *Member) replacesCommitted(request *raft.AppendEntriesRequest) bool {
 	return m.contradictsLog(committed, entryID{Position: position{Term: request.PrevLogTerm, Index: request.PrevLogEntry}})
 }
 
-// findFork reports whether the group has forked, which the status of peer may show. The run of peer must be recorded.
-func (m *Member) findFork(peer string, status peerStatus) bool {
+// SetRebuildEntry names the last applied entry that replaced the whole state. The state machine may call it.
+func (m *Member) SetRebuildEntry(term, index uint64) {
+	if entry := (position{Term: term, Index: index}); comparePositions(entry, *m.state.rebuild.Load()) > 0 {
+		m.state.rebuild.Store(&entry)
+	}
+}
+
+// checkHistory reports whether the committed entries let this member exchange RPCs with peer, whose run must be recorded.
+func (m *Member) checkHistory(peer string, status peerStatus) bool {
 	isComparable := m.isRecordable(status) && m.state.getSaved().Disk == diskValid
-	if isComparable && (status.IsForked || m.hasOtherHistory(status)) {
+	hasConflict := isComparable && (status.IsForked || m.hasOtherHistory(status))
+	switch order := comparePositions(*m.state.rebuild.Load(), status.Rebuild); {
+	case !hasConflict || order > 0:
+	case order < 0:
+		m.markSuperseded(peer)
+	default:
 		m.markForked(peer)
 	}
-	return m.isForked.Load()
+	return !hasConflict && !m.isForked.Load()
+}
+
+// markSuperseded makes the disk stale, so that it recovers from its peers.
+func (m *Member) markSuperseded(peer string) {
+	m.config.Logger.Warn("the metadata was rebuilt without this member, whose data directory is therefore stale", "peer", peer)
+	if err := m.state.update(func(state *memberState) { state.Disk = diskStale }); err != nil {
+		m.cancel(err)
+	} else if m.hasJoined.Load() {
+		m.cancel(fmt.Errorf("member %q has a rebuild that this log lacks; restart the member to catch up", peer))
+	}
 }
 
 func (m *Member) hasOtherHistory(status peerStatus) bool {

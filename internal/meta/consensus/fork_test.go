@@ -60,6 +60,18 @@ func TestIntactMemberStopsARestoredMajority(t *testing.T) {
 	}
 }
 
+func TestRebuildSupersedesTheEntriesOfALateMember(t *testing.T) {
+	g := forkGroup(t, true)
+	for _, process := range g.getProcesses() {
+		applied := process.getCommitted().Position
+		process.SetRebuildEntry(applied.Term, applied.Index)
+	}
+	g.start("m2")
+	g.waitForConvergence()
+	g.commit("with the late member")
+	g.waitForConvergence()
+}
+
 func TestCommitThatWasNotSavedRevealsNoRestore(t *testing.T) {
 	g := forkGroup(t, false)
 	// m2 has lost power before it saved its last commit.

@@ -49,8 +49,9 @@ type peerStatus struct {
 	Refusal string
 	// IsCopy is set if that is because another run answers at the address of the member that dialed.
 	IsCopy bool
-	// Committed is zero if the member's program does not keep it. IsForked is as in memberState.
+	// Committed is zero if the member's program does not keep it. Rebuild and IsForked are as in memberState.
 	Committed entryID
+	Rebuild   position
 	IsForked  bool
 	// HasOtherHistory is set if the answering member's log contradicts the Committed of the member that dialed.
 	HasOtherHistory bool
@@ -97,7 +98,7 @@ func (m *Member) sendGreeting(stream net.Conn, peer string, isCallback bool) (ha
 	if err := m.recordRun(peer, sent.RecordedRun, status); err != nil {
 		return handshake{}, err
 	}
-	return handshake{status, received.RecordedRun, !m.findFork(peer, status) && own.sharesGroupWith(status)}, nil
+	return handshake{status, received.RecordedRun, m.checkHistory(peer, status) && own.sharesGroupWith(status)}, nil
 }
 
 // answerGreeting runs the handshake of an accepted stream, and reports whether Raft RPCs may follow.
@@ -125,8 +126,10 @@ func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
 		own.Refusal, own.IsCopy = err.Error(), errors.Is(err, errCopy)
 		return false, errors.Join(err, writeMessage(stream, own))
 	}
-	own.HasOtherHistory, own.IsForked = m.hasOtherHistory(status), m.findFork(received.Name, status)
-	return !own.IsForked && own.sharesGroupWith(status), writeMessage(stream, own)
+	own.HasOtherHistory = m.hasOtherHistory(status)
+	isCompatible := m.checkHistory(received.Name, status)
+	own.IsForked = m.isForked.Load()
+	return isCompatible && own.sharesGroupWith(status), writeMessage(stream, own)
 }
 
 func newCopyError(name, peer string) error {
@@ -213,7 +216,7 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 	}
 	return peerStatus{
 		Run: state.getRun(), Disk: state.Disk, HasJoined: hasJoined,
-		Committed: m.getCommitted(), IsForked: m.isForked.Load(), ClientCount: m.config.CountClients(),
+		Committed: m.getCommitted(), Rebuild: *m.state.rebuild.Load(), IsForked: m.isForked.Load(), ClientCount: m.config.CountClients(),
 		Term: m.state.term.Load(), Last: getLaterPosition(m.log.getLast(), state.Floor), DiskID: state.DiskID, GroupID: state.GroupID,
 	}, nil
 }

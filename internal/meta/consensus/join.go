@@ -163,7 +163,10 @@ func (m *Member) validateDisk(previous, current poll) string {
 	isRecoverable := isRepeated && current.countAnswers(hasJoined) >= m.quorumSize
 	if isRecoverable && current.countAnswers(func(answer handshake) bool { return answer.HasJoined && m.hasOtherHistory(answer.peerStatus) }) > 0 {
 		// The disk has taken part in a second group, whose terms and indexes may equal those of this one.
-		m.log.reset(m.snapshots.getPosition())
+		if m.snapshots.getPosition() != initialPosition {
+			return "this member's snapshot may be from another history than the group's; move its data directory away"
+		}
+		m.log.reset(initialPosition)
 		if err := m.log.write(m.log.rewriteFile); err != nil {
 			return err.Error()
 		}
@@ -180,6 +183,7 @@ func (m *Member) validateDisk(previous, current poll) string {
 			boundLostState(state, current)
 			state.GroupID = groupIDs[0]
 			m.state.term.Store(state.Term)
+			m.state.rebuild.Store(&position{})
 		}
 	})
 	if err != nil {
@@ -199,7 +203,7 @@ func boundLostState(state *memberState, current poll) {
 	}
 	state.VoteTerm, state.Vote = state.Term, ""
 	state.Floor, state.LogEnd = getLaterPosition(state.Floor, current.getLatestLog()), position{}
-	state.Committed = position{}
+	state.Committed, state.Rebuild = position{}, position{}
 	state.Disk, state.IsCatchingUp, state.Runs = diskValid, true, []run{newRun(sequence)}
 }
 

@@ -78,6 +78,8 @@ type memberState struct {
 	LogEnd position
 	// Committed is an entry that the member has applied. Term is at or above the term that committed it.
 	Committed position
+	// Rebuild is the last committed entry that replaced the whole state, or zero.
+	Rebuild position
 	// IsForked is set once two members of the group are known to have committed different entries (fork.go).
 	IsForked bool
 }
@@ -109,6 +111,8 @@ type stateStore struct {
 	term atomic.Uint64
 	// pendingVoteTerm is saved together with its candidate. Only the library's main goroutine uses it.
 	pendingVoteTerm uint64
+	// rebuild is the next value of memberState.Rebuild.
+	rebuild atomic.Pointer[position]
 
 	writeMutex sync.Mutex
 	// saved is immutable, and durable after the first update.
@@ -153,6 +157,7 @@ func openStateStore(config Config, fail func(error)) (*stateStore, error) {
 		})
 	}
 	store.term.Store(state.Term)
+	store.rebuild.Store(new(state.Rebuild))
 	store.saved.Store(&state)
 	return store, nil
 }
@@ -223,7 +228,7 @@ func (s *stateStore) raiseLogEnd(reached position) error {
 func (s *stateStore) saveProgress(reached, applied position) error {
 	return s.update(func(state *memberState) {
 		if state.LogEnd = getLaterPosition(state.LogEnd, reached); applied.Index > state.Committed.Index {
-			state.Committed, state.Term = applied, s.term.Load()
+			state.Committed, state.Term, state.Rebuild = applied, s.term.Load(), *s.rebuild.Load()
 		}
 	})
 }

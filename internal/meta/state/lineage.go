@@ -21,15 +21,21 @@ func MayPrecede(earlier, later *model.Record) bool {
 			return false
 		}
 	}
-	return MayFollowSeal(later, earlier.LastSeal())
+	return mayHaveHadSeal(later, earlier.LastSeal())
 }
 
 func isSameSeal(a, b model.Seal) bool {
 	return a.Fence == b.Fence && a.Position == b.Position && a.Time == b.Time
 }
 
-// MayFollowSeal reports whether record has seal, or can have subsumed or pruned it.
+// MayFollowSeal is mayHaveHadSeal, and also compares the wall times, which a clock jump can reverse.
 func MayFollowSeal(record *model.Record, seal model.Seal) bool {
+	isRetained := slices.ContainsFunc(record.Seals, func(held model.Seal) bool { return isSameSeal(held, seal) })
+	return isRetained || mayHaveHadSeal(record, seal) && seal.Time <= record.LastSeal().Time
+}
+
+// mayHaveHadSeal reports whether record has seal, or can have subsumed or pruned it.
+func mayHaveHadSeal(record *model.Record, seal model.Seal) bool {
 	index := slices.IndexFunc(record.Seals, func(next model.Seal) bool { return next.Fence >= seal.Fence })
 	if index < 0 {
 		return false
@@ -37,7 +43,7 @@ func MayFollowSeal(record *model.Record, seal model.Seal) bool {
 	next := record.Seals[index]
 	isGivenUp := next.Approved && next.Position.Decree <= seal.Position.Decree
 	isRemoved := next.Fence > seal.Fence && (next.Position == seal.Position || next.Pruned != model.PrunedNone)
-	return isSameSeal(next, seal) || (isGivenUp || isRemoved) && seal.Time <= record.LastSeal().Time
+	return isSameSeal(next, seal) || isGivenUp || isRemoved
 }
 
 // ExcludesWithoutApproval reports whether the history of record lacks the entry at position, and no approval covers that.

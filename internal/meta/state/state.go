@@ -49,6 +49,14 @@ func (s *State) Contains(revision model.Revision) bool {
 		revision.Index <= s.Applied.Index && count > 0 && s.Leaderships[count-1].Stamp == revision.Stamp
 }
 
+// GetRebuildEntry returns the Raft term and index of the last rebuild, or zeros.
+func (s *State) GetRebuildEntry() (term, index uint64) {
+	if s.TermOffset == 0 || len(s.Leaderships) >= maxLeadershipCount || s.Leaderships[0].Term <= s.TermOffset {
+		return 0, 0 // A restore from an archive raises the offset too, but keeps the earlier leaderships.
+	}
+	return s.Leaderships[0].Term - s.TermOffset, s.Leaderships[0].Index
+}
+
 // GetNode returns node's record, or the zero record when it has never registered.
 func (s *State) GetNode(node model.NodeID) *NodeRecord {
 	if int(node) < len(s.Nodes) {
@@ -73,6 +81,7 @@ func (s *State) Apply(revision model.Revision, command *Command) {
 func (s *State) applyCommand(revision model.Revision, command *Command, applyChanges func([]Change)) {
 	if command.Rebuild != nil {
 		*s = *command.Rebuild
+		s.Applied.Index = revision.Index - 1
 	}
 	s.TermOffset = max(s.TermOffset, command.TermOffset)
 	revision.Term += s.TermOffset

@@ -196,7 +196,17 @@ func TestRebuildReportsTheWritesOfASecondBranch(t *testing.T) {
 		s.startNodes(s.a)
 		s.Run(5 * time.Second)
 		for _, node := range []*sim.Node{s.a, s.b} {
-			require.True(s.t, slices.ContainsFunc(s.listQuarantine(), func(item admin.QuarantineItem) bool { return item.Node == getName(node) }))
+			var keys []string // They also include the writes before the branch.
+			for _, item := range s.listQuarantine() {
+				for _, entry := range s.exportFirstPage(item).Writes {
+					if item.Node == getName(node) {
+						keys = append(keys, string(entry.Key))
+					}
+				}
+			}
+			for _, write := range abandoned {
+				require.Contains(s.t, keys, write.Key, "quarantine of %s", getName(node))
+			}
 		}
 	})
 }
