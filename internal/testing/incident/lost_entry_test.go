@@ -76,6 +76,7 @@ func TestInstallEntryDoesNotRestoreALostEntry(t *testing.T) {
 		s.waitForReader(s.c)
 		s.requireAbsent(damaged)
 
+		s.restoreNetwork()
 		s.startNodes(s.a, s.b)
 		s.waitUntilHealthy()
 		s.requireAbsentOnEachCopy(damaged, later)

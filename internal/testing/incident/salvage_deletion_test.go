@@ -46,6 +46,9 @@ func (s *scenario) approveWithoutC(hasTable bool) []*sim.Call {
 	s.loseBlock(0)
 	if !hasTable { // C gets the install entry of the table, so that it can rejoin by entries.
 		s.dropBlockReplies(s.c)
+		interceptMessages(s, s.c.Address(), anyAddress, sim.Drop, func(batch *wire.Replication) bool {
+			return len(batch.EntryReplies) > 0 // They would salvage the block.
+		})
 		s.startNodes(s.c)
 		s.waitForWriteSet(s.a, s.b, s.c)
 		s.dropReplica(s.c)
