@@ -357,36 +357,23 @@ func newMissedApproval(options lostBlockOptions) func(*cluster) {
 	}
 }
 
-// newReplacedCopyReturn returns a scenario in which a replaced copy starts at least delay after an approval. It must be
-// deleted, or go to quarantine if it displaces its replacement, which it cannot with a full disk. Within one lease
-// of the approval, the leader still has a report of the block, and a quarantine is correct in any case.
+// newReplacedCopyReturn returns a scenario in which a replaced copy starts at least delay after an approval. It has the
+// last values of the block, so it must go to quarantine, whether it is retired or displaces its replacement.
 func newReplacedCopyReturn(delay time.Duration, isDiskFull bool) func(*cluster) {
 	return func(c *cluster) {
 		block := c.createLostBlock(lostBlockOptions{isReplaced: true})
-		formerTables := c.listTables(block.formerNode, block.partition)
-		require.NotEmpty(c.t, formerTables)
+		require.NotEmpty(c.t, c.listTables(block.formerNode, block.partition))
 		if isDiskFull {
 			defer newLimitFault("--disk-free 1KB")(c, block.formerNode)()
 		}
 		c.approveLostBlock(block, c.getOtherNodes(block.formerNode)...)
 		time.Sleep(delay)
 		c.runLocal("start", block.formerNode)
-		c.waitUntil("the replaced copy is deleted", func() (bool, any) {
-			isReplica := c.getPartition(block.partition).hasReplica(block.formerNode)
-			if (delay < lease || isReplica && !isDiskFull) && c.hasQuarantineAlarm(block) {
-				c.requireQuarantine(block)
-				if isReplica {
-					c.readFromFormerCopy(block)
-				}
-				return true, nil
-			}
-			for name := range c.listTables(block.formerNode, block.partition) { // The node may get a new copy.
-				if _, found := formerTables[name]; found {
-					return false, name
-				}
-			}
-			return true, nil
-		})
+		c.waitUntil("the replaced copy has raised an alarm", func() (bool, any) { return c.hasQuarantineAlarm(block), nil })
+		c.requireQuarantine(block)
+		if !isDiskFull && c.getPartition(block.partition).hasReplica(block.formerNode) {
+			c.readFromFormerCopy(block)
+		}
 	}
 }
 
