@@ -34,11 +34,11 @@ func (s *scenario) overwriteUntil(keys []string, flushInterval, timeout time.Dur
 // fill the catch-up window.
 func TestCopyJoinsUnderWritesDespiteDiskLatency(t *testing.T) {
 	t.Parallel()
-	const flushInterval = 150 * time.Millisecond
+	const flushInterval = 75 * time.Millisecond
 	// Each variant has one seed, and they run in turn, since the written data makes each run large.
 	for name, latency := range map[string]struct{ source, target time.Duration }{
 		"all disks":         {30 * time.Millisecond, 30 * time.Millisecond},
-		"the target's disk": {0, 15 * time.Millisecond},
+		"the target's disk": {0, 20 * time.Millisecond},
 	} {
 		runScenario(t, filledOptions, func(s *scenario) {
 			s.description = name
@@ -100,26 +100,52 @@ func TestPauseSparesAReturningCopyThatIsFarBehind(t *testing.T) {
 	})
 }
 
-// The rate is below that of the writes, so each fetch is larger than the one before. The disk holds five times the live data.
-func TestDivergingCopyRaisesAnAlarmAndLeavesSpaceToFinish(t *testing.T) {
-	t.Parallel()
-	runScenario(t, filledOptions, func(s *scenario) {
-		keys := s.fillWithRuns()
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(800e3))})
+// The partition has no table. More is written during each sync of the learner than a rebuild's request holds.
+func TestCopyOnASlowerDiskJoinsUnderWrites(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		s.SetValueSize(rebuildValueSize)
+		key := s.writeKeys(rebuildKeyCount)[0].Key
+		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate))})
+		s.Run(2 * time.Second)
 		s.dropReplica(s.c)
 		s.c.Wipe()
-		s.startNodes(s.c)
-		s.c.Disk.SetFreeBytes(new(int64(5 * filledSize)))
-		hasAlarm := false
-		for range 60 {
-			end := s.Now() + time.Second
-			s.overwriteUntil(keys, 500*time.Millisecond, time.Minute, func() bool { return s.Now() >= end })
-			keys = slices.Concat(keys[67:], keys[:67])
-			hasAlarm = hasAlarm || strings.Contains(strings.Join(s.listAlarms(), "\n"), "a copy is slower than the writes")
+		s.c.SlowDisk(100 * time.Millisecond)
+		s.c.Start()
+		for deadline := s.Now() + 5*time.Second; getRole(s.c) != model.RoleBackup; s.Run(4 * time.Millisecond) {
+			require.Less(s.t, s.Now(), deadline, "the copy has not joined")
+			s.RouteWrite(wire.OperationSet, key, 5*time.Second)
 		}
+	})
+}
+
+// startDivergingCopy rebuilds c at a rate below that of overwriteUntil, so that each fetch is larger than the one before.
+func (s *scenario) startDivergingCopy() (keys []string) {
+	keys = s.fillWithRuns()
+	s.setRebuild(admin.RebuildChange{FixedRate: new(int64(800e3))})
+	s.dropReplica(s.c)
+	s.c.Wipe()
+	s.startNodes(s.c)
+	return keys
+}
+
+func TestIncident71DivergingCopyRaisesAnAlarmAlthoughMergesWait(t *testing.T) {
+	t.Parallel()
+	runScenario(t, filledOptions, func(s *scenario) {
+		s.overwriteUntil(s.startDivergingCopy(), 500*time.Millisecond, 2*waitTimeout, func() bool {
+			return strings.Contains(strings.Join(s.GetLeader().GetStatus().Alarms, "\n"), "a copy is slower than the writes")
+		})
+	})
+}
+
+func TestDivergingCopyLeavesTheSpaceToFinish(t *testing.T) {
+	t.Parallel()
+	runScenario(t, filledOptions, func(s *scenario) {
+		keys := s.startDivergingCopy()
+		end := s.Now() + 3*waitTimeout
+		s.c.Disk.SetFreeBytes(new(int64(7 * filledSize / 2)))
+		s.overwriteUntil(keys, 500*time.Millisecond, time.Minute, func() bool { return s.Now() >= end })
 		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(1 << 30))})
 		s.pollUntil(time.Minute, "the copy has joined", s.IsHealthy)
-		require.True(s.t, hasAlarm)
 	})
 }
 
