@@ -20,8 +20,8 @@ const (
 // Mark holds the high-water mark of each run's log, in memory that survives a process crash and not a reboot. A run
 // stores only its own mark, so no start on another disk, an image or an empty mount point erases or lowers that of another.
 type Mark interface {
-	// Load returns the mark of run, if this boot has one.
-	Load(run model.RunID) (lsn wal.LSN, isFound bool)
+	// Load returns the mark of run, or 0 if this boot has none. Unless isEnd is set, the run may have gone on elsewhere.
+	Load(run model.RunID) (lsn wal.LSN, isEnd bool)
 	Store(logID uint64, run model.RunID, lsn wal.LSN)
 }
 
@@ -50,9 +50,9 @@ func expectLog(stored *model.Identity, mark Mark) wal.Expectation {
 	expected := wal.Expectation{
 		ID: stored.LogID, MustExist: stored.Version != 0, MinLastLSN: wal.LSN(stored.LastLSN), IsEndKnown: stored.Stopped,
 	}
-	if lsn, isFound := mark.Load(stored.Run); isFound && !stored.Stopped {
+	if lsn, isEnd := mark.Load(stored.Run); !stored.Stopped {
 		// A mark below the identity's record is an older version of the mark.
-		expected.MinLastLSN, expected.IsEndKnown = max(expected.MinLastLSN, lsn), lsn >= expected.MinLastLSN
+		expected.MinLastLSN, expected.IsEndKnown = max(expected.MinLastLSN, lsn), isEnd && lsn >= expected.MinLastLSN
 	}
 	return expected
 }
@@ -93,13 +93,18 @@ func deriveIdentity(stored, logged *model.Identity, options *Options, replay wal
 
 // recordKnownEnd stores in identity that the complete log of stored reaches endLSN. It never lowers the end of a run.
 func recordKnownEnd(identity, stored *model.Identity, endLSN uint64) {
-	identity.ShortRun, identity.ShortLSN = stored.LoggedRun, endLSN
-	if endLSN > stored.LastLSN && stored.Version > oldestFormatVersion {
-		identity.ShortRun = stored.Run // It has appended a record, and its first is its identity.
-	}
+	identity.ShortRun, identity.ShortLSN = getLoggedRun(stored, endLSN), endLSN
 	if identity.ShortRun == stored.ShortRun {
 		identity.ShortLSN = max(endLSN, stored.ShortLSN)
 	}
+}
+
+// getLoggedRun returns the newest run in the complete log of stored, which reaches endLSN.
+func getLoggedRun(stored *model.Identity, endLSN uint64) model.RunID {
+	if endLSN > stored.LastLSN && stored.Version > oldestFormatVersion {
+		return stored.Run // It has appended a record, and its first is its identity.
+	}
+	return stored.LoggedRun
 }
 
 // logRun appends the identity of a run that has just registered to the log, ahead of the run's other records. It then

@@ -37,6 +37,9 @@ func (n *Node) startReadOnlyRun(found *diskFindings, protection *protectedFS) {
 	endLSN := found.expected.MinLastLSN
 	intact := deriveIdentity(&found.stored, &found.logged, &n.options, wal.Replay{ID: found.stored.LogID, LastLSN: endLSN}, found.highestTailEpoch)
 	intact.Stopped, intact.LastLSN = found.expected.IsEndKnown && intact.TailEpoch == found.stored.TailEpoch, uint64(endLSN)
+	if intact.LoggedRun != found.stored.Run { // The newest run's record may be in the bad sectors.
+		intact.LoggedRun = getLoggedRun(&found.stored, intact.LastLSN)
+	}
 	protection.data, n.files.readOnly = vfs.NewReadOnly(protection.FS), &readOnlyRun{cause, intact}
 	n.log.Log = wal.NewReadOnlyLog(protection.data, found.log.LastLSN, cause)
 	n.finishReplay(found)
@@ -52,8 +55,7 @@ func (n *Node) getIdentityToStore() model.Identity {
 	if n.IsReadOnly() {
 		intact := &n.files.readOnly.intact
 		identity.TailEpoch, identity.UnboundedEpoch, identity.TrustFsync = intact.TailEpoch, intact.UnboundedEpoch, n.identity.stored.TrustFsync
-		identity.Stopped, identity.LastLSN, identity.LogID = intact.Stopped, intact.LastLSN, intact.LogID
-		identity.LoggedRun = 0 // The newest run's record may be in the bad sectors.
+		identity.Stopped, identity.LastLSN, identity.LogID, identity.LoggedRun = intact.Stopped, intact.LastLSN, intact.LogID, intact.LoggedRun
 	}
 	return identity
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
 const (
@@ -27,6 +28,9 @@ func (n *Node) advanceStop() {
 	switch {
 	case n.stopDeadline != 0 && n.driver.Now() > n.stopDeadline+markerTimeout:
 		n.exitRun(errors.New("the disk is full or stalled, so the node stops without a clean-shutdown marker"))
+		return
+	case state.phase == phaseLeft && n.log.isOutOfSpace && n.getLocalError() != nil:
+		n.storeMarker(n.log.durable) // The later records cannot become durable, so the run has acted on none of them.
 		return
 	case n.stopDeadline == 0 || state.phase == phaseLeft || state.writing:
 		return
@@ -56,9 +60,14 @@ func (n *Node) advanceStop() {
 			// With a frame after the marker's record, the loss of the last frame and its copy is no loss of data.
 			n.appendRecord(&model.LogHeader{Revision: &state.newest}, nil)
 		}
-		n.runWhenDurable(func() {
-			state.current.Stopped, state.current.LastLSN = true, uint64(lastLSN)
-			n.writeIdentity(func() { n.exitRun(nil) })
-		})
+		n.runWhenDurable(func() { n.storeMarker(lastLSN) })
 	})
+}
+
+// storeMarker ends the run once its identity shows that it has acted on no record after lastLSN. Only the first call counts.
+func (n *Node) storeMarker(lastLSN wal.LSN) {
+	if current := &n.identity.current; !current.Stopped {
+		current.Stopped, current.LastLSN = true, uint64(lastLSN)
+		n.writeIdentity(func() { n.exitRun(nil) })
+	}
 }

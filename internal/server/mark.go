@@ -156,15 +156,15 @@ func (m *SharedMark) findSlot(logID uint64) *markSlot {
 	return nil
 }
 
-// Load returns the mark of run, if this boot has one.
-func (m *SharedMark) Load(run model.RunID) (lsn wal.LSN, isFound bool) {
-	if run == 0 || m.layout.boot.Load() != m.boot || slices.Contains(m.foreignRuns, run) {
+// Load implements node.Mark.
+func (m *SharedMark) Load(run model.RunID) (lsn wal.LSN, isEnd bool) {
+	if run == 0 || m.layout.boot.Load() != m.boot {
 		return 0, false
 	}
 	for _, slots := range [][]markSlot{m.layout.slots[:], m.former} {
 		for index := range slots {
 			if slot := &slots[index]; slot.run.Load() == uint64(run) {
-				return wal.LSN(slot.lsn.Load()), true
+				return wal.LSN(slot.lsn.Load()), !slices.Contains(m.foreignRuns, run)
 			}
 		}
 	}

@@ -22,7 +22,7 @@ const (
 	markAddressRecordSize = 16
 )
 
-// bindAddress stores in directory that run has address, and makes Load ignore the runs that had another.
+// bindAddress stores in directory that run has address, and makes the marks of the runs that had another mere lower bounds.
 func (m *SharedMark) bindAddress(directory string, run model.RunID, address string) error {
 	file, err := os.OpenFile(filepath.Join(directory, markAddressFile), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {

@@ -11,12 +11,43 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node"
 	"github.com/pinecrest-freight/salvor/internal/operator/inspect"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
+
+// requireReadOnlyRun requires that target starts, names its loss, is no witness, and changes no file but its identity.
+func (c *testCluster) requireReadOnlyRun(target *sim.Node, inspection *node.Inspection) {
+	readData := func() map[fault.Sector][]byte {
+		readable := &sim.Node{Disk: fault.NewDisk(c.Now)}
+		readable.Disk.Restore(target.Disk.Snapshot())
+		data := make(map[fault.Sector][]byte)
+		for _, sector := range c.listSectors(readable) {
+			if !strings.HasPrefix(sector.File, "identity") {
+				data[sector] = c.readSector(readable, sector, 0)
+			}
+		}
+		return data
+	}
+	before, answers := readData(), make(map[[2]int]model.Evidence)
+	c.recordEvidence(answers)
+	c.ElectLeader()
+	target.Start()
+	c.waitUntil("the node has a lease", target.HasLease)
+	c.Run(5 * time.Second)
+	require.Contains(c.t, strings.Join(c.GetLeader().GetStatus().Alarms, "\n"), inspection.Log.Loss.Error())
+	for _, replica := range inspection.Replicas {
+		partition := replica.Evidence.Partition
+		for _, survivor := range c.diagnose(partition).Survivors {
+			require.False(c.t, survivor.Node == target.Address().String() && survivor.Witness)
+		}
+		require.Equal(c.t, model.TailUnbounded, answers[[2]int{int(target.ID), int(partition)}].Tail)
+	}
+	require.Equal(c.t, before, readData())
+}
 
 // recordEvidence stores each node's later answers about each partition in evidence.
 func (c *testCluster) recordEvidence(evidence map[[2]int]model.Evidence) {
@@ -57,8 +88,7 @@ func TestInspectionMatchesTheStartedNodes(t *testing.T) {
 			require.NoError(t, err)
 			inspection := c.inspectNode(target)
 			if loss := inspection.Log.Loss; loss != nil && loss.MayBeBadSectors {
-				target.Start()
-				require.NoError(t, target.ExitErr)
+				c.requireReadOnlyRun(target, inspection)
 				return "read-only run"
 			}
 			// A segment without any valid sector looks overwritten.

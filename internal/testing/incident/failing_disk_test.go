@@ -197,3 +197,35 @@ func TestFullDisksServeReadsAfterAPowerCut(t *testing.T) {
 		require.NotEmpty(s.t, s.readFile(s.a, "reserve"))
 	})
 }
+
+func TestOlderLogIsRefusedAfterAReadOnlyRun(t *testing.T) {
+	runVariants(t, withoutRemoteMarks, logFileDamages, func(s *scenario, damage func(*scenario, *sim.Call)) {
+		s.stopNodes(s.a)
+		older := s.readTree(s.a)
+		s.startNodes(s.a)
+		s.waitUntilHealthy()
+		write := s.writeUntilReclamation()
+		s.killNodes(s.Nodes...)
+		damage(s, write)
+		s.runUnregistered(s.a, (*scenario).killNodes)
+		s.writeTree(s.a, older.replaceSubtree("identity", fileTree{"identity": s.readFile(s.a, "identity")}))
+		s.a.Start()
+		require.ErrorContains(s.t, s.a.ExitErr, "older than the identity file")
+	})
+}
+
+func TestNodeWithADeniedLogStopsAtOnceWithItsMarker(t *testing.T) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
+		write := s.writeKey()
+		s.cutPower(s.b, s.c)
+		s.a.Disk.SetDenial(fault.Denial{Paths: []string{"log"}})
+		s.a.Stop()
+		require.True(s.t, s.RunUntil(time.Second, func() bool { return !s.a.IsRunning() }))
+		require.NoError(s.t, s.a.ExitErr)
+		s.a.Disk.SetDenial(fault.Denial{})
+		s.a.Reboot()
+		s.startNodes(s.a)
+		s.waitForReader(s.a)
+		s.requireSealAt(recovery.RuleVerifiedTail, write)
+	})
+}

@@ -118,3 +118,21 @@
   replacement: 'false'
   package: testing/incident
   test: TestLogWithLostRecordsIsUnheardInARebuildUntilItsNextAssignment
+- name: foreign_mark_is_a_lower_bound
+  file: node/identity.go
+  text: 'mark.Load(stored.Run); '
+  replacement: 'mark.Load(stored.Run); isEnd && '
+  package: node
+  test: TestMarkOfAnotherAddressShowsAShortLogAndVerifiesNone
+- name: read_only_run_keeps_the_logged_run
+  file: node/read_only_run.go
+  text: 'intact.LogID, intact.LoggedRun'
+  replacement: 'intact.LogID, 0'
+  package: testing/incident
+  test: TestOlderLogIsRefusedAfterAReadOnlyRun
+- name: denied_log_keeps_the_marker
+  file: node/stop.go
+  text: 'n.storeMarker(n.log.durable)'
+  replacement: ''
+  package: testing/incident
+  test: TestNodeWithADeniedLogStopsAtOnceWithItsMarker

@@ -116,8 +116,8 @@
   simulation: caught
 - name: tail_mark_names_run
   file: node/identity.go
-  text: 'isFound && !stored.Stopped'
-  replacement: '(isFound || lsn > 0) && !stored.Stopped'
+  text: 'isEnd && '
+  replacement: '(isEnd || lsn > 0) && '
   package: node
   test: TestTailIsVerifiedOnlyByAMatchingMarkOrMarker
   simulation: missed
