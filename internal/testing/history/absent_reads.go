@@ -28,27 +28,42 @@ type event struct {
 //
 // Deletes all write the same value, so the history does not name that delete. A sweep applies every write
 // as late as possible, and applies the called delete with the earliest deadline when a read is due while
-// the key is present. This finds a linearizable assignment whenever there is one.
-func assignAbsentReads(reads []*Operation, initial *version, puts, deletes []*version) {
+// the key is present. This finds a linearizable assignment whenever there is one, if getBound is getDeadline. The sweep
+// avoids applying a write after one that is called after its getBound.
+func assignAbsentReads(reads []*Operation, initial *version, puts, deletes []*version, getBound func(*Operation) int64) {
 	const stillAbsent = math.MaxInt64
 	lastDelete, absentUntil, lastWriteTime := initial, int64(stillAbsent), int64(math.MinInt64)
 	applied := map[*version]bool{}
 	var called []*version
-	applyPut := func(time int64) { absentUntil, lastWriteTime = min(absentUntil, time), time }
 	applyDelete := func(current *version, time int64) {
-		applied[current], lastDelete, absentUntil, lastWriteTime = true, current, stillAbsent, time
+		applied[current], lastDelete, absentUntil = true, current, stillAbsent
+		lastWriteTime = min(time, getBound(current.write))
+	}
+	// applyEarlierDelete removes the called deletes that cannot follow current, and applies one if the key is present.
+	applyEarlierDelete := func(current *version, time int64) (isApplied bool) {
+		for ; len(called) > 0 && getBound(called[0].write) < current.write.Call; called = called[1:] {
+			if !applied[called[0]] && absentUntil != stillAbsent {
+				applyDelete(called[0], time)
+				isApplied = true
+			}
+		}
+		return isApplied
+	}
+	applyPut := func(current *version, time int64) {
+		absentUntil, lastWriteTime = min(absentUntil, time), min(time, getBound(current.write))
 	}
 	for _, e := range listEvents(reads, puts, deletes) {
+		followsDelete := e.kind != deleteCalled && e.kind != readDue && applyEarlierDelete(e.version, e.time)
 		switch e.kind {
 		case deleteCalled:
 			index, _ := slices.BinarySearchFunc(called, e.version, func(a, b *version) int {
-				return cmp.Compare(a.write.getDeadline(), b.write.getDeadline())
+				return cmp.Compare(getBound(a.write), getBound(b.write))
 			})
 			called = slices.Insert(called, index, e.version)
 		case putDue:
 			// A put that overlaps another write takes effect just before it, and is never visible.
-			if lastWriteTime < e.version.getEarliestEnd() {
-				applyPut(e.time)
+			if followsDelete || lastWriteTime < e.version.getEarliestEnd() {
+				applyPut(e.version, e.time)
 			}
 		case deleteDue:
 			if !applied[e.version] {
@@ -62,7 +77,7 @@ func assignAbsentReads(reads []*Operation, initial *version, puts, deletes []*ve
 			}
 			lastDelete.addRead(e.read)
 		case exclusivePutStarts:
-			applyPut(e.time)
+			applyPut(e.version, e.time)
 		}
 	}
 }
@@ -92,7 +107,7 @@ func listEvents(reads []*Operation, puts, deletes []*version) []event {
 	}
 	for _, put := range puts {
 		if put.isExclusive() {
-			events = append(events, event{time: put.getLatestStart(), kind: exclusivePutStarts})
+			events = append(events, event{time: put.getLatestStart(), kind: exclusivePutStarts, version: put})
 		} else {
 			events = append(events, event{time: clipDeadline(put.getLatestStart()), kind: putDue, version: put})
 		}

@@ -45,9 +45,9 @@ func checkWriteOrder(operations []*Operation) *Finding {
 	if conflict := findLateWrite(puts, deletes, absentReads); conflict != nil {
 		return newFinding(LateWrite, conflict...)
 	}
-	assignAbsentReads(absentReads, &version{write: initialDelete}, puts, deletes)
+	assignAbsentReads(absentReads, &version{write: initialDelete}, puts, deletes, (*Operation).getDeadline)
 	conflict := findLateWrite(puts, deletes, nil)
-	if conflict == nil {
+	if conflict == nil || hasTimelyAssignment(operations) {
 		return nil
 	}
 	finding := findIllegalOrder(listObservableOperations(operations, puts), keyModel{})
@@ -55,6 +55,14 @@ func checkWriteOrder(operations []*Operation) *Finding {
 		return finding
 	}
 	return newFinding(LateWrite, conflict...)
+}
+
+// hasTimelyAssignment tries a second assignment of the absent reads, which avoids late writes and may not be linearizable.
+func hasTimelyAssignment(operations []*Operation) bool {
+	puts, deletes, absentReads := groupOperations(operations)
+	initial := &version{write: initialDelete}
+	assignAbsentReads(absentReads, initial, puts, deletes, (*Operation).getOrderBound)
+	return findConflictingVersions(slices.Concat([]*version{initial}, puts, deletes)) == nil && findLateWrite(puts, deletes, nil) == nil
 }
 
 // listObservableOperations returns plain copies of operations, without those of puts that may have had no effect.

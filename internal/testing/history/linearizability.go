@@ -95,17 +95,21 @@ func buildVersions(operations []*Operation) []*version {
 	puts, deletes, absentReads := groupOperations(operations)
 	initial := &version{write: initialDelete}
 	if len(absentReads) > 0 {
-		assignAbsentReads(absentReads, initial, puts, deletes)
+		assignAbsentReads(absentReads, initial, puts, deletes, (*Operation).getDeadline)
 	}
 	return slices.Concat([]*version{initial}, puts, deletes)
 }
 
 // findNonLinearizable returns operations of one key that have no linearization, or nil if the key has one.
+func findNonLinearizable(operations []*Operation) []*Operation {
+	return findConflictingVersions(buildVersions(operations))
+}
+
+// findConflictingVersions is findNonLinearizable for versions that have all their reads.
 //
 // The sorted versions are split into segments. No operation of a segment returns before an operation of
 // an earlier segment is called, so the segments' linearizations concatenate to one for the key.
-func findNonLinearizable(operations []*Operation) []*Operation {
-	versions := buildVersions(operations)
+func findConflictingVersions(versions []*version) []*Operation {
 	slices.SortStableFunc(versions, compareVersions)
 	latest := versions[0]
 	for _, current := range versions[1:] {
