@@ -112,3 +112,15 @@ func TestInspectExportFailsOnAnUnreadableValue(t *testing.T) {
 	require.Contains(t, result.stderr, "9 writes exported")
 	require.Contains(t, result.stderr, "partition 0 lacks the values of 1 entries in its log")
 }
+
+func TestPurgeNeedsACompleteDiagnosis(t *testing.T) {
+	leader := startFakeLeader(t, map[string]any{
+		admin.PathStatus: admin.Status{ClusterVersion: model.MaxClusterVersion}, admin.PathDiagnose: admin.Diagnosis{Unresponsive: []string{"n1"}},
+		admin.PathQuarantineList:  admin.QuarantineList{Items: []admin.QuarantineItem{{Node: "n0"}}},
+		admin.PathQuarantinePurge: admin.TaskState{Done: true},
+	})
+	result := runCommandLine(t, "quarantine", "purge")
+	requireOutput(t, result, exitFailed)
+	require.Contains(t, result.stderr, "no complete evidence: n1")
+	require.Empty(t, leader.getRequests(admin.PathQuarantinePurge))
+}

@@ -99,6 +99,10 @@ func listPartitionsInNeed(o operation, items []admin.QuarantineItem) (partitions
 	if err != nil {
 		return nil, err
 	}
+	if !diagnosis.IsComplete() {
+		return nil, fmt.Errorf("nothing was purged, because a loss report may be missing; these nodes gave no complete evidence: %s",
+			formatList(slices.Concat(diagnosis.Unresponsive, diagnosis.LocalErrors), maxListedNames))
+	}
 	errNeeded := errors.New("the partition may lack a write")
 	options := replay.Options{Store: store, DryRun: true, Report: func(result replay.Result) error {
 		if result.Outcome == replay.OutcomeApplied || result.Outcome.NeedsReview() {

@@ -8,6 +8,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // recoveryPreview is the JSON of `salvor recover --dry-run`.
@@ -16,6 +17,8 @@ type recoveryPreview struct {
 	Unrecovered  []model.PartitionID `json:"unrecovered"`
 	// WouldAccept is the loss report that --accept-loss identifies.
 	WouldAccept *admin.Loss `json:"would_accept,omitempty"`
+	// ApprovalPending is set if the partition is read-only, and so could not delete the keys of the approved blocks.
+	ApprovalPending bool `json:"approval_pending,omitempty"`
 }
 
 // previewRecovery prints what recover would do with the present evidence. It sends only a diagnosis request.
@@ -39,6 +42,7 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 					*token, found.ID, o.formatCommand("diagnose --partition %d", found.ID))
 			}
 			preview.WouldAccept, point = found.Loss, &found.Loss.BestCopy
+			preview.ApprovalPending = found.State == wire.StateReadOnly.String() && len(found.Loss.KeyRanges) > 0
 		}
 		switch {
 		case found.State != stateDead:
@@ -48,12 +52,15 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 			preview.Unrecovered = append(preview.Unrecovered, found.ID)
 		}
 	}
-	return printAssessment(o.Command, &preview, len(preview.Unrecovered) == 0, func(output io.Writer) {
+	return printAssessment(o.Command, &preview, len(preview.Unrecovered) == 0 && !preview.ApprovalPending, func(output io.Writer) {
 		fmt.Fprintf(output, "Dry run: nothing was changed. Would recover %s.\n", formatCount(len(preview.WouldRecover), "partition"))
 		printRecovered(output, preview.WouldRecover)
 		if preview.WouldAccept != nil {
 			fmt.Fprintln(output, "Would accept this loss:")
 			printLoss(output, preview.WouldAccept)
+		}
+		if preview.ApprovalPending {
+			fmt.Fprintln(output, "The approval would take effect only once the partition is writable.")
 		}
 		printUnrecovered(output, "Would stay dead", preview.Unrecovered, o.suggester)
 	})

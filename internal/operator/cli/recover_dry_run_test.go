@@ -15,3 +15,11 @@ func TestDryRunRecoversNoEmptyPartitionWithoutALiveNode(t *testing.T) {
 		requireOutput(t, runCommandLine(t, "recover", "--dry-run"), exitCode)
 	}
 }
+
+func TestDryRunTellsThatAReadOnlyPartitionCannotApplyABlockApproval(t *testing.T) {
+	for state, exitCode := range map[string]int{"read_only": exitNotAllWell, "degraded": exitDone} {
+		found := admin.PartitionDiagnosis{State: state, Survivors: []admin.Survivor{{}}, Loss: &admin.Loss{Token: "t", KeyRanges: []admin.KeyRange{{}}}}
+		startFakeLeader(t, map[string]any{admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{found}}})
+		requireOutput(t, runCommandLine(t, "recover", "--dry-run", "--partition", "0", "--accept-loss", "t"), exitCode)
+	}
+}

@@ -10,21 +10,29 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
+// quarantineFlushedDelete approves the loss of a delete that a and b have flushed, and returns its key.
+func (s *scenario) quarantineFlushedDelete() (string, *admin.Loss) {
+	key := s.writeTable(2)[0].Key
+	s.dropReplica(s.c)
+	s.deleteKey(key)
+	s.writeTable(20) // It is merged with the first table.
+	s.cutPower(s.a, s.b)
+	s.startNodes(s.c)
+	loss := s.requireUnproven(s.a, s.b).Loss
+	s.approveLoss(0, loss)
+	s.startNodes(s.a, s.b)
+	s.waitUntilHealthy()
+	return key, loss
+}
+
 func TestQuarantineExportsAFlushedDelete(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		key := s.writeTable(2)[0].Key
-		s.dropReplica(s.c)
-		s.deleteKey(key)
-		s.writeTable(20) // It is merged with the first table.
-		s.cutPower(s.a, s.b)
-		s.startNodes(s.c)
-		loss := s.requireUnproven(s.a, s.b).Loss
-		s.approveLoss(0, loss)
-		s.startNodes(s.a, s.b)
-		s.waitUntilHealthy()
+		key, loss := s.quarantineFlushedDelete()
 		items := s.listQuarantine()
 		require.Len(s.t, items, 2)
 		for _, item := range items {
@@ -79,5 +87,34 @@ func TestQuarantineOfASlowDiskIsPolledUntilItIsRead(t *testing.T) {
 			require.Equal(s.t, isPending, page.IsPending)
 			require.Equal(s.t, isPending, len(page.Writes) == 0)
 		}
+	})
+}
+
+func TestExportOfClusterVersion2FailsAfterAnOmittedBlock(t *testing.T) {
+	runScript(t, sim.Options{Version: 2}, func(s *scenario) {
+		s.quarantineCheckpoint()
+		for _, node := range []*sim.Node{s.a, s.b} {
+			s.damageSector(node, s.listSectors(node, "tables/")[0], fault.ModeZero)
+		}
+		item, writeCount := s.listQuarantine()[0], 0
+		var page admin.QuarantinePage
+		var err error
+		for isDone := false; !isDone; isDone = err != nil || len(page.Cursor) == 0 {
+			page, err = sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
+				leader.ExportQuarantine(item.Node, item.Name, page.Cursor, done)
+			})
+			writeCount += len(page.Writes)
+		}
+		require.ErrorContains(s.t, err, "lacks the keys of lost blocks")
+		require.Positive(s.t, writeCount)
+	})
+}
+
+func TestFlushOfClusterVersion2ErasesALostDelete(t *testing.T) {
+	runScript(t, sim.Options{Version: 2}, func(s *scenario) {
+		key, _ := s.quarantineFlushedDelete()
+		keys := s.exportKeys(s.listQuarantine()[0])
+		require.NotEmpty(s.t, keys)
+		knownbug.ExpectSymptom(s.t, 116, !slices.Contains(keys, key), "the export lacks a lost delete that a merge has erased")
 	})
 }

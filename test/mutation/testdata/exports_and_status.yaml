@@ -82,3 +82,9 @@
   replacement: ''
   package: operator/cli
   test: TestDryRunRecoversNoEmptyPartitionWithoutALiveNode
+- name: purge_needs_a_complete_diagnosis
+  file: operator/cli/quarantine_purge.go
+  text: '!diagnosis.IsComplete()'
+  replacement: 'false'
+  package: operator/cli
+  test: TestPurgeNeedsACompleteDiagnosis

@@ -1,0 +1,15 @@
+# Both exports omitted flushed deletes
+
+**Found by** an independent test of the tools: 0 of 50 lost deletes were exported, with exit code 0.
+
+**Cause.** The exports skipped tombstones. Printing them does not suffice, because a merge into the oldest table erases them, and in a small
+partition every flush is one.
+
+**Fix.** Both print them. Merges keep them while a copy is outside the write set, since an approval may continue from that copy. A quarantine item
+tells how far its deletes are erased, and `quarantine export` exits with 1 if a lost one may be among them.
+
+That remains possible under cluster version 2, whose manifest cannot record this; with low disk space; after an absence of 14 days; and when the
+best copy has lost synced writes. Only keeping every delete for ever would cover the last three.
+
+**Test.** `TestQuarantineExportsAFlushedDelete`. In the first case both exports now have 50 of 50. `TestFlushOfClusterVersion2ErasesALostDelete` shows
+the remainder. **Cost:** a degraded partition stores the keys of its deleted and expired records.
