@@ -7,9 +7,13 @@
 
 **Fix.** A corrupt batch that may continue the partition is a gap. So is a server whose last upload precedes the cluster's by over 15 s, since an idle node uploads every 10 s.
 
+The first version took any batch of the last archived server as its upload. A second independent test moved the partition to a node that could not
+reach the store, and its predecessor's batches hid the gap. A batch now lists the partitions that its node serves.
+
 **Not detectable.** Uploads that fail for under 15 s before the whole cluster ends look like an idle node. A last batch that is deleted from the
 store looks like one that a sweep removed.
 
-**Tests.** `TestRestoreReportsACorruptBatchAfterTheHead`, `TestRestoreReportsAServerWhoseUploadsEndedEarly`.
+**Tests.** `TestRestoreReportsACorruptBatchAfterTheHead`, `TestRestoreReportsAServerWhoseUploadsEndedEarly`,
+`TestRestoreReportsASuccessorThatNeverReachedTheStore`.
 
 **Cost.** One more listing for each node. A partition that was dead for the cluster's last 15 s needs `--allow-gaps`.

@@ -49,7 +49,8 @@ func (r *sentRenewals) isRecent(sequence uint64, now time.Duration) bool {
 // timeState commits the cluster time when a node needs a later one, so a cluster without a due expiry stores nothing.
 type timeState struct {
 	clock clustertime.Clock
-	// readings holds each node's last reported wall clock, and offsets the last one that was certainly not late.
+	// readings holds each node's last reported wall clock, and offsets the last one that was certainly not late. An offset
+	// is a vote, so it ends when its node is down or a later reading contradicts it.
 	readings, offsets map[model.NodeID]clustertime.Offset
 	// awaited is the lowest expiry that one of waiting needs the committed time to pass, or 0.
 	awaited                    model.ClusterTime
@@ -70,6 +71,8 @@ func (l *Leader) handleTimeReport(session *session, report wire.TimeReport, isRe
 	}
 	if report.WallTime != 0 && isRecent {
 		state.offsets[session.node] = state.readings[session.node]
+	} else if (state.readings[session.node] - state.offsets[session.node]).Abs() > clustertime.Tolerance {
+		delete(state.offsets, session.node)
 	}
 	switch {
 	case report.Awaited == 0:
@@ -88,7 +91,8 @@ func (l *Leader) handleTimeReport(session *session, report wire.TimeReport, isRe
 // advanceClusterTime follows the wall clocks, and proposes the time once it has passed an awaited expiry.
 func (l *Leader) advanceClusterTime() {
 	state := &l.time
-	if len(state.offsets) > 0 && l.now >= state.nextUpdateAt {
+	if len(state.readings) > 0 && l.now >= state.nextUpdateAt {
+		maps.DeleteFunc(state.offsets, func(node model.NodeID, _ clustertime.Offset) bool { return !l.getSession(node).isLive() })
 		own := l.getOwnOffset()
 		state.clock.Update(l.listClockVotes(own), own)
 		state.nextUpdateAt = l.now + clockUpdateInterval

@@ -106,6 +106,12 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 	state.isRunning, state.startedAt = true, a.env.Now()
 	started, generation, node, run := *state, a.sync.generation, a.env.Node, a.env.Identity.Run
 	chunks := make([]archive.Chunk, len(parts))
+	var served []model.PartitionID
+	for _, s := range a.streams {
+		if s.isCurrent() {
+			served = append(served, s.replica.GetPartition())
+		}
+	}
 	var err error
 	a.env.Go(func() {
 		var encoder archive.ChunkEncoder
@@ -119,7 +125,7 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 			err = a.archive.PutDescriptor(definition.Partitions, len(definition.NodeNames))
 		}
 		if err == nil {
-			err = a.archive.PutBatch(node, run, started.sequence, started.clusterTime, chunks)
+			err = a.archive.PutBatch(node, run, started.sequence, started.clusterTime, chunks, served...)
 		}
 	}, func() {
 		state.isRunning, state.sequence = false, state.sequence+1

@@ -107,8 +107,8 @@ func (c *Chunk) decodeEntries() (entries []model.Entry, err error) {
 }
 
 // encodeLog returns a batch or a segment, and the size of its envelope.
-func encodeLog(chunks []Chunk, clusterTime model.ClusterTime) (data []byte, header *LogHeader, headerSize uint64) {
-	header = &LogHeader{Chunks: make([]ChunkHeader, len(chunks)), ClusterTime: clusterTime}
+func encodeLog(chunks []Chunk, clusterTime model.ClusterTime, served ...model.PartitionID) (data []byte, header *LogHeader, headerSize uint64) {
+	header = &LogHeader{Chunks: make([]ChunkHeader, len(chunks)), ClusterTime: clusterTime, Served: served}
 	size := 0
 	for index := range chunks {
 		header.Chunks[index], size = chunks[index].ChunkHeader, size+len(chunks[index].Data)

@@ -23,4 +23,6 @@ type LogHeader struct {
 	Chunks []ChunkHeader
 	// ClusterTime is the highest committed time that the writer of a batch has seen.
 	ClusterTime model.ClusterTime
+	// Served lists the partitions of which the writer of a batch was the server.
+	Served []model.PartitionID
 }

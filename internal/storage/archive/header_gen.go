@@ -3,6 +3,7 @@
 package archive
 
 import (
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -123,8 +124,8 @@ func (z *ChunkHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
 	for za0001 := range z.Chunks {
 		o, err = z.Chunks[za0001].MarshalMsg(o)
@@ -137,6 +138,14 @@ func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "ClusterTime")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Served)))
+	for za0002 := range z.Served {
+		o, err = z.Served[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Served", za0002)
+			return
+		}
 	}
 	return
 }
@@ -179,6 +188,27 @@ func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Served")
+			return
+		}
+		if cap(z.Served) >= int(zb0003) {
+			z.Served = (z.Served)[:zb0003]
+		} else {
+			z.Served = make([]model.PartitionID, zb0003)
+		}
+		for za0002 := range z.Served {
+			bts, err = z.Served[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Served", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -197,6 +227,9 @@ func (z *LogHeader) Msgsize() (s int) {
 	for za0001 := range z.Chunks {
 		s += z.Chunks[za0001].Msgsize()
 	}
-	s += z.ClusterTime.Msgsize()
+	s += z.ClusterTime.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Served {
+		s += z.Served[za0002].Msgsize()
+	}
 	return
 }

@@ -30,7 +30,7 @@ type history struct {
 	ranges  []Range
 	// corruptBatchAt is the StoredAt of the newest batch with a corrupt envelope that may continue the extents, or 0.
 	corruptBatchAt int64
-	// lastUploadAt is the StoredAt of the newest batch or record of the partition's last server.
+	// lastUploadAt is the StoredAt of the newest object that a node has stored as the partition's server.
 	lastUploadAt int64
 }
 
@@ -63,22 +63,10 @@ func (a *Archive) readHistory(partition model.PartitionID, known *model.Record, 
 		}
 		start, hasMore = b.findNextStart(end.Position.Decree)
 	}
-	b.lastUploadAt = b.findLastUploadTime()
+	for _, object := range l.objects {
+		b.lastUploadAt = max(b.lastUploadAt, object.StoredAt)
+	}
 	return &b.history, nil
-}
-
-// findLastUploadTime needs the batch listing of the last server, which the search for further extents has read.
-func (b *historyBuilder) findLastUploadTime() int64 {
-	if len(b.records) == 0 {
-		return 0
-	}
-	record := b.records[len(b.records)-1]
-	for _, batch := range slices.Backward(b.batchListings[record.key.Node]) {
-		if batch.key.Run == record.key.Run {
-			return max(record.StoredAt, batch.StoredAt)
-		}
-	}
-	return record.StoredAt
 }
 
 // appendConsecutiveExtents returns the end of the entries that follow the decree start. Without any, that has only a decree.
@@ -211,12 +199,14 @@ func (b *historyBuilder) readBatches(writer Writer, storedBy int64) error {
 		}
 	}
 	extents, isCorrupt := make([][]extent, len(batches)), make([]bool, len(batches))
+	isFromServer := make([]bool, len(batches))
 	err := b.archive.RunEach(len(batches), func(index int) error {
 		header, err := b.archive.readBatchHeader(batches[index])
 		if err != nil {
 			isCorrupt[index] = errors.Is(err, ErrCorrupt)
 			return ignoreDamage(err)
 		}
+		isFromServer[index] = slices.Contains(header.Served, b.partition)
 		offset := int64(batches[index].key.HeaderSize)
 		for chunkIndex := range header.Chunks {
 			chunk := &header.Chunks[chunkIndex]
@@ -233,6 +223,8 @@ func (b *historyBuilder) readBatches(writer Writer, storedBy int64) error {
 	for index, batch := range batches {
 		if isCorrupt[index] {
 			b.corruptBatchAt = max(b.corruptBatchAt, batch.StoredAt)
+		} else if isFromServer[index] {
+			b.lastUploadAt = max(b.lastUploadAt, batch.StoredAt)
 		}
 	}
 	b.unusedChunks = slices.Concat(b.unusedChunks, slices.Concat(extents...))

@@ -17,9 +17,11 @@ func (a *Archive) PutRecord(writer Writer, record *model.Record) error {
 	})
 }
 
-// PutBatch stores chunks of any partitions. The run must not have used sequence.
-func (a *Archive) PutBatch(node model.NodeID, run model.RunID, sequence uint64, clusterTime model.ClusterTime, chunks []Chunk) error {
-	data, header, headerSize := encodeLog(chunks, clusterTime)
+// PutBatch stores chunks of any partitions, and the list of those that the node serves. The run must not have used sequence.
+func (a *Archive) PutBatch(
+	node model.NodeID, run model.RunID, sequence uint64, clusterTime model.ClusterTime, chunks []Chunk, served ...model.PartitionID,
+) error {
+	data, header, headerSize := encodeLog(chunks, clusterTime, served...)
 	name := formatName(a.getBatchDirectory(node), batchKey{run, sequence, headerSize})
 	err := a.putObject(name, data)
 	if err == nil {

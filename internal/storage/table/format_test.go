@@ -132,7 +132,7 @@ func TestPageOfDeletedKeysReadsABoundedPartOfTheTables(t *testing.T) {
 	for start := []byte{}; start != nil; counting.sectorCount = 0 {
 		page, err := store.ListKeys(testPartition, manifest, entries[keyCount/2:], start, 10, 0)
 		require.NoError(t, err)
-		require.Less(t, counting.sectorCount*vfs.SectorSize, int64(1<<20))
+		require.Less(t, counting.sectorCount*vfs.SectorSize, int64(maxListReadSize))
 		keys, start = append(keys, page.Keys...), page.Next
 	}
 	require.Equal(t, [][]byte{formatKey(keyCount - 1)}, keys)

@@ -120,3 +120,17 @@ func TestRestoredClusterWithoutAnArchiveRecoversFromItsSource(t *testing.T) {
 		target.requireValues(writes...)
 	})
 }
+
+func TestRestoreReportsASuccessorThatNeverReachedTheStore(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureArchive}, func(s *scenario) {
+		s.waitUntilRestorable(s.writeKey())
+		s.setStoreFate(sim.StoreFails, 0, func(request sim.StoreRequest) bool { return request.Node != s.a })
+		s.Isolate(s.a.Address())
+		s.Run(observationPeriod)
+		s.Heal()
+		s.writeKey()
+		s.Run(25 * time.Second)
+		require.NotSame(s.t, s.a, s.getServer())
+		require.Equal(s.t, 1, s.countRestoreGaps(archive.Latest))
+	})
+}

@@ -61,3 +61,24 @@ func TestElectionDoesNotRewindAClusterTimeThatIsAhead(t *testing.T) {
 		s.requireAbsent(write)
 	})
 }
+
+func TestReturningNodeDoesNotVoteWithItsFormerClock(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write := s.writeExpiringKey(time.Hour)
+		s.b.ShiftWallClock(24 * time.Hour)
+		s.Run(observationPeriod)
+		s.dropReplica(s.b)
+		s.b.ShiftWallClock(-24 * time.Hour)
+		s.Run(observationPeriod)
+		s.c.ShiftWallClock(3 * time.Hour)
+		s.Run(observationPeriod)
+		// Without a renewal, no reading of the new run is known to be recent.
+		interceptMessages(s, s.b.Address(), sim.Meta, sim.Deliver, func(heartbeat *wire.Heartbeat) bool {
+			heartbeat.Renewed = 0
+			return true
+		})
+		s.b.Start()
+		s.Run(observationPeriod)
+		s.requireValues(write)
+	})
+}

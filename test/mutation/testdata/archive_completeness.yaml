@@ -16,3 +16,9 @@
   replacement: 'true'
   package: testing/incident
   test: TestRestoredClusterRepairsABlockFromItsSource
+- name: batch_counts_only_for_served_partitions
+  file: storage/archive/history.go
+  text: 'slices.Contains(header.Served, b.partition)'
+  replacement: 'true'
+  package: testing/incident
+  test: TestRestoreReportsASuccessorThatNeverReachedTheStore
