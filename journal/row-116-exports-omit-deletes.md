@@ -8,7 +8,7 @@ partition every flush is one.
 **Fix.** Both print them. Merges keep them while a copy is outside the write set, since an approval may continue from that copy. A quarantine item
 tells how far its deletes are erased, and `quarantine export` exits with 1 if a lost one may be among them.
 
-That remains possible under cluster version 2, whose manifest cannot record this; with low disk space; after an absence of 14 days; and when the
+That remains possible under cluster version 2, whose manifest cannot record this; with low disk space; beyond [their bound](kept-deletes-fill-backup.md); and when the
 best copy has lost synced writes. Only keeping every delete for ever would cover the last three.
 
 **Test.** `TestQuarantineExportsAFlushedDelete`. In the first case both exports now have 50 of 50. `TestFlushOfClusterVersion2ErasesALostDelete` shows

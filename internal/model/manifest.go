@@ -76,6 +76,8 @@ type Manifest struct {
 	KeepsDeletes bool
 	// LostEntries lists the newest ranges of Record.LostEntries whose writes the tables omit. It needs cluster version 3.
 	LostEntries []DecreeRange
+	// KeptDeleteSize estimates the bytes of the deletes since every copy was last in the write set. It needs cluster version 3.
+	KeptDeleteSize int64
 }
 
 // IsEmpty reports whether every key reads as absent.

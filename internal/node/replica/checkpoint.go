@@ -46,8 +46,6 @@ type checkpointState struct {
 	retryAt       time.Duration
 	approval      approvalState
 	salvage       salvageState
-	// keepsDeletesUntil ends the period of mayLoseDeletes. It is 0 if every copy was a member at the last flush.
-	keepsDeletesUntil time.Duration
 }
 
 func (s *checkpointState) listOffers() (offers []wire.Offer) {
@@ -191,7 +189,7 @@ func (r *Replica) startFlush(base *model.Manifest) {
 	job, fileID := r.newJob()
 	request := r.newBuildRequest(base, r.committed, fileID)
 	request.Protected = r.listProtectedFiles()
-	request.KeepsDeletes = r.mayLoseDeletes(base) || request.KeepsDeletes
+	r.setDeleteRetention(&request)
 	r.applyDeletions(&request)
 	job.base, primary.checkpoints.flush = request.Base, job
 	r.env.Tables.Build(r.partition, request, func(manifest *model.Manifest, err error) {

@@ -1,20 +1,42 @@
 package replica
 
 import (
-	"cmp"
-
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 )
 
-// mayLoseDeletes reports whether the next checkpoint after base keeps its deletes for a copy outside the write set. An
-// approval may continue from that copy, and the quarantine then needs a record of each delete that it has missed. The
-// period ends after deleteRetention under one primary, and yields to a lack of space.
-func (r *Replica) mayLoseDeletes(base *model.Manifest) bool {
-	state, now := &r.primary.checkpoints, r.env.Now()
-	if len(r.record.WriteSet) >= max(model.ReplicaCount, len(r.record.Copies)) {
-		state.keepsDeletesUntil = 0
-		return false
+// The deletes that are kept for an absent copy may take 1/keptDeleteDivisor of the tables, or minKeptDeleteSize. Each counts
+// with its key and tombstoneOverhead.
+const (
+	keptDeleteDivisor = 16
+	minKeptDeleteSize = 1 << 20
+	tombstoneOverhead = 16
+)
+
+// setDeleteRetention decides whether the checkpoint of request keeps its deletes. It does after an approval, and while
+// a copy is outside the write set: an approval may continue from that copy, and the quarantine then needs a record of
+// each delete that it has missed. Kept deletes must never fill a disk, so both yield to any member's lack of space.
+func (r *Replica) setDeleteRetention(request *engine.BuildRequest) {
+	if len(r.record.WriteSet) < max(model.ReplicaCount, len(r.record.Copies)) {
+		request.KeptDeleteSize = request.Base.KeptDeleteSize + estimateTombstoneSize(request.Entries)
+		if request.KeptDeleteSize <= max(minKeptDeleteSize, request.Base.GetSize()/keptDeleteDivisor) {
+			request.KeepsDeletes = true
+		}
 	}
-	state.keepsDeletesUntil = cmp.Or(state.keepsDeletesUntil, now+deleteRetention)
-	return now < state.keepsDeletesUntil && !r.env.Tables.IsSpaceLow(base)
+	request.KeepsDeletes = request.KeepsDeletes && !r.isAnyMemberShortOfSpace()
+}
+
+// estimateTombstoneSize returns the bytes of the tombstones that entries leave, at once or when they expire.
+func estimateTombstoneSize(entries []model.Entry) (size int64) {
+	for index := range entries {
+		if entry := &entries[index]; entry.Kind == model.EntryDelete || entry.ExpiresAt != 0 {
+			size += int64(len(entry.Key)) + tombstoneOverhead
+		}
+	}
+	return size
+}
+
+func (r *Replica) isAnyMemberShortOfSpace() bool {
+	merges := &r.primary.checkpoints.merges
+	return r.env.Tables.IsSpaceLow(r.log.manifest) || r.FindFullMember() != "" || r.env.Now() < max(merges.lowSpaceUntil, merges.nearlyFullUntil)
 }

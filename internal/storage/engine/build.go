@@ -29,8 +29,9 @@ type BuildRequest struct {
 	Protected map[model.FileID]bool
 	// ClusterTime is a committed time. The records that have expired by then are not written.
 	ClusterTime model.ClusterTime
-	// KeepsDeletes becomes that of the new manifest.
-	KeepsDeletes bool
+	// KeepsDeletes and KeptDeleteSize become those of the new manifest.
+	KeepsDeletes   bool
+	KeptDeleteSize int64
 }
 
 // GetUnusedID returns a reserved identifier that the Build gives to no file.
@@ -61,6 +62,9 @@ func (e *Engine) Build(partition model.PartitionID, request BuildRequest, done f
 	})
 	b.manifest = table.AcceptGaps(b.request.Base, request.Accepted)
 	e.Store.TrackDeletes(b.manifest, request.KeepsDeletes)
+	if b.manifest.ErasedBelow != 0 { // The cluster version tracks deletes.
+		b.manifest.KeptDeleteSize = request.KeptDeleteSize
+	}
 	b.manifest.Position, b.manifest.Time, b.manifest.Receipts = request.Position, request.Time, request.Receipts
 	b.rewriteFiles(slices.DeleteFunc(slices.Clone(b.request.Base.Files), func(file model.TableFile) bool {
 		return !slices.ContainsFunc(request.Accepted, func(lost model.LostBlock) bool { return lost.File == file.ID })

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // quarantineFlushedDelete approves the loss of a delete that a and b have flushed, and returns its key.
@@ -116,5 +118,44 @@ func TestFlushOfClusterVersion2ErasesALostDelete(t *testing.T) {
 		keys := s.exportKeys(s.listQuarantine()[0])
 		require.NotEmpty(s.t, keys)
 		knownbug.ExpectSymptom(s.t, 116, !slices.Contains(keys, key), "the export lacks a lost delete that a merge has erased")
+	})
+}
+
+func TestDeletesForAnAbsentCopyAreBoundedAcrossPrimaries(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		s.dropReplica(s.c)
+		for round := range 4 { // Each has 300 kB of keys.
+			for index := range 75 {
+				s.deleteKey(fmt.Sprintf("%d-%-4000d", round, index))
+			}
+			s.runTask(wire.TaskCheckpoint)
+			require.Equal(s.t, round < 3, s.getManifest().KeepsDeletes, "round %d", round)
+			s.stopNodes(s.a, s.b)
+			s.startNodes(s.a, s.b)
+			s.writeKey()
+		}
+	})
+}
+
+func TestDeletesAreNotKeptWhileABackupLacksSpace(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.SetValueSize(20_000)
+		writes := s.writeKeys(30)
+		s.runTask(wire.TaskCheckpoint)
+		s.dropReplica(s.c)
+		s.waitForIdleDisks()
+		freeBytes := s.getManifest().GetSize() / 8
+		var limitSpace func() // It also takes the space of the log that the backup reclaims.
+		limitSpace = func() {
+			s.b.Disk.SetFreeBytes(&freeBytes)
+			s.After(time.Millisecond, limitSpace)
+		}
+		limitSpace()
+		s.Run(time.Second)
+		for _, write := range writes[:2] { // A backup reports its space with each checkpoint.
+			s.deleteKey(write.Key)
+			s.runTask(wire.TaskCheckpoint)
+		}
+		require.False(s.t, s.getManifest().KeepsDeletes)
 	})
 }

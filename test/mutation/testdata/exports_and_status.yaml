@@ -24,8 +24,8 @@
   test: TestMergesKeepTheDecreeBoundOfARecordOfFormat1
 - name: flush_keeps_deletes_for_an_absent_copy
   file: node/replica/checkpoint.go
-  text: 'r.mayLoseDeletes(base) || '
-  replacement: 'false || '
+  text: 'r.setDeleteRetention(&request)'
+  replacement: ''
   package: testing/incident
   test: TestQuarantineExportsAFlushedDelete
 - name: export_names_unreadable_values
@@ -88,3 +88,15 @@
   replacement: 'false'
   package: operator/cli
   test: TestPurgeNeedsACompleteDiagnosis
+- name: kept_deletes_are_bounded
+  file: node/replica/delete_retention.go
+  text: 'request.Base.KeptDeleteSize + '
+  replacement: ''
+  package: testing/incident
+  test: TestDeletesForAnAbsentCopyAreBoundedAcrossPrimaries
+- name: kept_deletes_yield_to_a_backup
+  file: node/replica/delete_retention.go
+  text: '!r.isAnyMemberShortOfSpace()'
+  replacement: '!r.env.Tables.IsSpaceLow(request.Base)'
+  package: testing/incident
+  test: TestDeletesAreNotKeptWhileABackupLacksSpace
