@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/hashicorp/raft"
@@ -10,7 +11,7 @@ import (
 // A majority that is restored from images of its current runs has valid disks, and commits new entries at the indexes of
 // those that it has lost. Raft would then overwrite or, if the terms coincide, extend the log of an intact member. So each
 // member keeps its committed position, and no two members whose committed entries differ exchange an entry. Neither can
-// tell which log is the right one, so the whole group stops, unless one log has a rebuild, which supersedes the other.
+// tell which log is the right one, so the whole group stops, unless a growth or a rebuild has superseded one log.
 
 const forkAdvice = "members have committed different entries, because a majority was restored from old images; " +
 	"stop every member, move its data directory away, and rebuild the metadata"
@@ -90,7 +91,8 @@ func (m *Member) SetRebuildEntry(term, index uint64) {
 func (m *Member) checkHistory(peer string, status peerStatus) bool {
 	isComparable := m.isRecordable(status) && m.state.getSaved().Disk == diskValid
 	hasConflict := isComparable && (status.IsForked || m.hasOtherHistory(status))
-	switch order := comparePositions(*m.state.rebuild.Load(), status.Rebuild); {
+	order := cmp.Or(len(m.state.getSaved().Members)-status.StoredMemberCount, comparePositions(*m.state.rebuild.Load(), status.Rebuild))
+	switch {
 	case !hasConflict || order > 0:
 	case order < 0:
 		m.markSuperseded(peer)

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/hashicorp/raft"
@@ -73,17 +72,19 @@ func TestRebuildSupersedesTheEntriesOfALateMember(t *testing.T) {
 }
 
 func TestCommitThatWasNotSavedRevealsNoRestore(t *testing.T) {
-	g := forkGroup(t, false)
-	// m2 has lost power before it saved its last commit.
+	g := startGroup(t, 3)
+	applied := g.getProcess("m2").getCommitted().Position
+	g.kill(g.names...)
+	// m2 has lost power before it saved that commit.
 	state, err := openStateStore(g.createConfig("m2"), func(error) {})
 	require.NoError(t, err)
 	require.NoError(t, state.update(func(state *memberState) { state.Committed = position{} }))
 	g.start("m2")
-	intact := g.getProcess("m2")
-	waitUntil(t, "m2 has followed or contradicted the others", func() bool {
-		return intact.isForked.Load() || slices.Contains(intact.machine.getCommands(), "restored")
-	})
-	knownbug.ExpectSymptom(t, 98, !intact.isForked.Load(), "a restored majority replaces an entry whose commit was not saved")
+	waitUntil(t, "m2 has loaded its files", g.getProcess("m2").IsLoaded)
+
+	request := newHeartbeat("m0", applied.Term+1000)
+	request.Entries = []*raft.Log{{Term: request.Term, Index: applied.Index}}
+	knownbug.ExpectSymptom(t, 98, !g.getProcess("m2").replacesCommitted(request), "a leader may replace an entry whose commit was not saved")
 }
 
 func TestAppendNeverReplacesACommittedEntry(t *testing.T) {
@@ -102,7 +103,7 @@ func TestAppendNeverReplacesACommittedEntry(t *testing.T) {
 
 // restoreFromBeforeGrowth returns a group of five in which the stopped m0 and m1 have disks from before the growth, and
 // a function that starts them with the members of that time.
-func restoreFromBeforeGrowth(t *testing.T) (g *testGroup, startRestored func()) {
+func restoreFromBeforeGrowth(t *testing.T) (g *testGroup, startRestored func(...string)) {
 	g = startGroup(t, 3)
 	oldNames := g.names
 	g.kill(oldNames...)
@@ -112,8 +113,8 @@ func restoreFromBeforeGrowth(t *testing.T) (g *testGroup, startRestored func()) 
 	g.commit("with five members")
 	g.waitForConvergence()
 	g.kill("m0", "m1")
-	return g, func() {
-		for _, name := range oldNames[:2] {
+	return g, func(names ...string) {
+		for _, name := range names {
 			g.replaceFiles(name, images[name], fileNames...)
 			config := g.createConfig(name)
 			config.Members = oldNames
@@ -122,19 +123,13 @@ func restoreFromBeforeGrowth(t *testing.T) (g *testGroup, startRestored func()) 
 	}
 }
 
-func (g *testGroup) waitForStaleDisks(names ...string) {
-	for _, name := range names {
-		waitUntil(g.t, "the disk of "+name+" is stale", func() bool { return g.getProcess(name).state.getSaved().Disk == diskStale })
-	}
-}
-
 func TestMembersFromBeforeTheGrowthAreStale(t *testing.T) {
 	g, startRestored := restoreFromBeforeGrowth(t)
-	g.mutex.Lock()
-	clear(g.leaders) // They may repeat a term before a slow peer contradicts them.
-	g.mutex.Unlock()
-	startRestored()
-	g.waitForStaleDisks("m0", "m1")
+	for _, name := range []string{"m0", "m1"} {
+		startRestored(name)
+		waitUntil(t, "the disk of "+name+" is stale", func() bool { return g.getProcess(name).state.getSaved().Disk == diskStale })
+	}
+	g.commit("without a second leader")
 }
 
 func TestStaleMemberDiscardsTheEntriesOfItsOwnLeader(t *testing.T) {
@@ -143,7 +138,7 @@ func TestStaleMemberDiscardsTheEntriesOfItsOwnLeader(t *testing.T) {
 	history := g.getHistory()
 	g.history = g.history[:1]
 	clear(g.leaders)
-	startRestored()
+	startRestored("m0", "m1")
 	g.commit("with the old members")
 	g.waitForConvergence()
 	for _, name := range []string{"m0", "m1"} {

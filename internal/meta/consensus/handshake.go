@@ -53,6 +53,8 @@ type peerStatus struct {
 	Committed entryID
 	Rebuild   position
 	IsForked  bool
+	// StoredMemberCount is the length of memberState.Members.
+	StoredMemberCount int
 	// HasOtherHistory is set if the answering member's log contradicts the Committed of the member that dialed.
 	HasOtherHistory bool
 	// ClientCount is the result of Config.CountClients.
@@ -215,7 +217,7 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 			errRefused, received.Name, received.Members, m.config.Name, m.config.Members)
 	}
 	return peerStatus{
-		Run: state.getRun(), Disk: state.Disk, HasJoined: hasJoined,
+		Run: state.getRun(), Disk: state.Disk, HasJoined: hasJoined, StoredMemberCount: len(state.Members),
 		Committed: m.getCommitted(), Rebuild: *m.state.rebuild.Load(), IsForked: m.isForked.Load(), ClientCount: m.config.CountClients(),
 		Term: m.state.term.Load(), Last: getLaterPosition(m.log.getLast(), state.Floor), DiskID: state.DiskID, GroupID: state.GroupID,
 	}, nil
