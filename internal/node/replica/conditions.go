@@ -90,6 +90,10 @@ func (r *Replica) decideWrite(write *waitingWrite, options *wire.Options, curren
 	entry, addedSize := &write.entry, len(result.Value)
 	switch {
 	case write.operation == wire.OperationDelete || hasPassed:
+		if !r.admitRewrite(len(entry.Key)) {
+			r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the disks are full, and a merge must first apply the earlier deletes"})
+			return
+		}
 		entry.Kind, entry.Value = model.EntryDelete, nil
 	case write.operation == wire.OperationExpire:
 		if !r.admitRewrite(len(entry.Key) + len(current.Value)) {

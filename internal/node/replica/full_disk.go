@@ -29,9 +29,9 @@ const (
 	fullOfferTimeout = 5 * time.Second
 )
 
-// An EXPIRE or PERSIST writes the whole value again. On a full disk, such values may take 1/rewriteSizeDivisor of the
-// tables, which is half of the reserve and makes a full merge due. Further ones wait for that merge.
-const rewriteSizeDivisor = 16
+// An EXPIRE or PERSIST writes the whole value again, and a delete the key. On a full disk, those may take 1/rewriteSizeDivisor of
+// the tables, which is a third of the reserve, or minRewriteSize. Either makes a full merge due. Further ones wait for that merge.
+const rewriteSizeDivisor, minRewriteSize = 24, 128 << 10
 
 // rewriteState counts the values that were written again on a full disk.
 type rewriteState struct {
@@ -65,7 +65,7 @@ func (r *Replica) admitRewrite(size int) bool {
 		return true
 	}
 	rewrittenSize := r.getRewrittenSize()
-	if rewrittenSize > r.log.manifest.GetSize()/rewriteSizeDivisor {
+	if rewrittenSize > max(r.log.manifest.GetSize()/rewriteSizeDivisor, minRewriteSize) {
 		return false
 	}
 	r.primary.checkpoints.merges.rewrites = rewriteState{rewrittenSize + int64(size), r.getNextDecree()}
@@ -83,10 +83,15 @@ func (r *Replica) tickFullDisk(now time.Duration) {
 		r.RequestCheckpoint()
 	}
 	job := state.compaction
-	if !job.isOffered() || now-job.offeredAt <= fullOfferTimeout || job.compaction.GetUnfinishedMerge() != nil {
+	if !job.isOffered() || now-job.offeredAt <= fullOfferTimeout {
 		return
 	}
+	if r.mayBlockOtherMerge(job) {
+		r.env.mergeTurn = mergeTurn{expiresAt: now + mergeTurnTimeout}
+		r.abandonCompaction()
+	}
 	switch unfinished := state.merges.unfinished; {
+	case job.compaction.GetUnfinishedMerge() != nil:
 	case !unfinished.AppliesTo(r.log.manifest):
 		if r.getGarbageSize() > job.offer.Manifest.GetSize()/2 {
 			r.abandonCompaction()
@@ -98,7 +103,14 @@ func (r *Replica) tickFullDisk(now time.Duration) {
 	}
 }
 
-// mergeTurn names the primary that last started a merge on this node.
+// mayBlockOtherMerge reports whether the output of job leaves no room for that of a member with a lower ID. Primaries that each
+// hold an output would otherwise wait for each other forever.
+func (r *Replica) mayBlockOtherMerge(job *tableJob) bool {
+	return r.env.Tables.Store.GetCompleteBytes() > 2*r.log.manifest.GetSize() && !r.env.Tables.HasSpaceForMerge(job.offer.Manifest.GetSize()) &&
+		slices.ContainsFunc(r.record.WriteSet, func(member model.Member) bool { return member.Node < r.env.Node })
+}
+
+// mergeTurn names the primary that last started a merge on this node. Without one, the turn is another node's.
 type mergeTurn struct {
 	replica   *Replica
 	expiresAt time.Duration
@@ -108,6 +120,9 @@ type mergeTurn struct {
 // inputs until it ends, so several that began together could each lack the space to finish.
 func (r *Replica) mustAwaitOtherMerge() bool {
 	turn := r.env.mergeTurn
+	if turn.replica == nil {
+		return r.env.Now() < turn.expiresAt
+	}
 	return r.env.Now() < turn.expiresAt && turn.replica.isMerging() && !r.isMerging() && r.env.Tables.IsSpaceLow(r.log.manifest)
 }
 
