@@ -849,8 +849,8 @@ func (z *Definition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
 	for za0001 := range z.Blocks {
@@ -864,6 +864,19 @@ func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Through))
 	o = msgp.AppendBool(o, z.UsesFilter)
 	o = msgp.AppendBool(o, z.IsRetroactive)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FilterSegments)))
+	for za0003 := range z.FilterSegments {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.FilterSegments[za0003].File.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FilterSegments", za0003, "File")
+			return
+		}
+		o = msgp.AppendInt64(o, z.FilterSegments[za0003].Index)
+		o = msgp.AppendBytes(o, z.FilterSegments[za0003].Data)
+	}
+	o = msgp.AppendBool(o, z.AppliesByFile)
 	return
 }
 
@@ -941,6 +954,69 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FilterSegments")
+			return
+		}
+		if cap(z.FilterSegments) >= int(zb0004) {
+			z.FilterSegments = (z.FilterSegments)[:zb0004]
+		} else {
+			z.FilterSegments = make([]FilterSegment, zb0004)
+		}
+		for za0003 := range z.FilterSegments {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FilterSegments", za0003)
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.FilterSegments[za0003].File.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FilterSegments", za0003, "File")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.FilterSegments[za0003].Index, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FilterSegments", za0003, "Index")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.FilterSegments[za0003].Data, bts, err = msgp.ReadBytesBytes(bts, z.FilterSegments[za0003].Data)
+				if err != nil {
+					err = msgp.WrapError(err, "FilterSegments", za0003, "Data")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AppliesByFile, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AppliesByFile")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -959,7 +1035,11 @@ func (z *Deletion) Msgsize() (s int) {
 	for za0001 := range z.Blocks {
 		s += z.Blocks[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.FilterSegments {
+		s += 1 + z.FilterSegments[za0003].File.Msgsize() + msgp.Int64Size + msgp.BytesPrefixSize + len(z.FilterSegments[za0003].Data)
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -2126,6 +2206,72 @@ func (z *FileID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z FileID) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FilterSegment) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.File.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "File")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Index)
+	o = msgp.AppendBytes(o, z.Data)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FilterSegment) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.File.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "File")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FilterSegment) Msgsize() (s int) {
+	s = 1 + z.File.Msgsize() + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Data)
 	return
 }
 

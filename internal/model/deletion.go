@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-//msgp:vartuple Deletion
+//msgp:vartuple Deletion FilterSegment
 
 // Deletion makes the keys of approved lost blocks absent. It is part of the record, so it binds every copy, however
 // stale, until the copy's checkpoint includes it.
@@ -19,11 +19,23 @@ type Deletion struct {
 	// Through is the decree of that manifest. Later writes are not deleted.
 	Through Decree
 	// UsesFilter spares the keys that the filter of a block's table excludes. Without it, the block's whole range is deleted.
-	// It and the next field need cluster version 3.
+	// It and the next fields need cluster version 3.
 	UsesFilter bool
 	// IsRetroactive is set for the approvals of cluster version 1, which were applied without a Deletion. Checkpoint is zero,
 	// and the Keys of a block are only bounds.
 	IsRetroactive bool
+	// FilterSegments holds the parts of filters that lie in Blocks, and that the primary could still read.
+	FilterSegments []FilterSegment
+	// AppliesByFile is set if no gap of that manifest lies above one of Blocks. No newer table then has a copy of the
+	// block's records, so an older checkpoint with the block's file deletes the same keys.
+	AppliesByFile bool
+}
+
+// FilterSegment is one segment of a table's Bloom filter.
+type FilterSegment struct {
+	File  FileID
+	Index int64
+	Data  []byte
 }
 
 // GetNextDeletionSequence returns the Sequence that the record's next deletion must have.

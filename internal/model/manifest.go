@@ -115,8 +115,10 @@ type Gap struct {
 // GapFilter is the Bloom filter of a table that has lost blocks.
 type GapFilter struct {
 	File TableFile
-	// LostBlocks lists the lost blocks that may hold a part of the filter. That part proves nothing, even on a copy that can read it.
+	// LostBlocks lists the lost blocks that may hold a part of the filter. Of that part only Segments proves anything, even on
+	// a copy that can read more.
 	LostBlocks []int64
+	Segments   map[int64][]byte
 }
 
 // KeyRange is the keys from Start to End, both included. An empty End means no upper bound.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	approvalRepairing
 	// approvalRepaired awaits a last round of salvage attempts.
 	approvalRepaired
+	// approvalReadingFilters finds the filter segments that the deletion carries.
+	approvalReadingFilters
 	// approvalRequested lasts until the record has the deletion. The checkpoint that it names must not change meanwhile.
 	approvalRequested
 )
@@ -48,7 +51,7 @@ func (r *Replica) advanceApproval() bool {
 	r.finishDeletionRequest()
 	hasDeletions, approved := len(r.listDeletions()) > 0, r.listApprovedBlocks()
 	switch {
-	case state.phase == approvalRequested:
+	case state.phase >= approvalReadingFilters:
 	case !hasDeletions && len(approved) == 0:
 		if state.phase == approvalRepaired {
 			state.phase = approvalIdle
@@ -72,10 +75,28 @@ func (r *Replica) advanceApproval() bool {
 			}
 		})
 	case state.phase == approvalRepaired && primary.checkpoints.salvage.phase == salvageIdle:
-		state.phase, state.request = approvalRequested, r.newDeletion(approved)
-		r.env.ScheduleChanges(r)
+		r.requestDeletion(approved)
 	}
 	return true
+}
+
+// requestDeletion asks for the deletion of approved, unless they or the checkpoint change while it reads their filters.
+func (r *Replica) requestDeletion(approved []model.LostBlock) {
+	primary, state, manifest := r.primary, &r.primary.checkpoints.approval, r.log.manifest
+	state.phase = approvalReadingFilters
+	r.env.Tables.ReadLostFilterSegments(r.partition, manifest, approved, func(segments []model.FilterSegment, err error) {
+		if state.phase = approvalIdle; r.primary != primary {
+			return
+		}
+		blocks := slices.DeleteFunc(r.listApprovedBlocks(), func(block model.LostBlock) bool { return !block.IsIn(approved) })
+		if err != nil {
+			r.env.ReportError(r.partition, fmt.Errorf("read the filters of approved blocks: %w", err))
+			primary.checkpoints.retryAt = r.env.Now() + jobRetryInterval
+		} else if r.log.manifest == manifest && len(blocks) > 0 {
+			state.phase, state.request = approvalRequested, r.newDeletion(blocks, segments)
+			r.env.ScheduleChanges(r)
+		}
+	})
 }
 
 // isSwitching reports whether the replica needs only its own disk to apply its pending install.
@@ -85,10 +106,13 @@ func (r *Replica) isSwitching() bool {
 }
 
 // newDeletion returns the deletion of as many of blocks as one can hold.
-func (r *Replica) newDeletion(blocks []model.LostBlock) *model.Deletion {
+func (r *Replica) newDeletion(blocks []model.LostBlock, segments []model.FilterSegment) *model.Deletion {
 	deletion := &model.Deletion{
 		Sequence: r.record.GetNextDeletionSequence(), Blocks: blocks, Checkpoint: r.log.manifest.GetDigest(), Through: r.log.getBase(),
-		UsesFilter: r.env.Identity.Definition.HasVersion(3),
+	}
+	if r.env.Identity.Definition.HasVersion(3) {
+		deletion.UsesFilter, deletion.FilterSegments = true, segments
+		deletion.AppliesByFile = !slices.ContainsFunc(blocks, r.isBelowGap)
 	}
 	for len(model.Append(nil, deletion)) > maxDeletionSize {
 		deletion.Blocks = deletion.Blocks[:len(deletion.Blocks)/2]
@@ -105,7 +129,7 @@ func (r *Replica) maybeRecordEarlierApprovals() {
 		return
 	}
 	if r.listUnusedApprovals(); len(r.tables.approvalEnd.unrecorded) > 0 {
-		state.phase, state.request = approvalRequested, r.newDeletion(r.tables.approvalEnd.unrecorded)
+		state.phase, state.request = approvalRequested, r.newDeletion(r.tables.approvalEnd.unrecorded, nil)
 		state.request.Checkpoint, state.request.UsesFilter, state.request.IsRetroactive = model.Digest{}, false, true
 		r.env.ScheduleChanges(r)
 	}

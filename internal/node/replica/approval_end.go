@@ -52,7 +52,7 @@ func (r *Replica) listEndedApprovals() []model.LostBlock {
 func (r *Replica) mayEndApprovals() bool {
 	return r.grant.Role.IsServer() && len(r.record.AcceptedBlocks) > 0 && r.env.Identity.Definition.HasVersion(3) &&
 		len(r.tables.installs) == 0 && len(r.listDeletions()) == 0 &&
-		(r.primary == nil || r.primary.checkpoints.approval.phase != approvalRequested)
+		(r.primary == nil || r.primary.checkpoints.approval.phase < approvalReadingFilters)
 }
 
 // tickApprovalEnd reads the approved blocks that are not known to be lost from the device, and ends their approval.

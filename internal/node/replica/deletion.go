@@ -13,7 +13,7 @@ import (
 // An approved lost block takes effect as a model.Deletion in the record. A replica with the checkpoint that the deletion
 // names reads the block's keys as absent at once, and its next flush removes them.
 //
-// A replica with another checkpoint cannot tell which keys of the range those are. It refuses that range while it
+// A replica whose checkpoint lacks the block's file cannot tell which keys of the range those are. It refuses that range while it
 // fetches the tables of its pending install. If it has none, or no copy supplies them, its flush makes the range a new
 // lost block.
 
@@ -26,7 +26,8 @@ type deletion struct {
 	isApplicable bool
 	kind         table.GapKind
 	// bounds, if it has an End, contains the keys of the blocks that lack their Keys.
-	bounds model.KeyRange
+	bounds   model.KeyRange
+	segments []model.FilterSegment
 }
 
 func getGapKind(stored *model.Deletion) table.GapKind {
@@ -64,8 +65,27 @@ func (r *Replica) appendDeletion(deletions []deletion, stored *model.Deletion) [
 	if stored.IsRetroactive {
 		return r.appendUnrecordedDeletions(deletions, stored.Blocks, stored.Through)
 	}
-	isApplicable := stored.Checkpoint == r.log.manifest.GetDigest()
-	return append(deletions, deletion{blocks: stored.Blocks, through: stored.Through, isApplicable: isApplicable, kind: getGapKind(stored)})
+	isApplicable := stored.Checkpoint == r.log.manifest.GetDigest() ||
+		stored.AppliesByFile && !slices.ContainsFunc(stored.Blocks, func(block model.LostBlock) bool { return !r.holdsOnlyInFile(block) })
+	return append(deletions, deletion{
+		blocks: stored.Blocks, through: stored.Through, isApplicable: isApplicable, kind: getGapKind(stored), segments: stored.FilterSegments,
+	})
+}
+
+// holdsOnlyInFile reports whether the checkpoint has the file of block, and no newer file that may have the same records. The
+// inputs of an unfinished full merge do, and its last step removes them.
+func (r *Replica) holdsOnlyInFile(block model.LostBlock) bool {
+	files, index := r.log.manifest.Files, r.findFileIndex(block.File)
+	return index >= 0 && !slices.ContainsFunc(files[:index], func(newer model.TableFile) bool {
+		return newer.Through.Decree <= files[index].Through.Decree && table.GetFileKeys(&newer).Overlaps(block.Keys)
+	})
+}
+
+// isBelowGap reports whether a gap of the checkpoint hides a part of block. The files above a gap may have copies of those records.
+func (r *Replica) isBelowGap(block model.LostBlock) bool {
+	return slices.ContainsFunc(r.log.manifest.Gaps, func(gap model.Gap) bool {
+		return gap.Lost.Keys.Overlaps(block.Keys) && gap.Depth <= r.findFileIndex(block.File)
+	})
 }
 
 // appendUnrecordedDeletions adds the approvals of blocks that cluster version 1 has applied by the decree through. They name
@@ -86,7 +106,7 @@ func (r *Replica) appendUnrecordedDeletions(deletions []deletion, blocks []model
 		default:
 			block.Keys = bounds.AddUpperBound()
 		}
-		deletions = append(deletions, deletion{[]model.LostBlock{block}, through, isApplicable, table.GapRangeDeleted, bounds})
+		deletions = append(deletions, deletion{[]model.LostBlock{block}, through, isApplicable, table.GapRangeDeleted, bounds, nil})
 	}
 	return deletions
 }
@@ -95,11 +115,14 @@ func isDeleted(deletions []deletion, block model.LostBlock) bool {
 	return slices.ContainsFunc(deletions, func(known deletion) bool { return table.ContainsBlock(known.blocks, block) })
 }
 
+func (r *Replica) findFileIndex(id model.FileID) int {
+	return slices.IndexFunc(r.log.manifest.Files, func(file model.TableFile) bool { return file.ID == id })
+}
+
 // findFile returns the checkpoint's file id, or nil.
 func (r *Replica) findFile(id model.FileID) *model.TableFile {
-	files := r.log.manifest.Files
-	if index := slices.IndexFunc(files, func(file model.TableFile) bool { return file.ID == id }); index >= 0 {
-		return &files[index]
+	if index := r.findFileIndex(id); index >= 0 {
+		return &r.log.manifest.Files[index]
 	}
 	return nil
 }
@@ -113,7 +136,7 @@ func (r *Replica) getReadManifest() *model.Manifest {
 	manifest := r.log.manifest
 	for _, pending := range r.listDeletions() {
 		if pending.isApplicable {
-			manifest = table.HideLostBlocks(manifest, slices.DeleteFunc(slices.Clone(pending.blocks), hasUnknownKeys), pending.kind)
+			manifest = table.HideLostBlocks(manifest, slices.DeleteFunc(slices.Clone(pending.blocks), hasUnknownKeys), pending.kind, pending.segments...)
 		}
 	}
 	return manifest
@@ -168,6 +191,7 @@ func (r *Replica) applyDeletions(request *engine.BuildRequest) {
 	for _, pending := range r.listDeletions() {
 		if pending.isApplicable || !r.log.hasDataThrough(pending.through) {
 			request.Accepted = append(request.Accepted, pending.blocks...)
+			request.FilterSegments = append(request.FilterSegments, pending.segments...)
 			if pending.kind == table.GapRangeDeleted {
 				request.WholeRanges = append(request.WholeRanges, pending.blocks...)
 			}

@@ -61,7 +61,7 @@ type salvageState struct {
 
 // maySalvage reports whether no deletion is under way. A salvage would restore its keys.
 func (r *Replica) maySalvage() bool {
-	return len(r.listDeletions()) == 0 && r.primary.checkpoints.approval.phase != approvalRequested
+	return len(r.listDeletions()) == 0 && r.primary.checkpoints.approval.phase < approvalReadingFilters
 }
 
 func (r *Replica) tickSalvage(now time.Duration) {

@@ -25,6 +25,8 @@ type BuildRequest struct {
 	Accepted []model.LostBlock
 	// WholeRanges lists those of Accepted that also delete the older keys of their range that their file's filter excludes.
 	WholeRanges []model.LostBlock
+	// FilterSegments is as in model.Deletion.
+	FilterSegments []model.FilterSegment
 	// Protected is as in CompactionRequest.
 	Protected map[model.FileID]bool
 	// ClusterTime is a committed time. The records that have expired by then are not written.
@@ -112,7 +114,7 @@ func (b *build) rewriteFiles(files []model.TableFile, next func()) {
 			b.rewriteFiles(files[:last], next)
 		},
 	}
-	job.merge.GapID = b.request.GetUnusedID()
+	job.merge.GapID, job.merge.FilterSegments = b.request.GetUnusedID(), b.request.FilterSegments
 	job.merge.GapID.Part = uint32(len(files))
 	b.locateAcceptedBlocks(files[last], func(accepted []model.LostBlock, err error) {
 		if err != nil {

@@ -93,33 +93,49 @@ func (s *Store) mayContain(partition model.PartitionID, file *model.TableFile, k
 	if file.Format < formatWithHeaders {
 		return true, nil
 	}
-	return s.testFilter(file, keyHash, func(index int64) (segment []byte, err error) {
+	return s.testFilter(file, keyHash, s.newSegmentReader(partition, file))
+}
+
+// segmentReader reads one segment of a filter from the disk.
+type segmentReader func(index int64) ([]byte, error)
+
+func (s *Store) newSegmentReader(partition model.PartitionID, file *model.TableFile) segmentReader {
+	return func(index int64) (segment []byte, err error) {
 		err = s.useFile(partition, file, false, func(h *handle) (err error) {
 			segment, err = h.readFilterSegment(index)
 			return err
 		})
 		return segment, err
-	})
+	}
 }
 
-// testFilter is mayContain for a file of format 2. It calls readSegment unless the key's segment is cached.
-func (s *Store) testFilter(file *model.TableFile, keyHash uint64, readSegment func(index int64) ([]byte, error)) (bool, error) {
+// testFilter is mayContain for a file of format 2.
+func (s *Store) testFilter(file *model.TableFile, keyHash uint64, readSegment segmentReader) (bool, error) {
 	_, segmentCount := getFilterExtent(file)
-	key := pageKey{file.Digest, getSegmentIndex(keyHash, segmentCount)}
-	segment, isCached := s.filterSegments.Get(key)
-	if !isCached {
-		var err error
-		if segment, err = readSegment(key.block); err != nil {
-			return false, err
-		}
+	segment, err := s.getFilterSegment(file, getSegmentIndex(keyHash, segmentCount), readSegment)
+	return err == nil && testSegment(segment, keyHash), err
+}
+
+// getFilterSegment calls readSegment unless the segment is cached.
+func (s *Store) getFilterSegment(file *model.TableFile, index int64, readSegment segmentReader) ([]byte, error) {
+	key := pageKey{file.Digest, index}
+	if segment, isCached := s.filterSegments.Get(key); isCached {
+		return segment, nil
+	}
+	segment, err := readSegment(index)
+	if err == nil {
 		s.filterSegments.Add(key, segment)
 	}
+	return segment, err
+}
+
+func testSegment(segment []byte, keyHash uint64) bool {
 	for index, mask := range iterateProbes(keyHash) {
 		if segment[index]&mask == 0 {
-			return false, nil
+			return false
 		}
 	}
-	return true, nil
+	return true
 }
 
 // readFilterSegment reads a segment that fails its checksum again through the digest tree, which uses the mirror or

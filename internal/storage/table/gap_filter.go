@@ -31,9 +31,14 @@ func getAffectedSpan(file *model.TableFile, block int64) Span {
 type gapFilters map[model.FileID]*model.GapFilter
 
 // addBlock notes that block of file is lost, and returns the file's filter.
-func (f gapFilters) addBlock(file *model.TableFile, block int64) *model.GapFilter {
+func (f gapFilters) addBlock(file *model.TableFile, block int64, segments []model.FilterSegment) *model.GapFilter {
 	if f[file.ID] == nil {
-		f[file.ID] = &model.GapFilter{File: *file}
+		f[file.ID] = &model.GapFilter{File: *file, Segments: map[int64][]byte{}}
+		for _, segment := range segments {
+			if segment.File == file.ID && len(segment.Data) == filterSegmentSize {
+				f[file.ID].Segments[segment.Index] = segment.Data
+			}
+		}
 	}
 	filter := f[file.ID]
 	if getAffectedSpan(file, block).GetEnd()*file.BlockSize > file.DataSize {
@@ -60,7 +65,7 @@ func hidesWholeRange(gap *model.Gap) bool {
 		return len(gap.Filter.LostBlocks) > 0
 	}
 	offset, segmentCount := getFilterExtent(&gap.Filter.File)
-	return isExtentLost(gap.Filter, offset, segmentCount*filterSegmentSize)
+	return len(gap.Filter.Segments) == 0 && isExtentLost(gap.Filter, offset, segmentCount*filterSegmentSize)
 }
 
 // hidesKey reports whether gap hides the older records of key. It runs within runOpen.
@@ -69,8 +74,10 @@ func (s *Store) hidesKey(partition model.PartitionID, gap *model.Gap, key []byte
 		return isCovered, nil
 	}
 	file, keyHash := &gap.Filter.File, xxh3.Hash(key)
-	if file.Format >= formatWithHeaders && isSegmentLost(gap.Filter, keyHash) {
-		return true, nil
+	_, segmentCount := getFilterExtent(file)
+	if index := getSegmentIndex(keyHash, segmentCount); file.Format >= formatWithHeaders && isSegmentLost(gap.Filter, index) {
+		segment := gap.Filter.Segments[index]
+		return segment == nil || testSegment(segment, keyHash), nil
 	}
 	h, err := s.acquireHandle(partition, file, false)
 	if err != nil {
@@ -84,10 +91,36 @@ func (s *Store) hidesKey(partition model.PartitionID, gap *model.Gap, key []byte
 	return len(filter) == 0 || filterPolicy.MayContain(sstable.TableFilter, filter, encodeKey(nil, key)), err
 }
 
-// isSegmentLost reports whether a lost block holds a part of the segment of keyHash.
-func isSegmentLost(filter *model.GapFilter, keyHash uint64) bool {
-	start, segmentCount := getFilterExtent(&filter.File)
-	start += getSegmentIndex(keyHash, segmentCount) * filterSegmentSize
+// ReadSegmentsInBlocks returns up to maxCount segments of file's filter that lie in blocks, and that a lookup can still use.
+func (s *Store) ReadSegmentsInBlocks(
+	partition model.PartitionID, file *model.TableFile, blocks []int64, maxCount int,
+) (segments []model.FilterSegment, err error) {
+	if file.Format < formatWithHeaders || len(blocks) == 0 {
+		return nil, nil
+	}
+	filters := gapFilters{}
+	for _, block := range blocks {
+		filters.addBlock(file, block, nil)
+	}
+	_, segmentCount := getFilterExtent(file)
+	for index := int64(0); index < segmentCount && len(segments) < maxCount; index++ {
+		if !isSegmentLost(filters[file.ID], index) {
+			continue
+		}
+		data, err := s.getFilterSegment(file, index, s.newSegmentReader(partition, file))
+		if err == nil {
+			segments = append(segments, model.FilterSegment{File: file.ID, Index: index, Data: data})
+		} else if AsCorruption(err) == nil {
+			return nil, err
+		}
+	}
+	return segments, nil
+}
+
+// isSegmentLost reports whether a lost block holds a part of the segment index.
+func isSegmentLost(filter *model.GapFilter, index int64) bool {
+	start, _ := getFilterExtent(&filter.File)
+	start += index * filterSegmentSize
 	for offset := start; offset < start+filterSegmentSize; offset += filter.File.BlockSize {
 		if isExtentLost(filter, offset, 1) {
 			return true

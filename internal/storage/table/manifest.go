@@ -117,13 +117,13 @@ func (s *Store) TrackDeletes(manifest *model.Manifest, keepsDeletes bool) {
 }
 
 // HideLostBlocks returns a copy of manifest that reads like the result of AddGap with kind for each of lost. It is not for storing.
-func HideLostBlocks(manifest *model.Manifest, lost []model.LostBlock, kind GapKind) *model.Manifest {
+func HideLostBlocks(manifest *model.Manifest, lost []model.LostBlock, kind GapKind, segments ...model.FilterSegment) *model.Manifest {
 	var hidden Compaction
 	layers, filters := slices.Collect(iterateLayers(manifest)), gapFilters{}
 	for _, block := range lost {
 		if file := findFile(layers, block.File); file == nil || kind == GapRangeDeleted {
 			hidden.gaps = append(hidden.gaps, model.Gap{Lost: block})
-		} else if filter := filters.addBlock(file, block.Block); !HoldsOnlyFilter(file, block.Block) {
+		} else if filter := filters.addBlock(file, block.Block, segments); !HoldsOnlyFilter(file, block.Block) {
 			hidden.gaps = append(hidden.gaps, model.Gap{Lost: block, Filter: filter})
 		}
 	}

@@ -20,6 +20,8 @@ type Merge struct {
 	Time model.ClusterTime
 	// GapID is the File of the gaps that are no block of an input. No file may have it.
 	GapID model.FileID
+	// FilterSegments is that of the model.Deletion whose blocks become gaps.
+	FilterSegments []model.FilterSegment
 
 	store     *Store
 	partition model.PartitionID

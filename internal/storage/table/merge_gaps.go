@@ -30,7 +30,7 @@ func (m *Merge) AddGap(lost model.LostBlock, kind GapKind) bool {
 	}
 	m.skipped = append(m.skipped, lost)
 	file := findFile(slices.Concat(m.layers, m.olderLayers), lost.File)
-	gap := model.Gap{Lost: lost, Accepted: kind != GapDamaged, Through: file.Through, Filter: m.filters.addBlock(file, lost.Block)}
+	gap := model.Gap{Lost: lost, Accepted: kind != GapDamaged, Through: file.Through, Filter: m.filters.addBlock(file, lost.Block, m.FilterSegments)}
 	// The output already has the current record of each key that the merge has passed.
 	gap.Lost.Keys.Start = []byte(max(string(lost.Keys.Start), m.keys.lower))
 	isInput := findFile(m.layers, lost.File) != nil

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -121,4 +122,51 @@ func (s *scenario) splitByPresence(writes []*sim.Call) (present, absent []*sim.C
 		}
 	}
 	return present, absent
+}
+
+// A table of one block has its filter in that block. The damage spares the filter, which has its own checksum.
+func TestApprovalUsesAnIntactFilterInTheLostBlock(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		writes := s.writeTable(100)
+		readable, damaged := writes[1:99], []*sim.Call{s.putKey(writes[0].Key), s.putKey(writes[99].Key)}
+		s.writeTable(0)
+		descriptor := s.getManifest().Files[0]
+		require.Equal(s.t, descriptor.BlockSize, descriptor.Size)
+		s.dropReplica(s.c)
+		for _, node := range []*sim.Node{s.a, s.b} {
+			file, err := node.Disk.FS().Open(getFirstSector(descriptor).File)
+			require.NoError(s.t, err)
+			_, err = file.WriteAt(make([]byte, 512), 0)
+			require.NoError(s.t, errors.Join(err, file.Sync(), file.Close()))
+		}
+		require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
+		s.approveLostBlocks()
+		s.requireValues(readable...)
+		s.requireAbsent(damaged...)
+		s.requireDeletionOnC(readable, damaged)
+	})
+}
+
+// requireDeletionOnC requires that C alone, and then its flush, deletes exactly the keys of deleted.
+func (s *scenario) requireDeletionOnC(kept, deleted []*sim.Call) {
+	s.t.Helper()
+	s.continueFromC()
+	s.requireValues(kept...)
+	s.requireAbsent(deleted...)
+	s.startNodes(s.a, s.b)
+	s.waitUntilHealthy()
+	s.waitUntil("the deletion is applied", func() bool { return s.getManifest().DeletionSequence == 1 })
+	s.requireValues(kept...)
+	s.requireAbsent(deleted...)
+}
+
+// C has the damaged table, and misses a later checkpoint as well as the deletion.
+func TestOlderCheckpointWithTheTableAppliesADeletionExactly(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		readable, damaged := s.loseSparseBlock()
+		s.dropReplica(s.c)
+		s.writeTable(1)
+		s.approveLostBlocks()
+		s.requireDeletionOnC(readable, damaged)
+	})
 }

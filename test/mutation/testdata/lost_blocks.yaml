@@ -82,3 +82,15 @@
   replacement: 'false'
   package: testing/incident
   test: TestDonorThatMissedAnApprovalDoesNotRestoreALostEntry
+- name: deletion_carries_filter_segments
+  file: node/replica/approval.go
+  text: 'true, segments'
+  replacement: 'true, nil'
+  package: testing/incident
+  test: TestApprovalUsesAnIntactFilterInTheLostBlock
+- name: deletion_by_file_needs_no_gap
+  file: node/replica/approval.go
+  text: '!slices.ContainsFunc(blocks, r.isBelowGap)'
+  replacement: 'true'
+  package: node/replica
+  test: TestDeletionAppliesByFileOnlyIfNoNewerTableHasItsRecords
