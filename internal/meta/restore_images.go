@@ -56,7 +56,7 @@ func (l *Leader) mayReplaceLostDisk(node model.NodeID, dump *wire.RecordDump, pa
 		return slices.Contains(record.WriteSet, model.Member{Node: node, Generation: dump.Generation})
 	})
 	// Emptied members cannot tell with which service a later generation has registered.
-	return !hasEntry && !isMember && (l.state.Contains(dump.Newest) || l.state.Definition == nil && dump.Generation > 1)
+	return !hasEntry && !isMember && dump.Address.Run != 0 && (l.state.Contains(dump.Newest) || l.state.Definition == nil && dump.Generation > 1)
 }
 
 // collectRuns returns run 0, and the runs of node that its identity or one of its records names.

@@ -51,3 +51,22 @@ func TestClockJumpMakesNoBranchOfAStaleCopy(t *testing.T) {
 	require.Len(t, chooseBranch([]*heldCopy{{node: 0, record: stale}, {node: 2, record: current}}, nil, 1).foreign, 1,
 		"without the other member, only the times tell")
 }
+
+func TestSealOfAStaleCopyIsAnotherBranch(t *testing.T) {
+	end := model.Position{Ballot: 5, Decree: 4}
+	// listCopies returns two members that have prepared end, and a third copy whose record has seal.
+	listCopies := func(seal model.Seal) []*heldCopy {
+		open := &model.Record{Epoch: 3, Ballot: 5, WriteSet: []model.Member{{Node: 0}, {Node: 1}}, Seals: []model.Seal{{Fence: 4}}}
+		sealed := &model.Record{Revision: model.Revision{Index: 9}, Epoch: 9, Ballot: 20, Sealed: true, Seals: []model.Seal{{Fence: 4}, seal}}
+		log := &recovery.Survivor{Evidence: model.Evidence{Spans: []model.Span{{First: 1, Last: end}}}}
+		return []*heldCopy{{node: 0, record: open, log: log}, {node: 1, record: open, log: log}, {node: 2, record: sealed}}
+	}
+	voiding := model.Seal{Fence: 20, Position: model.Position{Ballot: 5, Decree: 3}}
+	require.NotEmpty(t, chooseBranch(listCopies(voiding), nil).foreign, "the seal voids an entry of the whole write set")
+
+	pruned := model.Seal{Fence: 20, Position: model.Position{Ballot: 19, Decree: 9}, Pruned: model.PrunedProven}
+	definition := &model.Definition{Version: 3}
+	require.NotEmpty(t, chooseBranch(listCopies(pruned), definition).foreign, "no member has a later record")
+	definition.Relocations = []model.Relocation{{Ballot: 6}}
+	require.Empty(t, chooseBranch(listCopies(pruned), definition).foreign, "a relocation needs no member")
+}

@@ -31,7 +31,7 @@ func TestAppendFollowsTheNameOfTheLog(t *testing.T) {
 		content, err := vfs.ReadFile(disk.FS(), logFileName)
 		require.NoError(t, err)
 		if require.NoError(t, disk.FS().Remove(logFileName)); !isDeleted {
-			require.NoError(t, vfs.WriteAtomic(disk.FS(), logFileName, content))
+			require.NoError(t, vfs.WriteAtomic(disk.FS(), logFileName, append(content, make([]byte, 1<<20)...)))
 		}
 		require.NoError(t, appendCommand(s))
 		require.NoError(t, disk.CutPower(fault.PowerCut{}))

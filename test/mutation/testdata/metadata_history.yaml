@@ -9,14 +9,14 @@
   file: meta/restore_branches.go
   text: '!metastate.ExcludesWithoutApproval(later.record, h.settled)'
   replacement: 'true'
-  package: testing/incident
-  test: TestRebuildUndoesTheSealOfAStaleCopy
+  package: meta
+  test: TestSealOfAStaleCopyIsAnotherBranch
 - name: history_entry_of_the_whole_write_set_is_settled
   file: meta/restore_branches.go
   text: 'end.Decree > held.settled.Decree'
   replacement: 'false'
-  package: testing/incident
-  test: TestRebuildUndoesTheSealOfAStaleCopy
+  package: meta
+  test: TestSealOfAStaleCopyIsAnotherBranch
 - name: history_second_branch_is_reported
   file: meta/restore_branches.go
   text: '!held.isCoveredBy(head)'
@@ -93,8 +93,8 @@
   file: meta/restore_branches.go
   text: '!held.isUnsucceeded(copies, definition)'
   replacement: 'true'
-  package: testing/incident
-  test: TestRebuildFindsALostBranchThatLooksStale
+  package: meta
+  test: TestSealOfAStaleCopyIsAnotherBranch
 - name: history_member_with_lost_records_is_missing
   file: meta/restore_branches.go
   text: 'h.log.Tail != model.TailUnbounded'
