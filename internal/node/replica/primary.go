@@ -44,6 +44,8 @@ type progress struct {
 	suspected bool
 	// advancedAt is when the follower last advanced or had nothing to do. probedAt is the last probe.
 	advancedAt, probedAt time.Duration
+	// keptUpAt is when the follower last had prepared as much as the primary. A delay that both have is no fault of the follower.
+	keptUpAt time.Duration
 	// awaitedAt is when a learner became awaited.
 	awaitedAt time.Duration
 	catchUp   catchUpState
@@ -288,7 +290,10 @@ func (r *Replica) tickPrimary(now time.Duration) {
 		if follower.awaited && now-follower.advancedAt > overdueDelay {
 			r.env.WatchPeer(follower.grant.Node)
 		}
-		if now-follower.advancedAt > r.env.StallTimeout || primary.checkpoints.isBlocking(follower, now, r.env.IsolationTimeout) {
+		if follower.prepared >= r.prepared && follower.check >= primary.reads.check {
+			follower.keptUpAt = now
+		}
+		if now-max(follower.advancedAt, follower.keptUpAt) > r.env.StallTimeout || primary.checkpoints.isBlocking(follower, now, r.env.IsolationTimeout) {
 			r.suspectFollower(follower)
 		}
 		probeInterval := retryInterval
