@@ -34,3 +34,6 @@ A first version had steady traffic on both sides, and depended on the seed: two 
 seen no leader for 1.5 s ended every request at its first refusal, even a transient one, where 877d2b1 retried until the request's timeout.
 Requests now wait for their timeouts until the leader has been missing for 5 s. `TestRequestOutlastsASlowElection` fails without that.
 In a real loss of the quorum, the first refusals come up to 3.5 s later.
+
+An independent test of that change found that writes beyond the decree limit then ended `UNKNOWN`, because the primary still held their last attempt at
+the timeout. Without a leader, a refused write now gets no further attempt in its last 2 s (`TestWriteWithoutALeaderEndsAtItsLastTimelyRefusal`).

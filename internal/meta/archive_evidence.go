@@ -121,13 +121,19 @@ func (l *Leader) needsArchive(found *finding) bool {
 	return found.decision.Problem != recovery.ProblemNone && l.cluster.HasArchive(found.record) && l.getActiveServer(found.record.Partition) == nil
 }
 
+// mayBenefitFromArchive is needsArchive, and also holds for lost blocks, which the nodes repair from a readable archive.
+func (l *Leader) mayBenefitFromArchive(found *finding) bool {
+	loss := found.decision.Loss
+	return l.needsArchive(found) || loss != nil && len(loss.Blocks) > 0 && l.cluster.HasArchive(found.record)
+}
+
 // addArchiveToSurvey decides again those of findings that the archive may improve, and then calls done. evidence has
 // the answers of each finding's nodes. A survey of one partition, as before an approval, takes no earlier answer on trust.
 func (l *Leader) addArchiveToSurvey(findings []finding, evidence [][]model.Evidence, done func(error)) {
 	var awaited []model.PartitionID
 	for index := range findings {
 		record := findings[index].record
-		if l.needsArchive(&findings[index]) && (len(findings) == 1 || !l.partitions[record.Partition].GetArchiveAnswer(record).IsCurrent(l.now)) {
+		if l.mayBenefitFromArchive(&findings[index]) && (len(findings) == 1 || !l.partitions[record.Partition].GetArchiveAnswer(record).IsCurrent(l.now)) {
 			awaited = append(awaited, record.Partition)
 			l.requestArchiveEvidence(record.Partition)
 		}
@@ -156,12 +162,14 @@ func (l *Leader) addArchiveToSurvey(findings []finding, evidence [][]model.Evide
 // explainArchive continues the reason of a diagnosis that lacks the archive among its survivors.
 func (l *Leader) explainArchive(found *finding) string {
 	switch answer := l.partitions[found.record.Partition].GetArchiveAnswer(found.record); {
-	case !l.needsArchive(found) || found.decision.UsesArchive():
+	case !l.mayBenefitFromArchive(found) || found.decision.UsesArchive():
 		return ""
 	case answer == nil:
 		return "; the archive has NOT been read yet, and may hold more: diagnose again before an approval"
 	case answer.Error != "":
 		return "; the archive could NOT be read, and may hold more: repair the access to it before an approval (" + answer.Error + ")"
+	case !l.needsArchive(found):
+		return ""
 	default:
 		return "; the archive holds no restorable position"
 	}

@@ -16,6 +16,9 @@ const (
 	leaderlessTimeout = 1500 * time.Millisecond
 	// maxElectionDuration is that time before calls stop waiting for their timeouts. Busy members need seconds for an election.
 	maxElectionDuration = 5 * time.Second
+	// maxRefusalDelay is how long a primary at its decree limit may hold an attempt. With less time left, a further attempt
+	// would turn a write that is certainly not applied into ErrUnknown.
+	maxRefusalDelay = 2 * AttemptDuration
 	// unreachableTimeout is the silence after which a node then counts as down.
 	unreachableTimeout = 500 * time.Millisecond
 )
@@ -50,6 +53,10 @@ func (r *Router) failUndeliverableCalls(now time.Duration) {
 			r.failCall(call, call.newError(ErrUnavailable, errLeaderless))
 		}
 	}
+}
+
+func (r *Router) isLeaderless() bool {
+	return time.Since(r.subscription.leaderSeenAt) >= leaderlessTimeout
 }
 
 // needsLeader reports whether call has had no effect, and only a new route could complete it.

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,4 +59,25 @@ func TestRequestOutlastsASlowElection(t *testing.T) {
 	})
 	cluster.SetLeader("")
 	require.NoError(t, executeRequest(t, router, newGet(cluster.FindKey(0))))
+}
+
+// A primary at its decree limit refuses each attempt only after that has expired.
+func TestWriteWithoutALeaderEndsAtItsLastTimelyRefusal(t *testing.T) {
+	cluster, router := startRouter(t)
+	var isRefused atomic.Bool
+	cluster.Nodes[0].Intercept(func(request *wire.Request) *wire.Response {
+		if isRefused.Swap(true) {
+			return nil
+		}
+		return &wire.Response{ID: request.ID, Status: wire.StatusTryAgain}
+	})
+	cluster.SetLeader("")
+	require.Eventually(t, func() bool {
+		router.mutex.Lock()
+		defer router.mutex.Unlock()
+		return time.Since(router.subscription.leaderSeenAt) >= leaderlessTimeout
+	}, routertest.Timeout, probeInterval)
+	request := newSet(cluster.FindKey(0))
+	request.Timeout = 2 * AttemptDuration
+	require.ErrorIs(t, executeRequest(t, router, request), ErrUnavailable)
 }

@@ -76,6 +76,10 @@ func (r *Router) scheduleRetry(call *Call, cause error, now time.Duration) {
 		r.abortCall(call, call.stopCause)
 		return
 	}
+	if call.isWrite() && call.deadline-now < maxRefusalDelay && r.isLeaderless() && r.needsLeader(call, now) {
+		r.failCall(call, call.newError(ErrUnavailable, errLeaderless))
+		return
+	}
 	call.err = call.newError(ErrTryAgain, cause)
 	call.detach()
 	// An attempt just before the deadline would turn a write that is certainly not applied into ErrUnknown.
@@ -105,7 +109,7 @@ func (r *Router) expireCall(call *Call) {
 		r.abortCall(call, call.stopCause)
 	case r.routes[call.request.Partition].state == wire.RouteUnavailable:
 		r.abortCall(call, errNoReplica)
-	case time.Since(r.subscription.leaderSeenAt) >= leaderlessTimeout && r.needsLeader(call, clock.Now()):
+	case r.isLeaderless() && r.needsLeader(call, clock.Now()):
 		r.failCall(call, call.newError(ErrUnavailable, errLeaderless))
 	case call.link != nil && call.connection == nil && call.link.dialErr != nil:
 		r.abortCall(call, call.link.dialErr)

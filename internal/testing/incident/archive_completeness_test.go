@@ -134,3 +134,13 @@ func TestRestoreReportsASuccessorThatNeverReachedTheStore(t *testing.T) {
 		require.Equal(s.t, 1, s.countRestoreGaps(archive.Latest))
 	})
 }
+
+func TestBlockReportSaysThatTheArchiveIsUnreadable(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		s.writeArchivedHistory()
+		s.setStoreFate(sim.StoreFails, 0, isStoreRead)
+		s.damageBlock(s.getManifest().Files[0], 2)
+		require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
+		require.Contains(s.t, s.diagnosePartition(0).Reason, "the archive could NOT be read")
+	})
+}
