@@ -22,9 +22,10 @@ a load that is five seconds old still has only five seconds. An unlimited projec
 **Tests.** `TestRecentTrafficContinuesWithoutMetadataCommits` fails without the fix. `TestBurstIsNotProjected` keeps the former bound for a burst.
 
 Four checks asserted the rule that caused the bug, and now assert the new one: `TestDecreeLimitFollowsRisingAndFallingUse`, the excess in
-`TestLossReportsCoverEveryLostWrite` (from the clients' peak rate), the drills' `checkExcess`, and
+`TestLossReportsCoverEveryLostWrite`, the drills' `checkExcess`, and
 `TestRecoveredPartitionResumesItsTrafficWithoutAHigherLimit`, whose traffic after the power cut is now a burst, as before it.
-A first version had steady traffic on both sides, and depended on the seed: two measurements of one rate differ.
+A first version had steady traffic on both sides, and depended on the seed: two measurements of one rate differ. A non-author found two of the
+checks looser than the rule, so the first three all derive their bound from the clients' peak rate.
 
 **Cost.** In the first minute of steady traffic, a loss report's proven bound is up to 1,024 decrees beyond the last write, as in 877d2b1.
 

@@ -131,7 +131,7 @@ func (c *lossComparer) checkExcess(approval *admin.Approval, writes *partitionWr
 	lastUsed += model.Decree(writes.unknownCount + maxTrailingInstallCount)
 	usedCount, minLead := lastUsed-c.findDecreeBeforeWindow(earlier), model.Decree(model.MinDecreeLead)
 	if usedCount >= model.MinRateDecreeCount {
-		minLead = model.MaxProjectedDecreeLead
+		minLead = max(minLead, c.boundProjectedLead(earlier, lastUsed))
 	}
 	switch maxLast := lastUsed + max(minLead, usedCount); {
 	case loss.CommittedThrough > lastUsed:
@@ -140,6 +140,22 @@ func (c *lossComparer) checkExcess(approval *admin.Approval, writes *partitionWr
 		return fmt.Errorf("is too wide: the partition's traffic justifies decree %d", maxLast)
 	}
 	return nil
+}
+
+// boundProjectedLead returns the highest lead that a primary can have projected from the acknowledged writes and the further
+// decrees through lastUsed. Half of the decrees of each of its measurements lie between two of these writes, or after the last.
+func (c *lossComparer) boundProjectedLead(writes []*history.Operation, lastUsed model.Decree) model.Decree {
+	const stride = model.MinRateDecreeCount / 2
+	if len(writes) <= stride || lastUsed >= writes[len(writes)-1].Receipt.Decree+stride {
+		return model.MaxProjectedDecreeLead
+	}
+	var peakRate float64
+	for index := stride; index < len(writes); index++ {
+		first, last := writes[index-stride], writes[index]
+		minDuration := max(time.Duration(last.Call-first.Return), time.Millisecond)
+		peakRate = max(peakRate, 2*float64(last.Receipt.Decree-first.Receipt.Decree)/minDuration.Seconds())
+	}
+	return model.Decree(min(model.MaxProjectedDecreeLead, peakRate*2*c.isolationTimeout.Seconds()))
 }
 
 // findDecreeBeforeWindow returns the last decree before the traffic that the decree limit follows, or 0. A new primary

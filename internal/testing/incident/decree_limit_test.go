@@ -50,12 +50,16 @@ func TestDecreeLimitFollowsRisingAndFallingUse(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		requests := interceptMessages(s, s.a.Address(), sim.Meta, sim.Deliver, selectChange(wire.ChangeLimit))
 		require.LessOrEqual(s.t, s.getLead(), model.MinDecreeLead)
-		for range burstWriteCount {
-			maxLead := model.MaxProjectedDecreeLead
-			if s.writeKey().Response.Decree <= model.MinRateDecreeCount {
-				maxLead = model.MinDecreeLead
+		// The primary's measurements span twice as many writes, so none exceeds the peak rate over stride writes.
+		const stride = model.MinRateDecreeCount / 2
+		var sentAt []time.Duration
+		peakUse := 0
+		for index := range burstWriteCount {
+			if sentAt = append(sentAt, s.Now()); index >= stride {
+				peakUse = max(peakUse, int(stride*s.getUsageWindow()/(sentAt[index]-sentAt[index-stride])))
 			}
-			require.LessOrEqual(s.t, s.getLead(), maxLead)
+			decree := s.writeKey().Response.Decree
+			require.LessOrEqual(s.t, s.getLead(), max(model.MinDecreeLead, int(decree), min(peakUse, model.MaxProjectedDecreeLead)))
 		}
 		require.Greater(s.t, s.getLead(), model.MinDecreeLead)
 		s.Run(s.getUsageWindow() + time.Second)
