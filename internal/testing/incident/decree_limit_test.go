@@ -50,15 +50,16 @@ func TestDecreeLimitFollowsRisingAndFallingUse(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		requests := interceptMessages(s, s.a.Address(), sim.Meta, sim.Deliver, selectChange(wire.ChangeLimit))
 		require.LessOrEqual(s.t, s.getLead(), model.MinDecreeLead)
-		// The primary's measurements span twice as many writes, so none exceeds the peak rate over stride writes.
-		const stride = model.MinRateDecreeCount / 2
-		var sentAt []time.Duration
+		// A measurement of the primary spans several strides, so none exceeds the peak rate over one.
+		const stride = model.MinRateDecreeCount / 4
+		var answeredAt []time.Duration
+		var decrees []model.Decree
 		peakUse := 0
 		for index := range burstWriteCount {
-			if sentAt = append(sentAt, s.Now()); index >= stride {
-				peakUse = max(peakUse, int(stride*s.getUsageWindow()/(sentAt[index]-sentAt[index-stride])))
-			}
 			decree := s.writeKey().Response.Decree
+			if answeredAt, decrees = append(answeredAt, s.Now()), append(decrees, decree); index >= stride {
+				peakUse = max(peakUse, int(decree-decrees[index-stride])*int(s.getUsageWindow())/int(s.Now()-answeredAt[index-stride]))
+			}
 			require.LessOrEqual(s.t, s.getLead(), max(model.MinDecreeLead, int(decree), min(peakUse, model.MaxProjectedDecreeLead)))
 		}
 		require.Greater(s.t, s.getLead(), model.MinDecreeLead)
