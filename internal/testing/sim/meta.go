@@ -151,6 +151,15 @@ func (c *Cluster) HoldCommits(held bool) {
 // CountProposals returns the number of the leader's proposals that have not been committed.
 func (c *Cluster) CountProposals() int { return len(c.meta.leader.proposals) }
 
+// GetProposedRecord returns the record that partition has once all of the leader's proposals commit.
+func (c *Cluster) GetProposedRecord(partition model.PartitionID) *model.Record {
+	follower, leader := c.newArchive(), c.meta.leader
+	for index, command := range leader.proposals {
+		c.checkError(follower.Apply(model.Revision{Term: leader.term, Index: uint64(len(c.meta.log) + index + 1)}, command))
+	}
+	return follower.GetState().Partitions[partition].Record
+}
+
 // GetLogLength returns the number of committed metadata entries.
 func (c *Cluster) GetLogLength() int { return len(c.meta.log) }
 
