@@ -22,4 +22,6 @@ type TimeAssignment struct {
 	Lead model.ClusterTime
 	// Provisional is the median of all wall clocks so far, while Current is 0, for a node whose own they contradict. Otherwise it is 0.
 	Provisional model.ClusterTime
+	// Latest is the latest time that the wall clocks leave possible, while Current is 0, for a node whose own is behind it. Otherwise it is 0.
+	Latest model.ClusterTime
 }

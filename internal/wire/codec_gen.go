@@ -7523,8 +7523,8 @@ func (z *TaskReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TimeAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Committed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Committed")
@@ -7543,6 +7543,11 @@ func (z *TimeAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Provisional.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Provisional")
+		return
+	}
+	o, err = z.Latest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Latest")
 		return
 	}
 	return
@@ -7589,6 +7594,14 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Latest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Latest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -7603,7 +7616,7 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TimeAssignment) Msgsize() (s int) {
-	s = 1 + z.Committed.Msgsize() + z.Current.Msgsize() + z.Lead.Msgsize() + z.Provisional.Msgsize()
+	s = 1 + z.Committed.Msgsize() + z.Current.Msgsize() + z.Lead.Msgsize() + z.Provisional.Msgsize() + z.Latest.Msgsize()
 	return
 }
 
