@@ -8,4 +8,8 @@
 **Fix.** On full disks such values may take a sixteenth of the partition's tables. They count as garbage, which makes a full merge due, and further
 ones get `TRYAGAIN` until it has ended.
 
-**Test.** `TestExpiriesFreeAFullCluster`. **Cost.** Expiring every key of a full partition takes about sixteen full merges (modelled).
+**Test.** `TestExpiriesFreeAFullCluster`. **Cost.** Expiring every key of a full partition takes about 24 full merges (modelled).
+
+The first case still failed with 16 partitions: each node held the output of one merge, and had no room for the others'. A primary now gives
+up such an output for a member with a lower ID. The share became 1/24, and the margin of a merge 1/64 of the tables. Deletes of 1,000-byte keys also used
+up the reserve, so their keys count toward the same share. Both cases then passed on real processes, in one run each. Neither has a test of its own.

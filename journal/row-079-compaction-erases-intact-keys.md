@@ -13,7 +13,7 @@ gap has only a range, and the merge dropped that range from every older input. A
 - A compaction makes no gap. It leaves the run alone, as it already did while a holder was unreachable.
 - A salvage and a deletion must rewrite the table. They now copy each older record of the range that the filter excludes to the new
   table, above the gap. Reads between the deletion and its flush apply the same filter.
-- A part of the filter that lies in a deleted block proves nothing on any copy, so all copies delete the same keys.
+- A part of the filter that lies in a deleted block counts only if [the deletion carries it](small-table-approval-deletes-range.md), so all copies delete the same keys.
 - Older records of the range that cannot be read become a gap with its own report.
 - A block that holds only filter bits deletes no key. Its approval used to delete the whole table.
 - `Deletion.UsesFilter` marks the new meaning, from cluster version 3 on. Earlier deletions keep their whole range absent.

@@ -51,6 +51,7 @@ type build struct {
 	rewriteID model.FileID
 	// mustNotMerge is set once an input of the flush has proved unreadable.
 	mustNotMerge bool
+	joinsGaps    bool
 	done         func(error)
 }
 
@@ -62,6 +63,7 @@ func (e *Engine) Build(partition model.PartitionID, request BuildRequest, done f
 		e.getPartition(partition).flushInputs = nil
 		done(manifest, err)
 	})
+	b.joinsGaps = b.getUnacceptedKeySize() > maxGapKeySize
 	b.manifest = table.AcceptGaps(b.request.Base, request.Accepted)
 	e.Store.TrackDeletes(b.manifest, request.KeepsDeletes)
 	if b.manifest.ErasedBelow != 0 { // The cluster version tracks deletes.
@@ -71,6 +73,22 @@ func (e *Engine) Build(partition model.PartitionID, request BuildRequest, done f
 	b.rewriteFiles(slices.DeleteFunc(slices.Clone(b.request.Base.Files), func(file model.TableFile) bool {
 		return !slices.ContainsFunc(request.Accepted, func(lost model.LostBlock) bool { return lost.File == file.ID })
 	}), b.flushEntries)
+}
+
+// maxGapKeySize bounds the keys of the gaps that a Build makes one by one. They must fit in a manifest of 3 MiB.
+const maxGapKeySize = 3 << 19
+
+// getUnacceptedKeySize returns the size of the key ranges of the lost blocks that the build leaves.
+func (b *build) getUnacceptedKeySize() (size int) {
+	if len(b.request.Accepted) == 0 {
+		return 0 // No file is rewritten.
+	}
+	for _, lost := range b.engine.GetLostBlocks(b.partition.id, b.request.Base) {
+		if !table.ContainsBlock(b.request.Accepted, lost) {
+			size += lost.Msgsize()
+		}
+	}
+	return size
 }
 
 // newBuild protects the files of request.Base, and those that the build writes, until it is done.
@@ -115,7 +133,7 @@ func (b *build) rewriteFiles(files []model.TableFile, next func()) {
 		},
 	}
 	job.merge.GapID, job.merge.FilterSegments = b.request.GetUnusedID(), b.request.FilterSegments
-	job.merge.GapID.Part = uint32(len(files))
+	job.merge.GapID.Part, job.merge.JoinsGaps = uint32(len(files)), b.joinsGaps
 	b.locateAcceptedBlocks(files[last], func(accepted []model.LostBlock, err error) {
 		if err != nil {
 			b.done(err)

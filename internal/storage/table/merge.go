@@ -20,6 +20,8 @@ type Merge struct {
 	Time model.ClusterTime
 	// GapID is the File of the gaps that are no block of an input. No file may have it.
 	GapID model.FileID
+	// JoinsGaps makes one gap of all that are not accepted. The merge then copies the older records of its input's whole range.
+	JoinsGaps bool
 	// FilterSegments is that of the model.Deletion whose blocks become gaps.
 	FilterSegments []model.FilterSegment
 
@@ -148,6 +150,7 @@ func (m *Merge) Advance() (finished bool, err error) {
 		if finished, err = m.copyRecords(); err != nil || !finished {
 			return err
 		}
+		m.joinGaps()
 		return m.finishFile()
 	})
 	return finished && err == nil, err

@@ -80,7 +80,13 @@ func (m *Merge) keepOlderGapsDamaged() {
 
 // listLayersBelowGaps returns the parts of the older layers that lie in the range of one of the merge's gaps.
 func (m *Merge) listLayersBelowGaps() (layers []layer) {
-	if len(m.result.gaps) == 0 {
+	var ranges []interval
+	for index := range m.result.gaps {
+		ranges = append(ranges, layer{gap: &m.result.gaps[index]}.getInterval())
+	}
+	if m.JoinsGaps {
+		ranges = []interval{layer{gap: &model.Gap{Lost: model.LostBlock{Keys: GetFileKeys(&m.result.inputs[0])}}}.getInterval()}
+	} else if len(ranges) == 0 {
 		return nil
 	}
 	for _, older := range (Compaction{gaps: m.olderGaps}).insertGaps(m.olderLayers) {
@@ -88,13 +94,27 @@ func (m *Merge) listLayersBelowGaps() (layers []layer) {
 			layers = append(layers, older)
 			continue
 		}
-		for index := range m.result.gaps {
-			if keys := older.getInterval().intersect(layer{gap: &m.result.gaps[index]}.getInterval()); !keys.isEmpty() {
+		for _, hidden := range ranges {
+			if keys := older.getInterval().intersect(hidden); !keys.isEmpty() {
 				layers = append(layers, layer{file: older.file, bounds: &keys})
 			}
 		}
 	}
 	return layers
+}
+
+// joinGaps applies JoinsGaps to the result. The gap is no block of the input, so no earlier approval covers it.
+func (m *Merge) joinGaps() {
+	gaps, count := m.result.gaps, 0
+	if !m.JoinsGaps || len(gaps) == 0 || gaps[0].Accepted {
+		return
+	}
+	first, last := string(gaps[0].Lost.Keys.Start), ""
+	for ; count < len(gaps) && !gaps[count].Accepted; count++ {
+		first, last = min(first, string(gaps[count].Lost.Keys.Start)), max(last, string(gaps[count].Lost.Keys.End))
+	}
+	lost := model.LostBlock{File: m.GapID, Block: int64(len(m.result.unreadable)), Keys: newKeyRange(first, last)}
+	m.result.gaps, m.result.unreadable = gaps[count:], append(m.result.unreadable, model.Gap{Lost: lost, Through: gaps[0].Through})
 }
 
 // findFile returns the file id of layers, or nil.

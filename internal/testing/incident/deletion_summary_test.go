@@ -26,31 +26,54 @@ func TestCopyBehindASummaryOfDeletionsAnswersNothingWrong(t *testing.T) {
 		s.flushAllEntries()
 		s.dropReplica(s.c)
 		for block := range int64(190) {
-			s.damageBlock(s.getManifest().Files[0], 4*block)
+			s.zeroBlockOfNewestTable(4 * block)
 		}
 		require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
 		s.approveLostBlocks()
 		s.Run(20 * time.Second)
 		require.True(s.t, s.GetRecord(0).Deletions[0].IsSummary())
-		present, absent := s.splitByPresence(writes)
+		s.requireNoWrongAnswerFromC(writes)
+	})
+}
 
-		s.a.Wipe()
-		s.b.Wipe()
-		s.startNodes(s.a, s.b, s.c)
-		s.requireStaysDead()
-		diagnosis := s.diagnosePartition(0)
-		require.Contains(s.t, diagnosis.Reason, "would answer DAMAGED")
-		s.approveLoss(0, diagnosis.Loss)
-		s.waitUntilHealthy()
-		s.Run(2 * observationPeriod)
-		for _, write := range absent {
-			require.False(s.t, s.Get(write.Key).Response.Found)
+// requireNoWrongAnswerFromC destroys A and B, and approves C, which cannot apply their deletions exactly.
+func (s *scenario) requireNoWrongAnswerFromC(writes []*sim.Call) {
+	s.t.Helper()
+	present, absent := s.splitByPresence(writes)
+
+	s.a.Wipe()
+	s.b.Wipe()
+	s.startNodes(s.a, s.b, s.c)
+	s.requireStaysDead()
+	diagnosis := s.diagnosePartition(0)
+	require.Contains(s.t, diagnosis.Reason, "would answer DAMAGED")
+	s.approveLoss(0, diagnosis.Loss)
+	s.waitUntilHealthy()
+	s.Run(2 * observationPeriod)
+	for _, write := range absent {
+		require.False(s.t, s.Get(write.Key).Response.Found)
+	}
+	readable := slices.DeleteFunc(slices.Clone(present), func(write *sim.Call) bool {
+		return s.Get(write.Key).Response.Status == wire.StatusDamaged
+	})
+	s.requireValues(readable...)
+	require.NotEmpty(s.t, s.listQuarantine())
+	knownbug.ExpectSymptom(s.t, 154, len(readable) < len(present), "intact keys in the range of a missed deletion answer DAMAGED")
+}
+
+// C has the writes of the damaged table only in its log, so it lacks the filter that tells the deleted keys.
+func TestCopyWithoutTheTableOfADeletionAnswersNothingWrong(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		writes := s.writeTable(200)
+		for index := 0; index < len(writes); index += 10 {
+			writes[index] = s.putKey(writes[index].Key)
 		}
-		readable := slices.DeleteFunc(slices.Clone(present), func(write *sim.Call) bool {
-			return s.Get(write.Key).Response.Status == wire.StatusDamaged
-		})
-		s.requireValues(readable...)
-		require.NotEmpty(s.t, s.listQuarantine())
-		knownbug.ExpectSymptom(s.t, 154, len(readable) < len(present), "intact keys between the summarized blocks answer DAMAGED")
+		s.waitForIdleDisks()
+		s.dropReplica(s.c)
+		s.writeTable(0)
+		s.damageBlock(s.getManifest().Files[0], 1)
+		require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
+		s.approveLostBlocks()
+		s.requireNoWrongAnswerFromC(writes)
 	})
 }
