@@ -13,6 +13,8 @@ Letting the learner delete its tables first was rejected, since they may hold th
 it finished in 11 s (one run each).
 
 A first version applied the rule only while the whole reserve was free. The log's growth took a part of it between two fetches, and the disk filled again.
+The next took the oldest run for the live data. An independent test then found that a partition that grows by new keys was merged for nothing, and no
+longer fitted. The primary now sends its estimate of the live data (`TestCopyOfAGrowingPartitionAsksForNoMerge`).
 
 **A wiped node in a crash loop** was already replaced: `TestWipedNodeInACrashLoopIsReplaced` is new, and passed at once.
 

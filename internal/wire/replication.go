@@ -25,6 +25,8 @@ type Prepare struct {
 	Offers []Offer
 	// Checkpoint replaces entries that the receiver lacks and that the primary no longer has.
 	Checkpoint *model.Manifest
+	// LiveSize accompanies Checkpoint. It estimates the size of the primary's tables after a full merge, and needs cluster version 3.
+	LiveSize int64
 }
 
 // Ack is the state of a backup or learner.

@@ -90,7 +90,7 @@ func (r *Replica) HandlePrepare(from model.NodeID, run model.RunID, prepare *wir
 	}
 	if prepare.Checkpoint != nil {
 		if prepare.Checkpoint.Position.Decree > r.log.getIntactEnd() {
-			if r.mustAwaitMerge(prepare.Checkpoint) {
+			if r.mustAwaitMerge(prepare.Checkpoint, prepare.LiveSize) {
 				follower.next.LowSpace = true
 				r.deleteAbandonedTables()
 			} else {

@@ -19,7 +19,7 @@ const (
 	fetchRequestTimeout  = 10 * retryInterval
 	// lowSpaceTimeout is how long a follower's report of low space holds. It repeats the report for each offer or checkpoint.
 	lowSpaceTimeout = time.Minute
-	// maxMergedPercent is the size of an unprotected checkpoint during a full merge, as a percentage of its oldest run.
+	// maxMergedPercent is the size of an unprotected checkpoint during a full merge, as a percentage of its live data.
 	maxMergedPercent = 150
 )
 
@@ -140,15 +140,17 @@ func (r *Replica) replacesProtectedFile(next *model.Manifest) bool {
 
 // mustAwaitMerge reports whether a learner lacks the space for checkpoint, whose protection may have accumulated replaced
 // records. The learner frees its tables only by fetching the result of their merge, so it keeps the space for that.
-func (r *Replica) mustAwaitMerge(checkpoint *model.Manifest) bool {
+// It asks for no merge whose result, of about liveSize, would fit worse.
+func (r *Replica) mustAwaitMerge(checkpoint *model.Manifest, liveSize int64) bool {
 	tables := r.env.Tables
 	if r.tables.checkpoint != nil || r.log.manifest.IsEmpty() || tables.GetStats().IsCopying || !r.env.Identity.Definition.HasVersion(3) {
 		return false
 	}
-	missingSize, newerSize := tables.CountMissingBytes(r.partition, checkpoint), table.GetNewerSize(checkpoint)
-	oldestSize, freedSize := checkpoint.GetSize()-newerSize, listAddedFiles(checkpoint, r.log.manifest).GetSize()
-	mergedSize := oldestSize * maxMergedPercent / 100
-	takesMergedSpace := newerSize > oldestSize && missingSize > freedSize &&
-		tables.HasSpaceForCatchUp(oldestSize) && !tables.HasSpaceForCatchUp(missingSize-freedSize+mergedSize)
-	return takesMergedSpace || !tables.HasSpaceForCatchUp(missingSize)
+	missingSize, freedSize := tables.CountMissingBytes(r.partition, checkpoint), listAddedFiles(checkpoint, r.log.manifest).GetSize()
+	if !tables.HasSpaceForCatchUp(missingSize) {
+		return liveSize < missingSize
+	}
+	mergedSize := liveSize * maxMergedPercent / 100
+	return checkpoint.GetSize() > 2*liveSize && missingSize > freedSize &&
+		tables.HasSpaceForCatchUp(liveSize) && !tables.HasSpaceForCatchUp(missingSize-freedSize+mergedSize)
 }

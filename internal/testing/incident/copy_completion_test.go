@@ -166,3 +166,24 @@ func TestRecommissionedNodeDeletesItsReplacedCopy(t *testing.T) {
 		s.requireValues(writes...)
 	})
 }
+
+// The disk holds the grown partition once, but not beside the tables that the copy has fetched first.
+func TestCopyOfAGrowingPartitionAsksForNoMerge(t *testing.T) {
+	t.Parallel()
+	runScenario(t, filledOptions, func(s *scenario) {
+		s.fillWithRuns()
+		s.setRebuild(admin.RebuildChange{Paused: new(true), FixedRate: new(int64(1 << 30))})
+		s.dropReplica(s.c)
+		s.c.Wipe()
+		s.startNodes(s.c)
+		s.Run(time.Second)
+		var newKeys []string
+		for range filledKeyCount * 3 / 2 {
+			newKeys = append(newKeys, s.newKey(0))
+		}
+		s.writeAndFlush(newKeys)
+		s.c.Disk.SetFreeBytes(new(int64(filledSize * 13 / 4)))
+		s.setRebuild(admin.RebuildChange{Paused: new(false)})
+		s.waitUntilHealthy()
+	})
+}
