@@ -12,3 +12,6 @@ registered it, so it also counts against the relocation quorum.
 **Test.** `TestWipedDisksThatARestoredServiceRegistersAreNotHeard`.
 
 **Cost.** A partition whose member was wiped just before the loss of the metadata needs an approval. On emptied members, a spare node that was once wiped counts as unheard.
+
+**Wrong guess.** The first rule also refused an intact spare node that had stored no revision yet, which brought back
+[the needless approval](row-112-rebuild-after-assignment.md) (`TestFirstDiskOfASpareNodeIsHeardByEmptiedMembers`).

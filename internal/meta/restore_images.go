@@ -55,8 +55,11 @@ func (l *Leader) mayReplaceLostDisk(node model.NodeID, dump *wire.RecordDump, pa
 	isMember := slices.ContainsFunc(listValidRecords(dump, partitionCount), func(record *model.Record) bool {
 		return slices.Contains(record.WriteSet, model.Member{Node: node, Generation: dump.Generation})
 	})
-	// Emptied members cannot tell with which service a later generation has registered.
-	return !hasEntry && !isMember && dump.Address.Run != 0 && (l.state.Contains(dump.Newest) || l.state.Definition == nil && dump.Generation > 1)
+	mayBeRegisteredSince := l.state.Contains(dump.Newest)
+	if l.state.Definition == nil { // Emptied members cannot tell with which service a later generation has registered.
+		mayBeRegisteredSince = dump.Generation > 1
+	}
+	return !hasEntry && !isMember && dump.Address.Run != 0 && mayBeRegisteredSince
 }
 
 // collectRuns returns run 0, and the runs of node that its identity or one of its records names.

@@ -70,3 +70,11 @@ func TestSealOfAStaleCopyIsAnotherBranch(t *testing.T) {
 	definition.Relocations = []model.Relocation{{Ballot: 6}}
 	require.Empty(t, chooseBranch(listCopies(pruned), definition).foreign, "a relocation needs no member")
 }
+
+func TestFirstDiskOfASpareNodeIsHeardByEmptiedMembers(t *testing.T) {
+	l := &Leader{Service: &Service{state: &metastate.State{}}}
+	dump := &wire.RecordDump{Address: wire.NodeAddress{Run: testRun}, Generation: 1} // It has stored no revision yet.
+	require.False(t, l.mayReplaceLostDisk(0, dump, 1))
+	dump.Generation++
+	require.True(t, l.mayReplaceLostDisk(0, dump, 1))
+}
