@@ -37,4 +37,5 @@ Requests now wait for their timeouts until the leader has been missing for 5 s. 
 In a real loss of the quorum, the first refusals come up to 3.5 s later.
 
 An independent test of that change found that writes beyond the decree limit then ended `UNKNOWN`, because the primary still held their last attempt at
-the timeout. Without a leader, a refused write now gets no further attempt in its last 2 s (`TestWriteWithoutALeaderEndsAtItsLastTimelyRefusal`).
+the timeout. Without a leader, a refused write now gets no further attempt in its last 2 s, unless new routes arrive
+(`TestRefusedWriteWithoutALeaderGetsNoLateAttempt`). Ending it at once was tried first, and a further independent test showed that to fail writes in an election of 3 s.

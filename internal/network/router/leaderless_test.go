@@ -62,7 +62,7 @@ func TestRequestOutlastsASlowElection(t *testing.T) {
 }
 
 // A primary at its decree limit refuses each attempt only after that has expired.
-func TestWriteWithoutALeaderEndsAtItsLastTimelyRefusal(t *testing.T) {
+func TestRefusedWriteWithoutALeaderGetsNoLateAttempt(t *testing.T) {
 	cluster, router := startRouter(t)
 	var isRefused atomic.Bool
 	cluster.Nodes[0].Intercept(func(request *wire.Request) *wire.Response {
@@ -79,5 +79,7 @@ func TestWriteWithoutALeaderEndsAtItsLastTimelyRefusal(t *testing.T) {
 	}, routertest.Timeout, probeInterval)
 	request := newSet(cluster.FindKey(0))
 	request.Timeout = 2 * AttemptDuration
+	startedAt := time.Now()
 	require.ErrorIs(t, executeRequest(t, router, request), ErrUnavailable)
+	require.Greater(t, time.Since(startedAt), AttemptDuration, "the write waits for a new route until its timeout")
 }

@@ -76,12 +76,11 @@ func (r *Router) scheduleRetry(call *Call, cause error, now time.Duration) {
 		r.abortCall(call, call.stopCause)
 		return
 	}
-	if call.isWrite() && call.deadline-now < maxRefusalDelay && r.isLeaderless() && r.needsLeader(call, now) {
-		r.failCall(call, call.newError(ErrUnavailable, errLeaderless))
-		return
-	}
 	call.err = call.newError(ErrTryAgain, cause)
 	call.detach()
+	if call.isWrite() && call.deadline-now < maxRefusalDelay && r.isLeaderless() && r.needsLeader(call, now) {
+		return // The routes of a new leader start the next attempt.
+	}
 	// An attempt just before the deadline would turn a write that is certainly not applied into ErrUnknown.
 	if backoff := computeBackoff(now - call.attemptsStart); now+2*backoff < call.deadline {
 		r.setWakeTime(call, now+backoff, now)
