@@ -12,4 +12,9 @@ ones get `TRYAGAIN` until it has ended.
 
 The first case still failed with 16 partitions: each node held the output of one merge, and had no room for the others'. A primary now gives
 up such an output for a member with a lower ID. The share became 1/24, and the margin of a merge 1/64 of the tables. Deletes of 1,000-byte keys also used
-up the reserve, so their keys count toward the same share. Both cases then passed on real processes, in one run each. Neither has a test of its own.
+up the reserve, so their keys count toward the same share. Both cases then passed on real processes, in one run each. Only the second has a test,
+`TestDeletesOfLongKeysWaitForAMergeOnAFullCluster`. A first version made every delete wait, which closed the only way out when a merge has no room. A delete
+whose value has eight times the size of its key is now always accepted.
+
+**Open.** With 8 partitions on disks of 200 MB, the share still takes the room of one merge step. `EXPIRE` then gets `TRYAGAIN` until keys are deleted
+(`TestDeletesFreeAFullClusterThatHasNoRoomForAMerge`).

@@ -13,6 +13,7 @@ way to a new merge if anything has been flushed since.
 `TestDeletesFreeAFullCluster` failed for a related reason when other changes moved its schedule. A reclamation of the log lifted the nodes just above
 their reserve, so the deletes that followed the refusal were too few for an ordinary merge. Merges now treat a disk as full for one more minute.
 
-**Test.** `TestDeletesReplaceALastMergeStepThatDoesNotFit`. The first case frees space in each of its four rounds.
+**Test.** `TestDeletesReplaceALastMergeStepThatDoesNotFit`. The first case passed in both of its runs. In one of their eight rounds, on a busy machine, the deletes of a quarter of the
+keys freed nothing in time, and those of all keys did.
 
 **Cost.** A merge leaves less room for the log on a node with under 4 GiB of tables.

@@ -90,7 +90,7 @@ func (r *Replica) decideWrite(write *waitingWrite, options *wire.Options, curren
 	entry, addedSize := &write.entry, len(result.Value)
 	switch {
 	case write.operation == wire.OperationDelete || hasPassed:
-		if !r.admitRewrite(len(entry.Key)) {
+		if !r.admitDelete(len(entry.Key), len(current.Value)) {
 			r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the disks are full, and a merge must first apply the earlier deletes"})
 			return
 		}

@@ -72,6 +72,14 @@ func (r *Replica) admitRewrite(size int) bool {
 	return true
 }
 
+// minValueToKeyRatio is the ratio from which the deletes of all keys fit in the reserve.
+const minValueToKeyRatio = 8
+
+// admitDelete is admitRewrite for a delete. One that frees far more than it takes never waits: it shrinks a merge that has no room.
+func (r *Replica) admitDelete(keySize, valueSize int) bool {
+	return valueSize >= minValueToKeyRatio*keySize || r.admitRewrite(keySize)
+}
+
 // tickFullDisk flushes a full partition's deletes and expiries, and lets the merge of its garbage start.
 func (r *Replica) tickFullDisk(now time.Duration) {
 	if r.FindFullMember() == "" {

@@ -24,20 +24,13 @@ func TestDeletesReplaceALastMergeStepThatDoesNotFit(t *testing.T) {
 		s.waitUntil("a full merge has cut the run into files", func() bool { return table.CountRuns(s.getManifest()) == 1 })
 		writes = append(writes, s.writeKeys(160)...)
 		s.a.GetReplica(0).RequestCheckpoint()
-		runWithFullDisks := func(duration time.Duration) {
-			for end := s.Now() + duration; s.Now() < end; s.Run(time.Millisecond) {
-				for _, node := range s.Nodes {
-					node.Disk.SetFreeBytes(new(int64(15 << 20)))
-				}
-			}
-		}
-		runWithFullDisks(10 * time.Second)
+		s.runWithFreeBytes(15<<20, 10*time.Second)
 		require.Equal(s.t, 2, table.CountRuns(s.getManifest()))
 
 		for _, write := range writes {
 			s.Send(s.a.ID, wire.OperationDelete, write.Key)
 		}
-		runWithFullDisks(10 * time.Second)
+		s.runWithFreeBytes(15<<20, 10*time.Second)
 		require.Less(s.t, s.getManifest().GetSize(), int64(1<<20))
 	})
 }

@@ -1,0 +1,82 @@
+package incident
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/history"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// Each delete takes as much space as the record that it deletes, until a merge removes both.
+func TestDeletesOfLongKeysWaitForAMergeOnAFullCluster(t *testing.T) {
+	runScript(t, smallDiskOptions, func(s *scenario) {
+		random, key := rand.NewChaCha8([32]byte{}), make([]byte, 4000)
+		var deletes []*sim.Call
+		for range 300 {
+			_, _ = random.Read(key)
+			deletes = append(deletes, s.putKey(string(key)))
+		}
+		s.flushAllEntries()
+		s.waitUntil("the cluster is full", func() bool {
+			for _, node := range s.Nodes {
+				node.Disk.SetFreeBytes(new(int64(1 << 20)))
+			}
+			return s.a.GetReplica(0).FindFullMember() != ""
+		})
+		for _, node := range s.Nodes {
+			node.Disk.SetFreeBytes(nil) // The primary learns of this only later.
+		}
+		for index, write := range deletes {
+			deletes[index] = s.Send(s.a.ID, wire.OperationDelete, write.Key)
+		}
+		s.Run(time.Second)
+		acceptedCount := 0
+		for _, call := range deletes {
+			if call.IsOK() {
+				acceptedCount++
+			} else {
+				require.Equal(s.t, wire.StatusTryAgain, call.Response.Status)
+			}
+		}
+		require.Positive(s.t, acceptedCount)
+		require.Less(s.t, acceptedCount, len(deletes)/3)
+	})
+}
+
+// The expiries take space that no merge can then free. Only deletes, which make the merge's output smaller, end that.
+func TestDeletesFreeAFullClusterThatHasNoRoomForAMerge(t *testing.T) {
+	runScript(t, smallDiskOptions, func(s *scenario) {
+		s.SetValueSize(256 << 10)
+		writes := s.writeKeys(5)
+		s.flushAllEntries()
+		runWithFullDisks := func() { s.runWithFreeBytes(1<<20, 3*time.Second) }
+		runWithFullDisks()
+		expireKey := func(write *sim.Call) wire.Status {
+			return s.requestWith(history.Arguments{TTL: time.Hour}, wire.OperationExpire, write.Key).Response.Status
+		}
+		require.Equal(s.t, wire.StatusOK, expireKey(writes[0]))
+		runWithFullDisks()
+		knownbug.ExpectSymptom(s.t, 180, expireKey(writes[1]) == wire.StatusTryAgain, "EXPIRE waits for a merge that has no room")
+
+		for _, write := range writes {
+			require.True(s.t, s.Request(s.a.ID, wire.OperationDelete, write.Key).IsOK())
+		}
+		s.runWithFreeBytes(1<<20, 10*time.Second)
+		require.Less(s.t, s.getManifest().GetSize(), int64(256<<10))
+	})
+}
+
+// runWithFreeBytes keeps the free space of every disk at freeBytes for duration.
+func (s *scenario) runWithFreeBytes(freeBytes int64, duration time.Duration) {
+	for end := s.Now() + duration; s.Now() < end; s.Run(time.Millisecond) {
+		for _, node := range s.Nodes {
+			node.Disk.SetFreeBytes(new(freeBytes))
+		}
+	}
+}
