@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
@@ -42,10 +43,13 @@ type subscription struct {
 
 // routeStream is one connection to a member.
 type routeStream struct {
+	memberName string
 	leaderOnly bool
 	ctx        context.Context
 	cancel     context.CancelFunc
 	repliedAt  time.Time
+	// isLeaderless is set while the member names no leader. It still sends keepalives, but learns no new route.
+	isLeaderless bool
 }
 
 // getTimeUntilSuspicion returns how long the stream still counts as that of the current leader. The receiver may be nil.
@@ -55,6 +59,9 @@ func (s *routeStream) getTimeUntilSuspicion() time.Duration {
 	}
 	return max(0, suspicionTimeout-time.Since(s.repliedAt))
 }
+
+// yieldsToFollower reports whether a follower that names a leader may replace the stream. The receiver may be nil.
+func (s *routeStream) yieldsToFollower() bool { return s == nil || s.isLeaderless }
 
 func startSubscription(router *Router) {
 	subscription := &subscription{router: router, searchStart: time.Now(), leaderSeenAt: time.Now()}
@@ -66,15 +73,30 @@ func startSubscription(router *Router) {
 }
 
 func (s *subscription) followMember(member config.Meta) {
+	var hasFollowerStream atomic.Bool
 	for s.router.ctx.Err() == nil {
 		s.waitForLeaderLoss()
-		if redirect := s.runStream(member, true); redirect != nil && s.needsFollower(redirect) {
-			s.runStream(member, false)
+		if redirect := s.runStream(member, true); redirect != nil {
+			s.noteMemberLeader(member, redirect)
+			if s.needsFollower(redirect) && !hasFollowerStream.Swap(true) {
+				go func() { // The probes continue, since only their redirects show that member has lost its leader.
+					defer hasFollowerStream.Store(false)
+					s.runStream(member, false)
+				}()
+			}
 		}
 		select {
 		case <-time.After(s.getProbeInterval()):
 		case <-s.router.ctx.Done():
 		}
+	}
+}
+
+func (s *subscription) noteMemberLeader(member config.Meta, redirect *wire.Redirect) {
+	s.router.mutex.Lock()
+	defer s.router.mutex.Unlock()
+	if source := s.source; source != nil && !source.leaderOnly && source.memberName == member.Name {
+		source.isLeaderless = redirect.Leader == ""
 	}
 }
 
@@ -104,13 +126,13 @@ func (s *subscription) getProbeInterval() time.Duration {
 func (s *subscription) needsFollower(redirect *wire.Redirect) bool {
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
-	return s.source == nil && time.Since(s.searchStart) >= followerDelay &&
+	return s.source.yieldsToFollower() && time.Since(s.searchStart) >= followerDelay &&
 		(redirect.Leader != "" || !s.router.hasRoutes())
 }
 
 // runStream applies the replies of member until the stream ends. It returns the Redirect that ended it, if any.
 func (s *subscription) runStream(member config.Meta, leaderOnly bool) *wire.Redirect {
-	stream := &routeStream{leaderOnly: leaderOnly}
+	stream := &routeStream{memberName: member.Name, leaderOnly: leaderOnly}
 	stream.ctx, stream.cancel = context.WithCancel(s.router.ctx)
 	defer s.endStream(stream)
 	watchdog := time.AfterFunc(silenceTimeout, stream.cancel)
@@ -153,7 +175,7 @@ func (s *subscription) applyReply(stream *routeStream, reply *wire.RoutingReply)
 		return false
 	}
 	if s.source != nil && s.source != stream {
-		if s.source.getTimeUntilSuspicion() > 0 || !stream.leaderOnly {
+		if s.source.getTimeUntilSuspicion() > 0 || !stream.leaderOnly && !s.source.yieldsToFollower() {
 			return false
 		}
 		s.source.cancel()

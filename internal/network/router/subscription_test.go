@@ -52,9 +52,27 @@ func TestFirstRoutesComeFromFollowerWithoutLeader(t *testing.T) {
 func TestFollowerSuppliesRoutesOfUnreachableLeader(t *testing.T) {
 	cluster, router := startRouter(t)
 	cluster.Members[0].Stop()
-	waitForSubscribers(t, cluster, [3]int{})
+	routertest.WaitUntil(t, func() bool {
+		subscriberCount, _ := cluster.Members[0].GetCounts()
+		return subscriberCount == 0
+	})
 	cluster.SetRoute(0, wire.RouteUnavailable, 0)
 	waitForRoute(t, router, 0, wire.RouteUnavailable)
+}
+
+func TestSubscriptionLeavesIsolatedFollower(t *testing.T) {
+	cluster, router := startRouter(t)
+	cluster.Members[2].Stop()
+	cluster.Members[0].Stop()
+	waitForSubscribers(t, cluster, [3]int{0, 1, 0})
+	cluster.SetRoute(0, wire.RouteReconfiguring, 0)
+	waitForRoute(t, router, 0, wire.RouteReconfiguring)
+
+	cluster.Members[1].Isolate()
+	cluster.Members[2].Start()
+	cluster.SetRoute(0, wire.RouteUnavailable, 0)
+	waitForRoute(t, router, 0, wire.RouteUnavailable)
+	waitForSubscribers(t, cluster, [3]int{0, 0, 1})
 }
 
 func TestCachedRoutesOutliveLeaderlessService(t *testing.T) {

@@ -15,6 +15,7 @@ type Member struct {
 	subscribers   map[*transport.Conn]bool
 	redirectCount int
 	isFrozen      bool
+	isIsolated    bool
 }
 
 func startMember(cluster *Cluster, name string) *Member {
@@ -32,7 +33,9 @@ func (m *Member) serveSubscriber(conn *transport.Conn) {
 	}
 	cluster, leaderOnly := m.cluster, message.(*wire.RoutingRequest).LeaderOnly
 	cluster.mutex.Lock()
-	if leaderOnly && cluster.leader != m.name {
+	if leaderOnly && m.isIsolated {
+		m.sendMessage(conn, &wire.Redirect{})
+	} else if leaderOnly && cluster.leader != m.name {
 		m.redirectCount++
 		m.sendMessage(conn, &wire.Redirect{Leader: cluster.leader})
 	} else {
@@ -69,6 +72,13 @@ func (m *Member) Freeze() {
 	m.isFrozen = true
 }
 
+// Isolate cuts a follower off from the other members: it names no leader and publishes no change, but still sends keepalives.
+func (m *Member) Isolate() {
+	m.cluster.mutex.Lock()
+	defer m.cluster.mutex.Unlock()
+	m.isIsolated = true
+}
+
 // GetCounts returns the number of current subscribers, and of all redirected requests.
 func (m *Member) GetCounts() (subscriberCount, redirectCount int) {
 	m.cluster.mutex.Lock()
@@ -99,6 +109,9 @@ func (c *Cluster) SetRoutes(routes []wire.Route, nodes ...wire.NodeAddress) {
 		c.routes[route.Partition] = route
 	}
 	for _, member := range c.Members {
+		if member.isIsolated {
+			continue
+		}
 		for conn := range member.subscribers {
 			member.sendMessage(conn, &wire.RoutingReply{PartitionCount: len(c.routes), Nodes: nodes, Routes: routes})
 		}
