@@ -36,6 +36,24 @@ func TestSlowScanAdvancesBesideOtherScans(t *testing.T) {
 	require.Equal(t, []string{"c"}, keys, "on the same connection, after abandoned scans")
 }
 
+func TestLatestCursorsOutlastAbandonedScans(t *testing.T) {
+	for _, keySize := range []int{1, model.MaxKeySize} {
+		table, cursor := cursorTable{handleBits: 40}, router.Cursor{Key: make([]byte, keySize)}
+		for range maxCursorCount {
+			table.encodeCursor(cursor)
+		}
+		latest := make([]uint64, maxUsedCursorCount)
+		for index := range latest {
+			if latest[index] = table.encodeCursor(cursor); index%2 == 0 {
+				table.markUsed(latest[index])
+			}
+		}
+		for _, encoded := range latest {
+			require.Len(t, table.decodeCursor(encoded).Key, keySize)
+		}
+	}
+}
+
 func TestCursorsOfLongKeysHoldBoundedMemory(t *testing.T) {
 	table, cursor := cursorTable{handleBits: 40}, router.Cursor{Key: make([]byte, model.MaxKeySize)}
 	for range maxCursorCount {

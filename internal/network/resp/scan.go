@@ -64,9 +64,10 @@ func (t *cursorTable) encodeCursor(cursor router.Cursor) uint64 {
 	}
 	t.keys[encoded], t.keyBytes = t.unused.PushBack(&storedCursor{encoded: encoded, key: cursor.Key}), t.keyBytes+len(cursor.Key)
 	for len(t.keys) > maxCursorCount || t.keyBytes > maxCursorBytes || t.used.Len() > maxUsedCursorCount {
-		victims := &t.used
-		if victims.Len() == 0 {
-			victims = &t.unused
+		// The used cursors take at most half of maxCursorBytes, so the latest maxUsedCursorCount of each list remain.
+		victims := &t.unused
+		if t.used.Len() > maxUsedCursorCount {
+			victims = &t.used
 		}
 		evicted := victims.Remove(victims.Front()).(*storedCursor)
 		delete(t.keys, evicted.encoded)
