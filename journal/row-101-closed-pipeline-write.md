@@ -20,5 +20,5 @@ Rejected unbuilt: a keepalive probe, which a closed socket with unsent data stil
 **Cost.** Two system calls for each connection and batch with a late write, up to 128 MiB of memory, and 0.1 s more for a long pipeline after
 a failover. A pipeline with over 64 MiB unsent then gets one `TRYAGAIN`.
 
-**Limits.** Evidence lasts 0.25 s. A hidden half-close is not seen while the client acknowledges replies. A closed client's kernel is assumed to
+**Limits.** Evidence lasts 0.25 s. A [half-close](row-169-half-closed-pipeline-write.md) needed a further fix. A closed client's kernel is assumed to
 send what it holds within 0.1 s and ten round trips.

@@ -101,7 +101,7 @@ func TestOldCommandOfClosedClientDoesNotRun(t *testing.T) {
 	require.NoError(t, err)
 	f.address = listener.Addr().String()
 	closed, connected := f.dialServer(), f.dialServer()
-	closed.sendInput("SET key old\n")
+	closed.sendInput("SET key old\nPING\n")
 	require.NoError(t, closed.socket.(*net.TCPConn).CloseWrite())
 	connected.sendInput("SET other value\n")
 	sentAt := clock.Now()

@@ -15,14 +15,16 @@ import (
 // Invariant: an attempt of a write that has waited for limits.getLateAge starts only on evidence that its client is connected.
 //
 // The TCP state alone is no evidence, because a FIN waits behind the input for which the receive buffer has no space. It
-// counts while little input is unread, or for confirmationLifetime after the client has acknowledged a reply, which a closed
-// socket answers with a reset, or after readAhead has reached the end of the input.
+// counts while little input is unread, or for confirmationLifetime after readAhead has reached the end of the input.
+// An acknowledged reply excludes a close but not a half-close, so it counts only if readAhead lacks memory.
 
 const (
 	// openWindowBytes is the unread input below which the receive window is open. Linux starts with 64 KiB.
 	openWindowBytes = 16 << 10
 	// confirmationLifetime exceeds the router's back-off, so that a deferred write finds the confirmation that it has requested.
 	confirmationLifetime = 250 * time.Millisecond
+	// minReadAheadBytes is the free memory from which readAhead can be expected to empty both sockets' buffers.
+	minReadAheadBytes = 16 << 20
 )
 
 var errUnobservable = errors.New("the node has no memory for the connection's unread input, which may hide its close")
@@ -41,7 +43,7 @@ const (
 
 // presenceState is the evidence about one client. Times are readings of clock.Now.
 type presenceState struct {
-	// mayHideClose is set from when input is found to have waited in a full receive buffer until the next confirmation.
+	// mayHideClose is set from when input is found to have waited in a full receive buffer, or before a FIN, until the next confirmation.
 	mayHideClose atomic.Bool
 	// hasInputEnded is set at the end of the input, which TLS can signal without a FIN.
 	hasInputEnded atomic.Bool
@@ -51,8 +53,9 @@ type presenceState struct {
 	latest            presence
 	acknowledgedBytes uint64
 	sampledAt         time.Duration
-	confirmedUntil    time.Duration
-	isReadingAhead    bool
+	// confirmedUntil ends the evidence from readAhead, and acknowledgedUntil that from a reply.
+	confirmedUntil, acknowledgedUntil time.Duration
+	isReadingAhead                    bool
 }
 
 // checkInputAge notices input that has waited in a receive buffer that may be full: in the listen backlog, behind a full
@@ -65,6 +68,19 @@ func (s *clientSocket) checkInputAge() {
 		s.presence.mayHideClose.Store(true)
 		s.getPresence(clock.Now())
 	}
+}
+
+// checkHalfClose notices a FIN behind a pipeline that advances, whose commands are read too recently to count as late. It
+// returns the delay after which to call it again.
+func (s *clientSocket) checkHalfClose() time.Duration {
+	lateAge := s.server.limits.getLateAge()
+	if info, err := readTCPInfo(s); err == nil && info.State != unix.BPF_TCP_ESTABLISHED {
+		if inputAge := time.Duration(info.Last_data_recv) * time.Millisecond; inputAge < lateAge {
+			return lateAge - inputAge
+		}
+		s.presence.mayHideClose.Store(true)
+	}
+	return lateAge
 }
 
 // getPresence does not block. It starts readAhead if that can decide.
@@ -91,9 +107,11 @@ func (s *clientSocket) samplePresence(now time.Duration) presence {
 		if info.Unacked == 0 {
 			acknowledgedAfter = max(acknowledgedAfter, now-time.Duration(info.Last_data_sent)*time.Millisecond)
 		}
-		state.acknowledgedBytes, state.confirmedUntil = info.Bytes_acked, max(state.confirmedUntil, acknowledgedAfter+confirmationLifetime)
+		state.acknowledgedBytes = info.Bytes_acked
+		state.acknowledgedUntil = max(state.acknowledgedUntil, acknowledgedAfter+confirmationLifetime)
 	}
-	if now < state.confirmedUntil {
+	isAcknowledged := now < state.acknowledgedUntil
+	if now < state.confirmedUntil || isAcknowledged && !s.canReadAhead(minReadAheadBytes) {
 		state.mayHideClose.Store(false)
 	} else if unreadBytes >= openWindowBytes {
 		state.mayHideClose.Store(true)
@@ -102,22 +120,23 @@ func (s *clientSocket) samplePresence(now time.Duration) presence {
 	case !state.mayHideClose.Load():
 		return presenceConnected
 	case state.isReadingAhead:
-	case !s.canReadAhead():
+	case !s.canReadAhead(0):
 		return presenceUnobservable
 	default:
 		state.isReadingAhead = true
-		go s.confirmByReadingAhead()
+		go s.confirmByReadingAhead(isAcknowledged)
 	}
 	return presencePending
 }
 
-func (s *clientSocket) confirmByReadingAhead() {
+// confirmByReadingAhead falls back on isAcknowledged if the memory runs out, because deferred writes cause no newer reply.
+func (s *clientSocket) confirmByReadingAhead(isAcknowledged bool) {
 	endTime, isComplete := s.readAhead()
 	state := &s.presence
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	state.isReadingAhead = false
-	if isComplete && !s.isAbandoned(0) {
+	if (isComplete || isAcknowledged) && !s.isAbandoned(0) {
 		state.confirmedUntil = endTime + confirmationLifetime
 		state.mayHideClose.Store(false)
 	}

@@ -90,8 +90,8 @@ func (s *clientSocket) readAhead() (endTime time.Duration, isComplete bool) {
 	// Only sleeps count toward the duration, so that a shortage of CPU time does not shorten it.
 	const interval = 5 * time.Millisecond
 	for remaining := drainTime + min(drainRoundTrips*time.Duration(info.Min_rtt)*time.Microsecond, time.Second); remaining > 0; {
-		if !s.canReadAhead() || s.isAbandoned(0) {
-			return 0, false
+		if !s.canReadAhead(0) || s.isAbandoned(0) {
+			return clock.Now(), false
 		}
 		if !s.queueInput(buffer) {
 			time.Sleep(interval)
@@ -116,9 +116,10 @@ func (s *clientSocket) queueInput(buffer []byte) bool {
 	return count > 0
 }
 
-func (s *clientSocket) canReadAhead() bool {
+// canReadAhead reports whether there is memory for more than byteCount bytes of input.
+func (s *clientSocket) canReadAhead(byteCount int64) bool {
 	limit := s.server.limits.readAheadBytes
-	return s.input.byteCount.Load() < limit/2 && s.server.readAheadBytes.Load() < limit
+	return s.input.byteCount.Load()+byteCount < limit/2 && s.server.readAheadBytes.Load()+byteCount < limit
 }
 
 func (s *clientSocket) addReadAheadBytes(byteCount int64) {

@@ -1,0 +1,95 @@
+package resp
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
+	"github.com/pinecrest-freight/salvor/internal/platform/clock"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// skipLines reads lineCount lines, or up to the end of the connection.
+func (c *rawClient) skipLines(lineCount int) {
+	for range lineCount {
+		if _, err := c.reader.ReadString('\n'); err != nil {
+			require.NotErrorIs(c.t, err, os.ErrDeadlineExceeded)
+			return
+		}
+	}
+}
+
+// runHiddenHalfClose reports whether a write starts behind acknowledged replies, while unread input hides its client's FIN.
+func runHiddenHalfClose(t *testing.T, limits limits, readCount int) bool {
+	f := startWithoutTimeout(t, limits)
+	f.cluster.SetRoute(3, wire.RouteReconfiguring, 0)
+	client, key, read := f.dialServer(), f.cluster.FindKey(2), fmt.Sprintf("GET %s\n", f.cluster.FindKey(0))
+	client.sendInput("EXISTS %s\n%sSET %s old\n", f.cluster.FindKey(1), strings.Repeat(read, readCount), key)
+	f.cluster.Nodes[1].WaitForRequests(1)
+	client.fillSocket(fmt.Sprintf("GET %s\n", f.cluster.FindKey(3)))
+	require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
+	for range 3 { // The client's kernel may use a small rest of the window only after a timeout.
+		f.waitForLateAge()
+	}
+	f.cluster.SetRoute(0, wire.RouteWritable, 0)
+	client.skipLines(readCount + 2)
+	return f.cluster.GetApplyCount(key) > 0
+}
+
+func TestAcknowledgedRepliesHideNoHalfClose(t *testing.T) {
+	for _, readCount := range []int{4 * maxPendingGets, 8 * maxPendingGets, maxPipelineLength} {
+		t.Run(fmt.Sprint(readCount), func(t *testing.T) { require.False(t, runHiddenHalfClose(t, defaultLimits, readCount)) })
+	}
+}
+
+func TestHalfCloseWithoutMemoryToReadAhead(t *testing.T) {
+	limits := defaultLimits
+	limits.readAheadBytes = 0
+	knownbug.AllowSymptom(t, 169, runHiddenHalfClose(t, limits, maxPipelineLength), "a write starts over 0.5 s after its client's half-close")
+}
+
+func TestAdvancingPipelineOfHalfClosedClientStartsNoLateWrite(t *testing.T) {
+	f := startWithoutTimeout(t, defaultLimits)
+	const readCount = 10 * maxPendingGets
+	halfClosed, releaseReads := context.WithCancel(t.Context())
+	defer releaseReads()
+	f.cluster.Nodes[1].Intercept(func(request *wire.Request) *wire.Response {
+		<-halfClosed.Done()
+		time.Sleep(f.server.limits.getLateAge() / 5)
+		return f.cluster.ApplyRequest(request)
+	})
+	client, key := f.dialServer(), f.cluster.FindKey(2)
+	client.sendInput("%sSET %s old\n", strings.Repeat(fmt.Sprintf("GET %s\n", f.cluster.FindKey(1)), readCount), key)
+	require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
+	releaseReads()
+	client.skipLines(readCount + 1)
+	f.requireNeverApplied(key)
+}
+
+func TestAcknowledgementIsNoEvidenceBesideUnreadInput(t *testing.T) {
+	f := startFixture(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	f.address = listener.Addr().String()
+	client := f.dialServer()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = accepted.Close() })
+	socket := newClientSocket(f.server, &transport.QuotaConn{Socket: accepted.(*net.TCPConn)}, f.server.pauses.getPeriod())
+	client.sendInput("%s", strings.Repeat("v", openWindowBytes))
+	routertest.WaitUntil(t, func() bool { return socket.countUnreadBytes() == openWindowBytes })
+	socket.input.mutex.Lock() // readAhead then takes no memory, which only a served connection would release.
+	now := clock.Now()
+	socket.presence.acknowledgedUntil = now + confirmationLifetime
+	require.Equal(t, presencePending, socket.getPresence(now))
+}
