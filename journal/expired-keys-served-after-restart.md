@@ -11,4 +11,4 @@ would serve no key with an expiry.
 
 **Test.** `TestRestartedNodeWithASlowClockServesNoExpiredKey`.
 
-**Cost.** Such requests wait for the agreement after a restart. Without one, the node's own clock still decides afterwards.
+**Cost.** Such requests wait for the agreement after a restart. [Row 171](row-171-expired-keys-without-an-agreement.md) has the case without one.

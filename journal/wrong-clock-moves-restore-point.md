@@ -6,8 +6,11 @@
 
 **Cause.** Until the wall clocks agree, a primary dated its entries by its own clock.
 
-**Fix.** Until then the leader sends the median of all readings and its own clock to each node that they contradict.
+**Fix.** Until then the leader sends the median of all readings and its own clock to each node that they contradict. At first a node
+that agreed with the leader was exempt, so one wrong machine that ran both still misdated entries. Now most readings overrule the two, if they are over 2 s
+ahead or a minute behind: late readings look like slow clocks.
 
-**Test.** `TestFirstEntriesAfterARestartIgnoreAWrongWallClock`.
+**Test.** `TestFirstEntriesAfterARestartIgnoreAWrongWallClock`, `TestMostReadingsOverruleAClockSharedWithTheLeader`.
 
-**Cost.** One more field in an assignment. The times stay wrong until the agreement if the leader shares the wrong clock.
+**Cost.** One more field in an assignment. Until the agreement, an assignment also takes one pass over the readings.
+While the readings do not overrule a primary and the leader, entries have the primary's time.

@@ -52,6 +52,8 @@ type timeState struct {
 	// readings holds each node's last reported wall clock, and offsets the last one that was certainly not late. An offset
 	// is a vote, so it ends when its node is down or a later reading contradicts it.
 	readings, offsets map[model.NodeID]clustertime.Offset
+	// latest is the upper median of the last votes. The leader's own clock joins a single vote.
+	latest clustertime.Offset
 	// awaited is the lowest expiry that one of waiting needs the committed time to pass, or 0.
 	awaited                    model.ClusterTime
 	waiting                    []*session
@@ -94,7 +96,12 @@ func (l *Leader) advanceClusterTime() {
 	if len(state.readings) > 0 && l.now >= state.nextUpdateAt {
 		maps.DeleteFunc(state.offsets, func(node model.NodeID, _ clustertime.Offset) bool { return !l.getSession(node).isLive() })
 		own := l.getOwnOffset()
-		state.clock.Update(l.listClockVotes(own), own)
+		votes := l.listClockVotes(own)
+		state.clock.Update(votes, own)
+		if len(votes) < 2 {
+			votes = append(votes, own)
+		}
+		_, state.latest = clustertime.GetMedians(votes)
 		state.nextUpdateAt = l.now + clockUpdateInterval
 	}
 	current := state.clock.GetTime(l.now)
@@ -123,6 +130,9 @@ func (l *Leader) getTimeAssignment(node model.NodeID) wire.TimeAssignment {
 		assignment.Current, assignment.Lead = l.time.clock.GetTime(l.now), model.ClusterTime(l.time.clock.GetLead(l.now).Milliseconds())
 	} else {
 		assignment.Provisional = l.getProvisionalTime(node)
+		if reading, isKnown := l.time.readings[node]; isKnown && l.time.latest-reading > clustertime.Tolerance {
+			assignment.Latest = model.ClusterTime((l.now + l.time.latest).Milliseconds())
+		}
 	}
 	return assignment
 }
@@ -134,14 +144,29 @@ func (l *Leader) getProvisionalTime(node model.NodeID) model.ClusterTime {
 		return 0
 	}
 	own := l.getOwnOffset()
+	offsets := []clustertime.Offset{own}
 	if (reading - own).Abs() <= clustertime.Tolerance {
-		return 0
+		if !l.time.isOutvoted(reading) {
+			return 0
+		}
+		offsets = nil // The leader may share the node's clock.
 	}
-	lower, upper := clustertime.GetMedians(slices.AppendSeq([]clustertime.Offset{own}, maps.Values(l.time.readings)))
+	lower, upper := clustertime.GetMedians(slices.AppendSeq(offsets, maps.Values(l.time.readings)))
 	if median := min(max(own, lower), upper); (reading - median).Abs() > clustertime.Tolerance {
 		return model.ClusterTime((l.now + median).Milliseconds())
 	}
 	return 0
+}
+
+// isOutvoted reports whether most readings differ from reading by more than their delay explains.
+func (s *timeState) isOutvoted(reading clustertime.Offset) bool {
+	agreeingCount := 0
+	for _, other := range s.readings {
+		if other-reading <= clustertime.Tolerance && reading-other <= maxClockError {
+			agreeingCount++
+		}
+	}
+	return 2*agreeingCount < len(s.readings)
 }
 
 func (l *Leader) getOwnOffset() clustertime.Offset {

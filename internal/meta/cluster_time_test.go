@@ -33,3 +33,32 @@ func TestNoMachineHasTwoClockVotes(t *testing.T) {
 		require.Len(t, leader.listClockVotes(time.Hour), test.expectedCount, name)
 	}
 }
+
+// fixedClockDriver is the Driver of a leader whose clocks stand still.
+type fixedClockDriver struct {
+	Driver
+	wallTime time.Duration
+}
+
+func (fixedClockDriver) Now() time.Duration   { return 0 }
+func (d fixedClockDriver) GetWallTime() int64 { return int64(d.wallTime) }
+
+func TestMostReadingsOverruleAClockSharedWithTheLeader(t *testing.T) {
+	const shared = 100 * time.Hour
+	for name, test := range map[string]struct {
+		others   []time.Duration
+		expected time.Duration
+	}{
+		"fast":          {[]time.Duration{shared - time.Hour, shared - time.Hour}, shared - time.Hour},
+		"slow":          {[]time.Duration{shared + 5*time.Second, shared + 5*time.Second}, shared + 5*time.Second},
+		"late readings": {[]time.Duration{shared - 5*time.Second, shared - 5*time.Second}, 0},
+		"tie":           {[]time.Duration{shared + time.Hour}, 0},
+	} {
+		leader := &Leader{Service: &Service{driver: fixedClockDriver{wallTime: shared}, state: &metastate.State{}}}
+		leader.startClusterTime()
+		for index, wallTime := range append([]time.Duration{shared}, test.others...) {
+			leader.handleTimeReport(&session{node: model.NodeID(index)}, wire.TimeReport{WallTime: int64(wallTime)}, false)
+		}
+		require.EqualValues(t, test.expected.Milliseconds(), leader.getProvisionalTime(0), name)
+	}
+}

@@ -38,9 +38,9 @@ type timeState struct {
 	renewalSentAt time.Duration
 	// renewalOffset is the node's wall clock less its monotonic clock at that renewal.
 	renewalOffset time.Duration
-	// provisional is the wire.TimeAssignment.Provisional that arrived at provisionalAt.
-	provisional   model.ClusterTime
-	provisionalAt time.Duration
+	// provisional and latest are those of the wire.TimeAssignment that arrived at provisionalAt.
+	provisional, latest model.ClusterTime
+	provisionalAt       time.Duration
 	// agreementDeadline is 0 before the run's first renewal.
 	agreementDeadline time.Duration
 	// lead is how far renewal was ahead of the median wall clock.
@@ -63,7 +63,9 @@ func (n *Node) EstimateClusterTime() (estimate model.ClusterTime, isAgreed bool)
 	if state.renewal == 0 && n.driver.Now() < state.agreementDeadline {
 		return math.MaxInt64, false // Any key may be due: the node's wall clock alone does not tell how long it was down.
 	} else if state.renewal == 0 {
-		return max(state.received, model.ClusterTime(n.driver.GetWallTime()/int64(time.Millisecond))), false
+		// Of two clocks that disagree, either may be right, so a key is present only if it is by both.
+		latest := state.latest + model.ClusterTime((n.driver.Now() - state.provisionalAt).Milliseconds())
+		return max(state.received, latest, model.ClusterTime(n.driver.GetWallTime()/int64(time.Millisecond))), false
 	}
 	elapsed := n.driver.Now() - state.renewalSentAt
 	elapsed += elapsed * model.MaxClockDriftPercent / 100

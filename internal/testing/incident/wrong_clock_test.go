@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/testing/history"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -79,5 +81,58 @@ func TestFirstEntriesAfterARestartIgnoreAWrongWallClock(t *testing.T) {
 			require.InDelta(s.t, expected, getTimeOfNextEntry(), float64(time.Minute))
 			node.ShiftWallClock(-clockError)
 		}
+	})
+}
+
+// agreementWaitDuration exceeds the time for which a restarted node holds every key with an expiry.
+const agreementWaitDuration = 10 * time.Second
+
+// restartWithTwoClocks returns a key that has expired in an outage, after which the clocks of the primary and its only backup
+// disagree. The primary's is slow if isPrimarySlow, and otherwise the backup's. The leader shares the slow clock.
+func (s *scenario) restartWithTwoClocks(isPrimarySlow bool) (expired *sim.Call) {
+	expired, live := s.writeExpiringKey(time.Hour), s.writeExpiringKey(3*time.Hour)
+	s.restartCluster(s.a, s.b)
+	s.ShiftAllWallClocks(2 * time.Hour)
+	s.ShiftLeaderWallClock(-year)
+	s.a.ShiftWallClock(-year)
+	s.waitForWriteSet(s.a, s.b)
+	s.writeKey()
+	if (s.getServer() == s.a) != isPrimarySlow {
+		s.b.ShiftWallClock(-2 * year) // The two clocks agree at no time.
+		s.Run(time.Second)
+		s.a.ShiftWallClock(year)
+		s.ShiftLeaderWallClock(-year)
+	}
+	s.Run(agreementWaitDuration)
+	s.requireValues(live)
+	return expired
+}
+
+func TestSlowClockOfTwoServesNoExpiredKey(t *testing.T) {
+	runVariants(t, sim.Options{}, map[string]bool{"primary": true, "backup": false}, func(s *scenario, isPrimarySlow bool) {
+		expired := s.restartWithTwoClocks(isPrimarySlow)
+		read := s.Request(s.getServer().ID, wire.OperationGet, expired.Key)
+		require.False(s.t, read.Response.Found)
+		knownbug.ExpectSymptom(s.t, 170, !read.IsOK(), "a key whose expiry is between the only two wall clocks cannot be read")
+		s.startNodes(s.c)
+		s.Run(observationPeriod)
+		s.requireAbsent(expired)
+	})
+}
+
+func TestOnlyMachineHasASlowClockAfterARestart(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write, file := s.writeExpiringKey(time.Hour), *s.Config
+		file.Metas = []config.Meta{{Name: "m0", Address: s.GetState().GetNode(s.c.ID).Address.Address}}
+		s.SetMemberFile(&file)
+		s.killNodes(s.a, s.b)
+		s.waitForReader(s.c)
+		s.restartCluster(s.c)
+		s.ShiftAllWallClocks(2 * time.Hour)
+		s.ShiftLeaderWallClock(-year)
+		s.c.ShiftWallClock(-year)
+		s.waitForReader(s.c)
+		s.Run(agreementWaitDuration)
+		knownbug.ExpectSymptom(s.t, 171, s.Get(write.Key).Response.Found, "a key that has expired in an outage is read")
 	})
 }

@@ -52,3 +52,21 @@
   replacement: '_ = '
   package: testing/incident
   test: TestFirstEntriesAfterARestartIgnoreAWrongWallClock
+- name: acknowledgement_excludes_no_half_close
+  file: network/resp/presence.go
+  text: 'isAcknowledged && !s.canReadAhead(minReadAheadBytes)'
+  replacement: 'isAcknowledged'
+  package: network/resp
+  test: TestAcknowledgementIsNoEvidenceBesideUnreadInput
+- name: advancing_pipeline_sees_a_half_close
+  file: network/resp/connection.go
+  text: 'command.arrivalTime >= c.nextHalfCloseCheck'
+  replacement: 'false'
+  package: network/resp
+  test: TestAdvancingPipelineOfHalfClosedClientStartsNoLateWrite
+- name: key_is_present_only_by_both_clocks
+  file: meta/cluster_time.go
+  text: 'assignment.Latest = '
+  replacement: '_ = '
+  package: testing/incident
+  test: TestSlowClockOfTwoServesNoExpiredKey
