@@ -12,6 +12,6 @@ Evicting the pages lost, because that is advisory and skips mapped pages (row 64
 
 **Tests.** `TestIncident41NodeRejoinsAfterFsyncReportsNoSpace` and `TestIncident38TableFetchDoesNotTrustThePageCache`, unchanged, and
 `TestIncident38WriteToAStalePageStoresAllOfIt`. The last has the same assertion, and now touches its two appended sectors with one write: with two,
-the first evicts the second's stale page. All three need a kernel with this behaviour to fail.
+the first evicts the second's stale page. `TestSeparateWritesToStaleAppendedPagesAreDurable` covers two whole writes. All need a kernel with this behaviour to fail.
 
 **Cost.** One `ioctl` for each write. An append to a page that is under writeback is a direct write.

@@ -343,6 +343,20 @@ func TestIncident38WriteToAStalePageStoresAllOfIt(t *testing.T) {
 	})
 }
 
+func TestSeparateWritesToStaleAppendedPagesAreDurable(t *testing.T) {
+	runOnSubjects(t, 4*sectorSize, func(t *testing.T, f *fixture) {
+		_, durable := f.loseWrites(syscall.EIO)
+		f.useFile(func(file vfs.File, _ vfs.KernelFile) {
+			for _, offset := range []int{4 * sectorSize, 5 * sectorSize} {
+				writeAt(t, file, newContent, offset)
+				copy(durable[offset:], newContent)
+			}
+			require.NoError(t, file.Sync())
+		})
+		f.requireDurableContent(durable)
+	})
+}
+
 func TestIncident38SyncAndEvictKeepsAnEarlierRunsUnsyncedWrites(t *testing.T) {
 	runOnSubjects(t, 4*sectorSize, func(t *testing.T, f *fixture) {
 		expected := slices.Concat(f.content, newContent[:100])

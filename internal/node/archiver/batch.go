@@ -108,7 +108,7 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 	chunks := make([]archive.Chunk, len(parts))
 	var served []model.PartitionID
 	for _, s := range a.streams {
-		if s.isCurrent() {
+		if s.isCurrent() && a.env.HasLease() { // Without a lease, another node may have the role.
 			served = append(served, s.replica.GetPartition())
 		}
 	}

@@ -144,3 +144,15 @@ func TestBlockReportSaysThatTheArchiveIsUnreadable(t *testing.T) {
 		require.Contains(s.t, s.diagnosePartition(0).Reason, "the archive could NOT be read")
 	})
 }
+
+func TestIsolatedServerHidesNoGapOfItsSuccessor(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureArchive}, func(s *scenario) {
+		s.waitUntilRestorable(s.writeKey())
+		s.setStoreFate(sim.StoreFails, 0, func(request sim.StoreRequest) bool { return request.Node != s.a })
+		s.Isolate(s.a.Address())
+		s.Run(observationPeriod)
+		s.writeKey()
+		s.Run(25 * time.Second)
+		require.Equal(s.t, 1, s.countRestoreGaps(archive.Latest))
+	})
+}
