@@ -14,7 +14,12 @@ it finished in 11 s (one run each).
 
 A first version applied the rule only while the whole reserve was free. The log's growth took a part of it between two fetches, and the disk filled again.
 The next took the oldest run for the live data. An independent test then found that a partition that grows by new keys was merged for nothing, and no
-longer fitted. The primary now sends its estimate of the live data (`TestCopyOfAGrowingPartitionAsksForNoMerge`).
+longer fitted. The primary now sends its estimate of the live data (`TestCopyOfAGrowingPartitionAsksForNoMerge`). At first it also sent that
+to nodes of the previous release, which reject it. `TestRollingUpgrade` showed this.
+
+**Still open (row 200).** A copy whose tables a merge has replaced needs space for both sets, and otherwise stays out with an alarm
+(`TestCopyWithoutSpaceForItsMergedTablesRaisesAnAlarm`). The growing partition passed in four of five runs on real processes. In the fifth, on an overloaded
+machine, the target's disk filled. The cause was not traced; a learner's fetch for an install entry checks no space, and may be it.
 
 **A wiped node in a crash loop** was already replaced: `TestWipedNodeInACrashLoopIsReplaced` is new, and passed at once.
 

@@ -18,6 +18,8 @@ and 30 ms on every disk; one run each, on a busy machine:
 | 512 KiB | Degraded after 60 s and 143 MB | Healthy after 11 s and 38 MB |
 | Default | Degraded after 60 s and 34 MB | Healthy after 15 s and 35 MB |
 
+The first case, with 30 ms from the wipe until its scrub has ended, passes in both modes. With the latency left on, a final `SCAN` timed out in one of two runs.
+
 **What failed.** Sending only the new writes and one window for each round trip converged, but removed about 0.1 MB of lag a second.
 Delaying the primary's flush was rejected unbuilt, because that ends in refused writes.
 

@@ -17,6 +17,8 @@ A fixed bound on the timeout was rejected: it would blame a node whose links are
 it is 157 against 33, and the partition still reopens repeatedly in some seeds, without an alarm. It recovers when the disks do.
 `TestPartitionRecoversFromSyncsThatOutlastTheStallTimeout` marks that as an expected failure.
 
+On an overloaded shared disk, a wiped node of `TestRollingUpgrade` was found slow again and again (syncs of 1 to 11 s), and stayed out for 90 s. That is not fixed.
+
 `long_outage_during_merges` also failed once in another way, at a load average of 390: its lone survivor had no proof by a remote mark, and stayed unavailable.
 Presumably stalls had made it drop its holders, which it gets back only after 10 s. The scenario waits 3 s.
 
