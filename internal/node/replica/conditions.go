@@ -55,7 +55,7 @@ func (r *Replica) findNewestVersion(write *waitingWrite) (table.Version, bool) {
 
 func (r *Replica) readStoredVersion(write waitingWrite) {
 	stored := &storedVersion{manifest: r.log.manifest}
-	r.env.Tables.Lookup(r.partition, r.getReadManifest(), write.entry.Key, func(version table.Version, err error) {
+	r.env.Tables.LookupForClient(r.partition, r.getReadManifest(), write.entry.Key, func(version table.Version, err error) {
 		if err != nil {
 			r.refuseWrite(&write, r.handleReadError(err))
 			return

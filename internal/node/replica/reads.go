@@ -59,7 +59,7 @@ func (r *Replica) lookUpKey(key []byte, barrier model.Decree, done func(table.Ve
 	} else if r.log.manifest.IsEmpty() {
 		done(table.NewAbsentVersion(r.log.manifest), nil)
 	} else {
-		r.env.Tables.Lookup(r.partition, r.getReadManifest(), key, done)
+		r.env.Tables.LookupForClient(r.partition, r.getReadManifest(), key, done)
 	}
 }
 

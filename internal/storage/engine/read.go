@@ -38,9 +38,20 @@ func (e *Engine) limitQueueTime(refusal error, work func() error) func() error {
 // Lookup finds key in manifest, and repairs the bad blocks that it meets. It fails with table.ErrDamaged if the
 // answer depends on a lost block.
 func (e *Engine) Lookup(partition model.PartitionID, manifest *model.Manifest, key []byte, done func(table.Version, error)) {
+	e.runLookup(partition, manifest, key, func(work func() error) func() error { return work }, done)
+}
+
+// LookupForClient is Lookup for a request with a timeout. It fails with ErrOverloaded after maxQueueTime without a worker.
+func (e *Engine) LookupForClient(partition model.PartitionID, manifest *model.Manifest, key []byte, done func(table.Version, error)) {
+	e.runLookup(partition, manifest, key, func(work func() error) func() error { return e.limitQueueTime(ErrOverloaded, work) }, done)
+}
+
+func (e *Engine) runLookup(
+	partition model.PartitionID, manifest *model.Manifest, key []byte, wrapWork func(func() error) func() error, done func(table.Version, error),
+) {
 	manifest = transfer.ReplaceNil(manifest)
 	var version table.Version
-	e.runRead(&e.readPool, partition, manifest, e.limitQueueTime(ErrOverloaded, func() (err error) {
+	e.runRead(&e.readPool, partition, manifest, wrapWork(func() (err error) {
 		version, err = e.Store.Lookup(partition, manifest, key)
 		return err
 	}), func(err error) { done(version, err) })

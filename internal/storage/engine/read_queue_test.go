@@ -23,7 +23,7 @@ func TestClientReadThatHasWaitedTooLongDoesNotStart(t *testing.T) {
 		}
 	}
 	for range readCount {
-		node.Lookup(enginetest.Partition, nil, nil, func(_ table.Version, err error) { countResult(err) })
+		node.LookupForClient(enginetest.Partition, nil, nil, func(_ table.Version, err error) { countResult(err) })
 		node.ListKeys(enginetest.Partition, &model.Manifest{}, nil, nil, 1, 0, func(_ table.KeyPage, err error) { countResult(err) })
 	}
 	start := c.Time
