@@ -76,6 +76,42 @@ func collectRuns(node model.NodeID, dump *wire.RecordDump, partitionCount int) m
 	return runs
 }
 
+// listKnownRuns returns the runs of the nodes in unheard that the halted service has registered, or that a record in copies
+// names. The rebuild erases both sources, so it stores the result for the disks that return.
+func (l *Leader) listKnownRuns(definition *model.Definition, unheard []model.NodeID, copies [][]*heldCopy) (runs []metastate.KnownRun) {
+	indexByRun := make(map[model.RunID]int)
+	addRun := func(member model.Member, run model.RunID, bound model.Revision) {
+		if index, isListed := indexByRun[run]; isListed {
+			runs[index].Term, runs[index].Index = min(runs[index].Term, bound.Term), min(runs[index].Index, bound.Index)
+		} else if run != 0 && slices.Contains(unheard, member.Node) {
+			indexByRun[run] = len(runs)
+			runs = append(runs, metastate.KnownRun{Member: member, Run: run, Term: bound.Term, Index: bound.Index})
+		}
+	}
+	for _, node := range unheard {
+		if id, isKnown := l.nodeIDs[definition.NodeNames[node]]; isKnown {
+			stored := l.state.GetNode(id)
+			bound := model.Revision{Term: l.state.Applied.Term, Index: stored.Index}
+			addRun(model.Member{Node: node, Generation: stored.Generation}, stored.Address.Run, bound)
+		}
+	}
+	for _, held := range slices.Concat(copies...) {
+		for _, grant := range held.record.Copies {
+			addRun(grant.GetMember(), grant.Run, held.record.Revision)
+		}
+	}
+	return runs
+}
+
+// predatesKnownRun reports whether dump, from a returned disk of node, lacks a known run of its generation, and has seen no
+// entry late enough for a later run to have replaced that one.
+func (l *Leader) predatesKnownRun(node model.NodeID, dump *wire.RecordDump) bool {
+	member, runs := model.Member{Node: node, Generation: dump.Generation}, collectRuns(node, dump, len(l.partitions))
+	return slices.ContainsFunc(l.state.Unheard.KnownRuns, func(known metastate.KnownRun) bool {
+		return known.Member == member && !runs[known.Run] && dump.Newest.Term <= known.Term && dump.Newest.Index < known.Index
+	})
+}
+
 // listMembersWithoutBallot returns the members of the write set that have neither an entry nor the record of a ballot
 // under which the branch has committed. It returns none if the one lying disk of a write set explains that.
 func (b *branch) listMembersWithoutBallot() (nodes []model.NodeID) {

@@ -253,6 +253,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 		state.TermOffset += unknownTermLead
 		result.MaxUnheardCount = unheard.Quorum - 1
 		if definition.HasVersion(3) {
+			unheard.KnownRuns = l.listKnownRuns(definition, unheard.Nodes, copies)
 			state.Unheard = unheard
 		}
 	}

@@ -109,7 +109,7 @@ func (l *Leader) indexReturnedRecords(node model.NodeID, dump *wire.RecordDump) 
 	if dump.Definition != nil {
 		names = dump.Definition.NodeNames
 	}
-	isUsable = isWholeDisk(dump, l.cluster) && dump.HighestTerm <= l.state.TermOffset
+	isUsable = isWholeDisk(dump, l.cluster) && dump.HighestTerm <= l.state.TermOffset && !l.predatesKnownRun(node, dump)
 	for _, name := range names {
 		_, isKnown := l.nodeIDs[name]
 		isUsable = isUsable && (isKnown || name == "")

@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false
 
-//msgp:vartuple UnheardDisks ReturnedDisk
+//msgp:vartuple UnheardDisks ReturnedDisk KnownRun
 //msgp:vartuple FormerDisk NodeRecord State Change LimitChange HolderChange Command RebuildPolicy NodeZone
 //msgp:replace model.NodeID with:uint32
 //msgp:replace model.PartitionID with:uint32
@@ -71,6 +71,16 @@ type UnheardDisks struct {
 	Quorum int
 	// DefinitionRevision is the revision that the rebuild's definition had on its node.
 	DefinitionRevision model.Revision
+	// KnownRuns lists the runs that the rebuild knew the unheard nodes to have had.
+	KnownRuns []KnownRun
+}
+
+// KnownRun is a run of the disk Member. Term and Index are upper bounds on those of the entry that registered it.
+type KnownRun struct {
+	Member model.Member
+	Run    model.RunID
+	Term   uint64
+	Index  uint64
 }
 
 // ReturnedDisk is the disk of an element of UnheardDisks.Nodes. Quorum replaces UnheardDisks.Quorum.

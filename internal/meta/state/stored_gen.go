@@ -930,6 +930,85 @@ func (z *HolderChange) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *KnownRun) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Member.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Member")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Run))
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KnownRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Member.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Member")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Run")
+				return
+			}
+			z.Run = model.RunID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KnownRun) Msgsize() (s int) {
+	s = 1 + z.Member.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LimitChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -1778,8 +1857,8 @@ func (z *State) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *UnheardDisks) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
 	for za0001 := range z.Nodes {
 		o = msgp.AppendUint32(o, uint32(z.Nodes[za0001]))
@@ -1789,6 +1868,14 @@ func (z *UnheardDisks) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "DefinitionRevision")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KnownRuns)))
+	for za0002 := range z.KnownRuns {
+		o, err = z.KnownRuns[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownRuns", za0002)
+			return
+		}
 	}
 	return
 }
@@ -1843,6 +1930,27 @@ func (z *UnheardDisks) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownRuns")
+			return
+		}
+		if cap(z.KnownRuns) >= int(zb0004) {
+			z.KnownRuns = (z.KnownRuns)[:zb0004]
+		} else {
+			z.KnownRuns = make([]KnownRun, zb0004)
+		}
+		for za0002 := range z.KnownRuns {
+			bts, err = z.KnownRuns[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KnownRuns", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1857,6 +1965,9 @@ func (z *UnheardDisks) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UnheardDisks) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint32Size)) + msgp.IntSize + z.DefinitionRevision.Msgsize()
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint32Size)) + msgp.IntSize + z.DefinitionRevision.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.KnownRuns {
+		s += z.KnownRuns[za0002].Msgsize()
+	}
 	return
 }

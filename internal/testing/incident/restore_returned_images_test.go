@@ -1,0 +1,135 @@
+package incident
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+)
+
+var overlappingPartitions = sim.Options{Nodes: 4, Partitions: 2}
+
+// writeAfterImages takes cold images of nodes, restarts every node except stale, and writes to partition.
+func (s *scenario) writeAfterImages(partition model.PartitionID, nodes []*sim.Node, stale *sim.Node) (images []fault.Image, write *sim.Call) {
+	s.t.Helper()
+	s.DeposeLeader(0)
+	s.stopNodes(s.Nodes...)
+	for _, node := range nodes {
+		images = append(images, node.Disk.Snapshot())
+	}
+	s.ElectLeader()
+	s.startNodes(s.listNodesExcept(stale)...)
+	s.waitUntil("the partition is open on two members", func() bool {
+		return !s.GetRecord(partition).Sealed && len(s.GetRecord(partition).WriteSet) == 2
+	})
+	s.Run(quietPeriod)
+	write = s.putKey(s.newKey(partition))
+	s.Run(time.Second)
+	return images, write
+}
+
+// swapDisks gives each of nodes its element of images, and returns the disks that they had.
+func swapDisks(nodes []*sim.Node, images []fault.Image) (previous []fault.Image) {
+	for index, node := range nodes {
+		previous = append(previous, node.Unmount())
+		node.Restore(images[index])
+	}
+	return previous
+}
+
+// groupNodesByPartition returns the two nodes of overlappingPartitions that hold both partitions, and the third node of each.
+func (s *scenario) groupNodesByPartition() (shared []*sim.Node, exclusive [2]*sim.Node) {
+	s.t.Helper()
+	for _, node := range s.Nodes {
+		switch {
+		case s.GetRecord(1).FindCopy(node.ID) == nil:
+			exclusive[0] = node
+		case s.GetRecord(0).FindCopy(node.ID) == nil:
+			exclusive[1] = node
+		default:
+			shared = append(shared, node)
+		}
+	}
+	require.Len(s.t, shared, 2)
+	return shared, exclusive
+}
+
+// requireOnlyCurrentDisksResume starts nodes on images, which must leave partition suspended, and then on their current disks.
+func (s *scenario) requireOnlyCurrentDisksResume(partition model.PartitionID, nodes []*sim.Node, images []fault.Image) {
+	s.t.Helper()
+	current := swapDisks(nodes, images)
+	s.startNodes(nodes...)
+	s.requireNever(3*time.Second, "the images are witnesses", func() bool { return !metastate.IsSuspended(s.GetRecord(partition)) })
+	s.stopNodes(nodes...)
+	swapDisks(nodes, current)
+	s.startNodes(nodes...)
+	s.waitUntilHealthy()
+}
+
+func TestReturnedImageLacksTheRunOfTheHaltedService(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
+		gone := []*sim.Node{s.a, s.b}
+		images, write := s.writeAfterImages(0, gone, s.c)
+		length := s.backUpMetadata(restoreVariant{})
+		for range 3 * (s.seed % 2) { // The current disks then lack the registered runs too.
+			s.stopNodes(gone...)
+			s.startNodes(gone...)
+			s.waitForWriteSet(gone...)
+		}
+		s.setRebuild(admin.RebuildChange{Paused: new(false)}) // The node without a copy sees this entry.
+		s.restoreMetadata(restoreVariant{}, length)
+		s.haltMetadata(restoreVariant{}, s.a, s.b, s.c)
+		s.haltMetadata(restoreVariant{}, gone...)
+		s.requireNeedsApproval(s.rebuildMetadata(gone...))
+		s.requireOnlyCurrentDisksResume(0, gone, images)
+		s.requireValues(write)
+	})
+}
+
+func TestReturnedImageLacksTheRunOfAnApprovedPartition(t *testing.T) {
+	runScript(t, overlappingPartitions, func(s *scenario) {
+		shared, exclusive := s.groupNodesByPartition()
+		images, write := s.writeAfterImages(1, shared, exclusive[1])
+		s.loseMetadata(shared...)
+		require.Equal(s.t, []model.PartitionID{0, 1}, s.rebuildMetadata(shared...).Unproven)
+		s.requireStaysDead()
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.requireOnlyCurrentDisksResume(1, shared, images)
+		s.requireValues(write)
+	})
+}
+
+// In both variants the rebuild hears two images, which only the gone copy of partition 0 can disprove.
+func TestReturnedDiskDisprovesImagesTooLate(t *testing.T) {
+	variants := map[string]bool{"proven partition": false, "evidence in an approved partition": true}
+	runVariants(t, overlappingPartitions, variants, func(s *scenario, isApproved bool) {
+		shared, exclusive := s.groupNodesByPartition()
+		images, write := s.writeAfterImages(1, shared, exclusive[1])
+		row, gone := 185, exclusive[:1]
+		if isApproved {
+			row, gone = 186, exclusive[:]
+		}
+		s.LeaveFaultModel() // The known bug violates the simulation's invariants.
+		s.DeposeLeader(0)
+		s.cutPower(s.listNodesExcept(exclusive[1])...)
+		swapDisks(shared, images)
+		s.loseMetadata(gone...)
+		require.Equal(s.t, isApproved, slices.Contains(s.rebuildMetadata(gone...).Unproven, 1))
+		s.requireStaysDead()
+		if isApproved {
+			s.approveLoss(0, s.diagnosePartition(0).Loss)
+		}
+		s.startNodes(gone...)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		read := s.Get(write.Key)
+		knownbug.ExpectSymptom(s.t, row, read.IsOK() && !read.Response.Found, "partition 1 serves from images that lack an acknowledged write")
+	})
+}
