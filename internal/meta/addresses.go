@@ -3,6 +3,7 @@ package meta
 import (
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -55,4 +56,13 @@ func (s *Service) listOwnAddresses(index uint64, sentOwnIndex *uint64) []wire.No
 	return slices.DeleteFunc(s.state.ListAddresses(index), func(address wire.NodeAddress) bool {
 		return !s.addresses.isOwnIndex(s.state.GetNode(address.Node).Index)
 	})
+}
+
+// getOwnClientAddress returns the RESP address of node, or "" unless it belongs to this deployment.
+func (s *Service) getOwnClientAddress(node model.NodeID) string {
+	stored := s.state.GetNode(node)
+	if s.compareAddresses(); !s.addresses.isOwnIndex(stored.Index) {
+		return ""
+	}
+	return stored.Address.ClientAddress
 }

@@ -93,3 +93,11 @@ func TestDecommissionWaitsForItsOwnEntry(t *testing.T) {
 	l.BecomeFollower()
 	require.Equal(t, []error{ErrNotLeader}, results)
 }
+
+func TestCloneReportsNoClientAddressOfTheOriginal(t *testing.T) {
+	for filePrefix, expected := range map[string]string{"stored-": "stored-resp", "clone-": ""} {
+		l, _ := restoreTestLeader(t, filePrefix)
+		l.state.Nodes[0].Address.ClientAddress = "stored-resp"
+		require.Equal(t, expected, l.GetStatus().Nodes[0].ClientAddress)
+	}
+}

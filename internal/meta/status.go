@@ -55,7 +55,7 @@ func (l *Leader) getStatusWithoutMembers() admin.Status {
 			continue
 		}
 		status.Nodes = append(status.Nodes, admin.NodeStatus{
-			Name: name, Rack: l.getRack(session.node), Alive: session.isLive(), ClientAddress: node.Address.ClientAddress,
+			Name: name, Rack: l.getRack(session.node), Alive: session.isLive(), ClientAddress: l.getOwnClientAddress(session.node),
 			Generation: node.Generation, Decommissioned: node.Decommissioned, TableBytes: session.stats.TableBytes,
 			Draining: l.isDraining(session.node), Zone: l.getReportedZone(session.node), Software: admin.Software(node.Software),
 		})
