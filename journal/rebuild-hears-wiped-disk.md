@@ -11,7 +11,9 @@ registered it, so it also counts against the relocation quorum.
 
 **Test.** `TestWipedDisksThatARestoredServiceRegistersAreNotHeard`.
 
-**Cost.** A partition whose member was wiped just before the loss of the metadata needs an approval. On emptied members, a spare node that was once wiped counts as unheard.
+**Cost.** A partition whose member was wiped just before the loss of the metadata needs an approval. On emptied members, a spare node that was once wiped counts as unheard,
+unless every node has last heard from the same leader. Without that exception, an independent test of this fix found that two replaced disks without copies left
+0 of 24 intact partitions proven (`TestReplacedDisksOfAnUncontradictedServiceAreHeard`).
 
 **Wrong guess.** The first rule also refused an intact spare node that had stored no revision yet, which brought back
 [the needless approval](row-112-rebuild-after-assignment.md) (`TestFirstDiskOfASpareNodeIsHeardByEmptiedMembers`).

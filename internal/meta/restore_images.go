@@ -15,6 +15,7 @@ import (
 // mergeDumps, and branches by partition.
 func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDump, branches []*branch) map[model.NodeID]bool {
 	images, knownRuns := make(map[model.NodeID]bool), make(map[model.NodeID]map[model.RunID]bool)
+	mayFollowRestore := l.state.Definition != nil || !haveSameLastLeader(dumps)
 	for index, dump := range dumps {
 		if dump == nil || len(dump.Runs) == 0 {
 			continue
@@ -25,7 +26,7 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 		if id, isKnown := l.nodeIDs[definition.NodeNames[node]]; isKnown && l.state.Contains(dump.Newest) && !knownRuns[node][l.getRun(id)] {
 			images[node] = true
 		}
-		images[node] = images[node] || l.mayReplaceLostDisk(node, dump, definition.Partitions)
+		images[node] = images[node] || mayFollowRestore && l.mayReplaceLostDisk(node, dump, definition.Partitions)
 	}
 	for _, chosen := range branches {
 		if chosen == nil {
@@ -46,6 +47,14 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 		}
 	}
 	return images
+}
+
+// haveSameLastLeader reports whether every node was heard, and one leadership wrote the newest entry that each has seen. No
+// node then contradicted that leader, so its log had every registration and every entry that a disk knows.
+func haveSameLastLeader(dumps []*wire.RecordDump) bool {
+	return !slices.ContainsFunc(dumps, func(dump *wire.RecordDump) bool {
+		return dump == nil || dump.Newest.Stamp == 0 || dump.Newest.Stamp != dumps[0].Newest.Stamp
+	})
 }
 
 // mayReplaceLostDisk reports whether dump may be from an empty disk that has registered with a restored service. It then

@@ -133,3 +133,41 @@ func TestReturnedDiskDisprovesImagesTooLate(t *testing.T) {
 		knownbug.ExpectSymptom(s.t, row, read.IsOK() && !read.Response.Found, "partition 1 serves from images that lack an acknowledged write")
 	})
 }
+
+func TestReplacedDisksOfAnUncontradictedServiceAreHeard(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 5}, func(s *scenario) {
+		spares := s.listNodesExcept(s.a, s.b, s.c)
+		s.stopNodes(spares...)
+		for _, node := range spares {
+			node.Wipe()
+		}
+		s.startNodes(spares...)
+		write := s.writeKey()
+		s.Run(time.Second)
+		s.haltMetadata(restoreVariant{isWiped: true})
+		result := s.rebuildMetadata()
+		require.Empty(s.t, result.Unheard)
+		require.Empty(s.t, result.Unproven)
+		s.verifyLosslessRecovery()
+		s.requireValues(write)
+	})
+}
+
+func TestReturnedImageOfTheCurrentRunLacksItsGrant(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.waitForIdleDisks()
+		image := s.c.Disk.Snapshot()
+		for _, peer := range []sim.Address{sim.Meta, s.a.Address(), s.b.Address()} {
+			s.Block(s.c.Address(), peer)
+		}
+		s.waitForWriteSet(s.a, s.b)
+		s.Heal()
+		s.waitUntilHealthy()
+		s.writeKey()
+		s.loseMetadata(s.c)
+		result := s.rebuildMetadata(s.c)
+		s.c.Restore(image)
+		s.startNodes(s.c)
+		s.requireNeedsApproval(result)
+	})
+}

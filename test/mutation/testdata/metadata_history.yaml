@@ -46,7 +46,7 @@
   text: ' && returned.record.Epoch >= holder.Since'
   replacement: ''
   package: testing/incident
-  test: TestImagesThatReturnAfterARebuildAreNoWitnesses
+  test: TestReturnedImageOfTheCurrentRunLacksItsGrant
 - name: history_returned_record_keeps_committed_entries
   file: meta/restore_returned_disk.go
   text: '!record.IsVoid(committed) ||'

@@ -10,3 +10,15 @@
   replacement: '0, held.record.Revision)'
   package: testing/incident
   test: TestReturnedImageLacksTheRunOfAnApprovedPartition
+- name: replaced_disk_needs_the_same_last_leader
+  file: meta/restore_images.go
+  text: '!haveSameLastLeader(dumps)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestWipedDisksThatARestoredServiceRegistersAreNotHeard
+- name: replaced_disk_is_heard_under_the_same_last_leader
+  file: meta/restore_images.go
+  text: '!haveSameLastLeader(dumps)'
+  replacement: 'true'
+  package: testing/incident
+  test: TestReplacedDisksOfAnUncontradictedServiceAreHeard
