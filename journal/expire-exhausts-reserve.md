@@ -11,10 +11,12 @@ ones get `TRYAGAIN` until it has ended.
 **Test.** `TestExpiriesFreeAFullCluster`. **Cost.** Expiring every key of a full partition takes about 24 full merges (modelled).
 
 The first case still failed with 16 partitions: each node held the output of one merge, and had no room for the others'. A primary now gives
-up such an output for a member with a lower ID. The share became 1/24, and the margin of a merge 1/64 of the tables. Deletes of 1,000-byte keys also used
-up the reserve, so their keys count toward the same share. Both cases then passed on real processes, in one run each. Only the second has a test,
+up such an output for a member with a lower ID. The share became 1/24. Deletes of 1,000-byte keys also used
+up the reserve, so their keys count toward the same share. On real processes the first case then passed in two runs of three, and the second in its one run. Only the second has a test,
 `TestDeletesOfLongKeysWaitForAMergeOnAFullCluster`. A first version made every delete wait, which closed the only way out when a merge has no room. A delete
-whose value has eight times the size of its key is now always accepted.
+whose value has eight times the size of its key is now always accepted, and any other after 10 s. A smaller margin for merges was a mistake too: in two runs
+it left a cluster that no delete could free.
 
 **Open.** With 8 partitions on disks of 200 MB, the share still takes the room of one merge step. `EXPIRE` then gets `TRYAGAIN` until keys are deleted
 (`TestDeletesFreeAFullClusterThatHasNoRoomForAMerge`).
+In the failed run of the first case, every partition briefly became read-only, and one node stayed out with a full disk. The cause was not found.

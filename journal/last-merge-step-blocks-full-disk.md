@@ -7,7 +7,7 @@
 **Cause.** The steps of a full merge follow the files of the oldest run, so the last one held all newer runs. A backup fetched it only with
 twice its size free, which exceeded the reserve. The offer stayed, and blocked the merge of the deletes.
 
-**Fix.** The margin of a merge is at most 1/64 of the node's tables, or 2 MiB. On a full cluster, a last step that has waited for 5 s gives
+**Fix.** The margin of a merge is at most 1/32 of the node's tables, or 8 MiB. On a full cluster, a last step that has waited for 5 s gives
 way to a new merge if anything has been flushed since.
 
 `TestDeletesFreeAFullCluster` failed for a related reason when other changes moved its schedule. A reclamation of the log lifted the nodes just above
@@ -16,4 +16,4 @@ their reserve, so the deletes that followed the refusal were too few for an ordi
 **Test.** `TestDeletesReplaceALastMergeStepThatDoesNotFit`. The first case passed in both of its runs. In one of their eight rounds, on a busy machine, the deletes of a quarter of the
 keys freed nothing in time, and those of all keys did.
 
-**Cost.** A merge leaves less room for the log on a node with under 4 GiB of tables.
+**Cost.** A merge leaves less room for the log on a node with under 2 GiB of tables.

@@ -37,6 +37,7 @@ const rewriteSizeDivisor, minRewriteSize = 24, 128 << 10
 type rewriteState struct {
 	size       int64
 	lastDecree model.Decree
+	admittedAt time.Duration
 }
 
 // getRewrittenSize returns the bytes of the values that were written again on a full disk since the last full merge.
@@ -68,16 +69,20 @@ func (r *Replica) admitRewrite(size int) bool {
 	if rewrittenSize > max(r.log.manifest.GetSize()/rewriteSizeDivisor, minRewriteSize) {
 		return false
 	}
-	r.primary.checkpoints.merges.rewrites = rewriteState{rewrittenSize + int64(size), r.getNextDecree()}
+	r.primary.checkpoints.merges.rewrites = rewriteState{rewrittenSize + int64(size), r.getNextDecree(), r.env.Now()}
 	return true
 }
 
 // minValueToKeyRatio is the ratio from which the deletes of all keys fit in the reserve.
 const minValueToKeyRatio = 8
 
+// maxDeleteWait is how long deletes wait for a merge, which a lost block or a lack of space may prevent.
+const maxDeleteWait = 10 * time.Second
+
 // admitDelete is admitRewrite for a delete. One that frees far more than it takes never waits: it shrinks a merge that has no room.
 func (r *Replica) admitDelete(keySize, valueSize int) bool {
-	return valueSize >= minValueToKeyRatio*keySize || r.admitRewrite(keySize)
+	return valueSize >= minValueToKeyRatio*keySize || r.admitRewrite(keySize) ||
+		r.env.Now() > r.primary.checkpoints.merges.rewrites.admittedAt+maxDeleteWait
 }
 
 // tickFullDisk flushes a full partition's deletes and expiries, and lets the merge of its garbage start.

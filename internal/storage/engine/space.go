@@ -11,7 +11,7 @@ const (
 	freeSpaceInterval = 100 * time.Millisecond
 	// A merge leaves as much space as its output for the log and for flushes, up to 1/mergeMarginDivisor of the tables, within
 	// minMergeMargin and maxMergeMargin. With more, the step that holds all newer runs would not fit in a full node's reserve.
-	minMergeMargin, maxMergeMargin, mergeMarginDivisor = 2 << 20, 64 << 20, 64
+	minMergeMargin, maxMergeMargin, mergeMarginDivisor = 8 << 20, 64 << 20, 32
 	// Space is low once less than 1/lowSpaceDivisor of the tables' size would be free during a full merge.
 	lowSpaceDivisor = 4
 	// Concurrent catch-ups leave 1/catchUpMarginDivisor of the tables' size free.
