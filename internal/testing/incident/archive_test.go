@@ -321,7 +321,7 @@ func TestBatchesStayUntilASegmentHasTheirEntries(t *testing.T) {
 }
 
 func TestCorruptTableOfACorruptCheckpointIsNotReused(t *testing.T) {
-	runScenario(t, sim.Options{Configure: configureArchive}, func(s *scenario) {
+	runScript(t, sim.Options{Configure: configureArchive}, func(s *scenario) {
 		s.writeTable(20)
 		write := s.writeKey()
 		require.NoError(s.t, s.SyncArchive())

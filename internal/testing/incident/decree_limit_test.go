@@ -123,7 +123,7 @@ func TestRequestForALowerLimitExpiresWithItsRevision(t *testing.T) {
 
 func TestBurstWaitsForOneMetadataCommit(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
-		s.Run(observationPeriod)
+		s.Run(s.getUsageWindow() + observationPeriod) // The first writes must not make the burst a measured rate.
 		s.HoldCommits(true)
 		calls := s.sendWrites(s.a, model.MinDecreeLead/2)
 		s.waitUntil("a limit for the start of the burst is proposed", func() bool { return s.CountProposals() > 0 })
