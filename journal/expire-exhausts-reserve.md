@@ -20,3 +20,6 @@ it left a cluster that no delete could free.
 **Open.** With 8 partitions on disks of 200 MB, the share still takes the room of one merge step. `EXPIRE` then gets `TRYAGAIN` until keys are deleted
 (`TestDeletesFreeAFullClusterThatHasNoRoomForAMerge`).
 In the failed run of the first case, every partition briefly became read-only, and one node stayed out with a full disk. The cause was not found.
+
+A further independent test found that the deletes' wait of 10 s began again after each flush, which enlarges their share. It now counts from the first
+time that the share is exceeded, until a full merge (`TestDeletesWaitOnlyOnceForAMerge`).

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,7 +38,8 @@ const rewriteSizeDivisor, minRewriteSize = 24, 128 << 10
 type rewriteState struct {
 	size       int64
 	lastDecree model.Decree
-	admittedAt time.Duration
+	// exceededAt is when size first exceeded its share, or 0.
+	exceededAt time.Duration
 }
 
 // getRewrittenSize returns the bytes of the values that were written again on a full disk since the last full merge.
@@ -65,12 +67,18 @@ func (r *Replica) admitRewrite(size int) bool {
 	if r.FindFullMember() == "" {
 		return true
 	}
-	rewrittenSize := r.getRewrittenSize()
-	if rewrittenSize > max(r.log.manifest.GetSize()/rewriteSizeDivisor, minRewriteSize) {
-		return false
+	state, maxSize := &r.primary.checkpoints.merges.rewrites, max(r.log.manifest.GetSize()/rewriteSizeDivisor, minRewriteSize)
+	if r.getRewrittenSize() == 0 {
+		*state = rewriteState{}
 	}
-	r.primary.checkpoints.merges.rewrites = rewriteState{rewrittenSize + int64(size), r.getNextDecree(), r.env.Now()}
-	return true
+	isAdmitted := state.size <= maxSize
+	if isAdmitted {
+		state.size, state.lastDecree = state.size+int64(size), r.getNextDecree()
+	}
+	if state.size > maxSize {
+		state.exceededAt = cmp.Or(state.exceededAt, r.env.Now())
+	}
+	return isAdmitted
 }
 
 // minValueToKeyRatio is the ratio from which the deletes of all keys fit in the reserve.
@@ -82,7 +90,7 @@ const maxDeleteWait = 10 * time.Second
 // admitDelete is admitRewrite for a delete. One that frees far more than it takes never waits: it shrinks a merge that has no room.
 func (r *Replica) admitDelete(keySize, valueSize int) bool {
 	return valueSize >= minValueToKeyRatio*keySize || r.admitRewrite(keySize) ||
-		r.env.Now() > r.primary.checkpoints.merges.rewrites.admittedAt+maxDeleteWait
+		r.env.Now() > r.primary.checkpoints.merges.rewrites.exceededAt+maxDeleteWait
 }
 
 // tickFullDisk flushes a full partition's deletes and expiries, and lets the merge of its garbage start.
