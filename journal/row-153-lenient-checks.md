@@ -12,3 +12,5 @@
 | `rolling_upgrade` | One binary had both roles | `rolling_upgrade_from_previous_binary` starts on `-previous-binary`, and CI runs `TestRollingUpgrade` against 877d2b1 |
 
 The random schedules still do not tell whether a lost block was intact on some copy. The damage sweeps do, for the cases that they build.
+
+The first version of the third row was wrong: with a verified witness it refused the approval even of an entry that no log had intact. That failed 6 of 25,000 schedules from seed 1,000,000.

@@ -143,6 +143,9 @@ func (s *schedule) isLossExplained(partition model.PartitionID, source string) b
 			return sealed == 0 || r != nil && r.GetPrepared() >= sealed
 		})
 	}
+	if s.hasDamagedEntries(partition) {
+		return true
+	}
 	witnessCount := 0
 	for _, member := range record.WriteSet {
 		truth := s.machines[member.Node]
@@ -155,7 +158,7 @@ func (s *schedule) isLossExplained(partition model.PartitionID, source string) b
 			return false
 		}
 	}
-	return witnessCount < 2 || s.hasDamagedEntries(partition)
+	return witnessCount < 2
 }
 
 // hasCrashedUnverifiably reports whether the run that holds member's role has ended in one of the two ways that leave a tail
