@@ -10,4 +10,4 @@ on it loses its witnesses for good.
 
 **Test.** `TestReturnedDiskDisprovesTheImagesThatWereHeard`.
 
-**Cost.** A member that lost power before it stored its grant is taken for an image too. Partitions that the rebuild has already proven stay so.
+**Cost.** A member that lost power before it stored its grant is taken for an image too. Partitions that the rebuild had already proven stayed so, until [row 185](row-185-images-behind-a-gone-node.md).

@@ -13,6 +13,4 @@ generation that lacks the run, and has seen nothing beyond the bound, is an imag
 
 **Cost.** One more field in the stored state of cluster version 3.
 
-**Still open.** In the other direction, a returning disk exposes images that the rebuild has heard. Partitions that are already proven keep serving from them
-(row 185), and its copy of an approved partition exposes nothing (row 186). A fix needs the runs of every heard disk, and a way to stop a partition that has
-accepted writes since. `TestReturnedDiskDisprovesImagesTooLate` shows both as expected failures.
+The other direction, in which a returning disk exposes the images that were heard, is [rows 185 and 186](row-185-images-behind-a-gone-node.md).

@@ -186,6 +186,7 @@ func (l *Leader) tick() {
 	l.expireFormerPeriods()
 	l.tickRelocations()
 	l.tickRetainedState()
+	l.tickImages()
 	for deadline, partition := range l.timers.takeExpired(l.now) {
 		if state := &l.partitions[partition]; state.wakeAt == deadline {
 			state.wakeAt = 0

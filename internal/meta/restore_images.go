@@ -135,10 +135,15 @@ func (b *branch) listMembersWithoutBallot() (nodes []model.NodeID) {
 			nodes, isVerified = append(nodes, member.Node), isVerified || held.log.Tail == model.TailVerified
 		}
 	}
-	if len(nodes) < 2 && !isVerified {
+	if mayBeOneLyingDisk(nodes, isVerified) {
 		return nil
 	}
 	return nodes
+}
+
+// mayBeOneLyingDisk takes the members of one write set that lack a ballot, and whether any of their tails is verified.
+func mayBeOneLyingDisk(nodes []model.NodeID, isVerified bool) bool {
+	return len(nodes) < 2 && !isVerified
 }
 
 // getCommittedBallot returns the highest ballot under which the copy knows its branch to have committed.

@@ -252,7 +252,9 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 	if len(unheard.Nodes) > 0 {
 		state.TermOffset += unknownTermLead
 		result.MaxUnheardCount = unheard.Quorum - 1
+		unheard.HeardDisks = summarizeHeardDisks(dumps, copies, unheard.Nodes)
 		if definition.HasVersion(3) {
+			unheard.HaltedLog = &metastate.HaltedLog{Applied: l.state.Applied, Leaderships: l.state.Leaderships, TermOffset: l.state.TermOffset}
 			unheard.KnownRuns = l.listKnownRuns(definition, unheard.Nodes, copies)
 			state.Unheard = unheard
 		}

@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
@@ -23,10 +25,14 @@ func (l *Leader) isReturnedDisk(connection Connection, request *wire.Register) b
 // cannot yet, the node's next request to register repeats the dump.
 func (l *Leader) mergeReturnedDisk(connection Connection, session *session, dump *wire.RecordDump) {
 	isMerging := slices.ContainsFunc(l.listPendingCommands(), func(c *metastate.Command) bool {
-		return c.ReturnedDisk != nil
-	})
+		return c.ReturnedDisk != nil || len(c.Images) > 0
+	}) || slices.ContainsFunc(l.state.Unheard.HeardDisks, metastate.HeardDisk.IsUnreportedImage)
 	if l.halted || isMerging || !slices.Contains(l.state.Unheard.Nodes, session.node) {
 		return
+	}
+	l.command.Images = l.findExposedImages(session.node, dump)
+	for _, node := range l.command.Images {
+		l.logger.Error("the metadata rebuild has heard an image, whose partitions need an approval", "node", l.GetNodeName(node), "exposed_by", connection.Name)
 	}
 	held, isUsable := l.indexReturnedRecords(session.node, dump)
 	if !isUsable {
@@ -34,9 +40,11 @@ func (l *Leader) mergeReturnedDisk(connection Connection, session *session, dump
 		session.unusableDump = connection.ID
 		return
 	}
+	copies := slices.SortedFunc(maps.Values(held), func(a, b *heldCopy) int { return cmp.Compare(a.record.Partition, b.record.Partition) })
 	returned := &metastate.ReturnedDisk{
 		Node: session.node, Disk: metastate.FormerDisk{Generation: dump.Generation, LastRun: dump.Address.Run},
-		Quorum: l.state.Unheard.Quorum,
+		Quorum: l.state.Unheard.Quorum, Heard: summarizeDisk(session.node, dump, copies),
+		KnownRuns: l.listKnownRuns(l.state.Definition, l.state.Unheard.Nodes, [][]*heldCopy{copies}),
 	}
 	if dump.Definition != nil && dump.Definition.Revision.IsAfter(l.state.Unheard.DefinitionRevision) {
 		returned.Quorum = min(returned.Quorum, dump.Definition.GetRelocationQuorum())
@@ -47,8 +55,9 @@ func (l *Leader) mergeReturnedDisk(connection Connection, session *session, dump
 	}
 	l.proposeDefinition(&definition)
 	l.command.ReturnedDisk = returned
-	images := l.findDisprovedDisks(held)
 	doubted := unheard
+	doubted.MarkImages(slices.Concat(l.command.Images, l.findDisprovedDisks(held)))
+	images := doubted.ListImages()
 	doubted.Nodes = slices.Concat(unheard.Nodes, images)
 	for index, partition := range l.state.Partitions {
 		next := partition.Record
@@ -102,13 +111,18 @@ func mergeReturnedCopy(partition *metastate.Partition, returned *heldCopy, unhea
 	return next
 }
 
+// getNodeNamesOfDump returns the names of the node IDs in the records of dump.
+func (l *Leader) getNodeNamesOfDump(dump *wire.RecordDump) []string {
+	if dump.Definition != nil {
+		return dump.Definition.NodeNames
+	}
+	return l.cluster.NodeNames
+}
+
 // indexReturnedRecords returns the copies in dump by partition, with the present node IDs. isUsable is false if dump is
 // not from the disk that the suspended records name, or if it names a node that the rebuild did not count.
 func (l *Leader) indexReturnedRecords(node model.NodeID, dump *wire.RecordDump) (held map[model.PartitionID]*heldCopy, isUsable bool) {
-	names := l.cluster.NodeNames
-	if dump.Definition != nil {
-		names = dump.Definition.NodeNames
-	}
+	names := l.getNodeNamesOfDump(dump)
 	isUsable = isWholeDisk(dump, l.cluster) && dump.HighestTerm <= l.state.TermOffset && !l.predatesKnownRun(node, dump)
 	for _, name := range names {
 		_, isKnown := l.nodeIDs[name]

@@ -22,6 +22,10 @@ type Contradiction struct {
 	Approved bool
 }
 
+// IsImage reports whether no copy holds the entries: a metadata rebuild has relied on an image of Node, which may have hidden
+// them. Last is then only a bound, and has no digest.
+func (c *Contradiction) IsImage() bool { return c.Last.Digest == Digest{} && c.Committed == 0 }
+
 // Notice is a node's durable finding about data that it has moved to quarantine. It has an Alarm or a Contradiction.
 type Notice struct {
 	Partition     PartitionID

@@ -23,6 +23,9 @@ func ReportContradictions(record *model.Record) *Loss {
 		} else if loss == nil {
 			loss = &Loss{Source: SourceWitness, First: found.First, FromTime: found.FromTime}
 		}
+		if found.IsImage() {
+			loss.Source = SourceDecreeLimit
+		}
 		loss.First, loss.FromTime = min(loss.First, found.First), min(loss.FromTime, found.FromTime)
 		loss.Last, loss.ToTime = max(loss.Last, found.Last.Decree), max(loss.ToTime, found.ToTime)
 		loss.CommittedThrough, loss.LastBallot = max(loss.CommittedThrough, found.Committed), max(loss.LastBallot, found.Last.Ballot)

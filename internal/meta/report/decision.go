@@ -125,15 +125,23 @@ func (r Reporter) explainDeparture(partition model.PartitionID, node model.NodeI
 
 // ExplainContradictions says why the partition of record is stopped.
 func (r Reporter) ExplainContradictions(record *model.Record) string {
-	var findings []string
+	var findings, explanations []string
 	for _, found := range record.Contradictions {
-		if !found.Approved {
+		switch {
+		case found.Approved:
+		case found.IsImage():
+			explanations = append(explanations, fmt.Sprintf("the metadata was rebuilt from an old image of %s, so writes from before that rebuild "+
+				"may be lost from decree %d on; an approval resumes service without them", r.source.GetNodeName(found.Node), found.First))
+		default:
 			findings = append(findings, fmt.Sprintf("%s returned with the committed decrees %d to %d (up to ballot %d)",
 				r.source.GetNodeName(found.Node), found.First, found.Committed, found.Last.Ballot))
 		}
 	}
-	return strings.Join(findings, ", and ") + ", which the partition lacks: a fault outside the fault model occurred, and may have " +
-		"lost later writes too; `salvor quarantine export` has the returned writes, and an approval resumes service without them"
+	if len(findings) > 0 {
+		explanations = append(explanations, strings.Join(findings, ", and ")+", which the partition lacks: a fault outside the fault model occurred, and may have "+
+			"lost later writes too; `salvor quarantine export` has the returned writes, and an approval resumes service without them")
+	}
+	return strings.Join(explanations, "; ")
 }
 
 // DescribeLoss returns the report of loss, or nil. kept is the end of the best copy.

@@ -13,12 +13,12 @@ import (
 // UnknownDecreeLead raises a rebuilt decree limit beyond any that the lost records could have had.
 const UnknownDecreeLead = 1 << 40
 
-// MayHoldLaterHistory reports whether the unheard disks can hold acknowledged writes that record's other copies lack.
+// MayHoldLaterHistory reports whether the unheard disks can hold or expose acknowledged writes that record's other copies lack.
 // record is the newest one on the disks that were heard, and definition has all their relocations.
 func (u *UnheardDisks) MayHoldLaterHistory(record *model.Record, definition *model.Definition) bool {
 	isUnheard := func(holder model.Copy) bool { return slices.Contains(u.Nodes, holder.Node) }
 	isRelocated := definition.FindRelocation(record.Partition).Compare(GetSource(record)) > 0
-	return len(u.Nodes) >= u.Quorum || isRelocated || slices.ContainsFunc(record.Copies, isUnheard)
+	return len(u.Nodes) >= u.Quorum || isRelocated || slices.ContainsFunc(record.Copies, isUnheard) || u.hasUncheckedMember(record)
 }
 
 // IsSuspended reports whether record was rebuilt and has no witness.
@@ -116,10 +116,11 @@ func AdoptLaterRecord(current, later *model.Record, unheard *UnheardDisks) *mode
 	return SuspendRecord(&merged, unheard)
 }
 
-// RemoveDisk returns u without the node of returned.
+// RemoveDisk returns u without the node of returned, and with the evidence of its disk.
 func (u UnheardDisks) RemoveDisk(returned *ReturnedDisk) UnheardDisks {
 	u.Nodes = slices.DeleteFunc(slices.Clone(u.Nodes), func(node model.NodeID) bool { return node == returned.Node })
-	u.Quorum = returned.Quorum
+	u.Quorum, u.KnownRuns = returned.Quorum, slices.Concat(u.KnownRuns, returned.KnownRuns)
+	u.setHeardDisk(returned.Node, returned.Heard)
 	return u
 }
 

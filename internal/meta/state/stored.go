@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false
 
-//msgp:vartuple UnheardDisks ReturnedDisk KnownRun
+//msgp:vartuple UnheardDisks ReturnedDisk KnownRun HeardDisk HeardCopy HaltedLog
 //msgp:vartuple FormerDisk NodeRecord State Change LimitChange HolderChange Command RebuildPolicy NodeZone
 //msgp:replace model.NodeID with:uint32
 //msgp:replace model.PartitionID with:uint32
@@ -73,6 +73,39 @@ type UnheardDisks struct {
 	DefinitionRevision model.Revision
 	// KnownRuns lists the runs that the rebuild knew the unheard nodes to have had.
 	KnownRuns []KnownRun
+	// HeardDisks, which is indexed by node, and HaltedLog let a returning disk expose an image that was heard.
+	HeardDisks []HeardDisk
+	HaltedLog  *HaltedLog
+}
+
+// HeardDisk is what a disk knew when a rebuild heard it, or when it returned.
+type HeardDisk struct {
+	Generation model.Generation
+	// Newest is the newest revision that it had seen.
+	Newest model.Revision
+	// Runs lists its runs that its identity or its records named, and Peers the other nodes in those records.
+	Runs  []model.RunID
+	Peers []model.NodeID
+	// Copies is emptied once IsImage is set and each of the partitions has a loss report.
+	Copies  []HeardCopy
+	IsImage bool
+}
+
+// HeardCopy is what a HeardDisk held of one partition.
+type HeardCopy struct {
+	Partition model.PartitionID
+	// Ballot is the highest of its record and its entries.
+	Ballot    model.Ballot
+	Committed model.Decree
+	// IsVerified is set for model.TailVerified.
+	IsVerified bool
+}
+
+// HaltedLog identifies the entries of the log that a rebuild has replaced. Its fields are those of State.
+type HaltedLog struct {
+	Applied     model.Revision
+	Leaderships []model.Revision
+	TermOffset  uint64
 }
 
 // KnownRun is a run of the disk Member. Term and Index are upper bounds on those of the entry that registered it.
@@ -88,6 +121,9 @@ type ReturnedDisk struct {
 	Node   model.NodeID
 	Disk   FormerDisk
 	Quorum int
+	// Heard and KnownRuns are added to UnheardDisks.
+	Heard     HeardDisk
+	KnownRuns []KnownRun
 }
 
 // RebuildPolicy is the operator's settings for the rebuild. A zero field has its default.
@@ -173,4 +209,8 @@ type Command struct {
 	Time model.ClusterTime
 	// TermOffset raises State.TermOffset. It needs model.ArchiveVersion.
 	TermOffset uint64
+	// Images lists heard disks that are exposed, and ReportedImages those whose partitions all have a loss report. Both need
+	// cluster version 3.
+	Images         []model.NodeID
+	ReportedImages []model.NodeID
 }

@@ -145,8 +145,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendString(o, z.Rollback)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Registrations)))
@@ -274,6 +274,14 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, int64(z.Time))
 	o = msgp.AppendUint64(o, z.TermOffset)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Images)))
+	for za0013 := range z.Images {
+		o = msgp.AppendUint32(o, uint32(z.Images[za0013]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReportedImages)))
+	for za0014 := range z.ReportedImages {
+		o = msgp.AppendUint32(o, uint32(z.ReportedImages[za0014]))
+	}
 	return
 }
 
@@ -688,6 +696,56 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0019 uint32
+		zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Images")
+			return
+		}
+		if cap(z.Images) >= int(zb0019) {
+			z.Images = (z.Images)[:zb0019]
+		} else {
+			z.Images = make([]model.NodeID, zb0019)
+		}
+		for za0013 := range z.Images {
+			{
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Images", za0013)
+					return
+				}
+				z.Images[za0013] = model.NodeID(zb0020)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0021 uint32
+		zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReportedImages")
+			return
+		}
+		if cap(z.ReportedImages) >= int(zb0021) {
+			z.ReportedImages = (z.ReportedImages)[:zb0021]
+		} else {
+			z.ReportedImages = make([]model.NodeID, zb0021)
+		}
+		for za0014 := range z.ReportedImages {
+			{
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReportedImages", za0014)
+					return
+				}
+				z.ReportedImages[za0014] = model.NodeID(zb0022)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -762,7 +820,7 @@ func (z *Command) Msgsize() (s int) {
 	for za0012 := range z.Silences {
 		s += z.Silences[za0012].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Uint64Size
+	s += msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Images) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.ReportedImages) * (msgp.Uint32Size))
 	return
 }
 
@@ -833,6 +891,340 @@ func (z *FormerDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z FormerDisk) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *HaltedLog) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Applied.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaderships)))
+	for za0001 := range z.Leaderships {
+		o, err = z.Leaderships[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaderships", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.TermOffset)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HaltedLog) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Applied.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaderships")
+			return
+		}
+		if cap(z.Leaderships) >= int(zb0002) {
+			z.Leaderships = (z.Leaderships)[:zb0002]
+		} else {
+			z.Leaderships = make([]model.Revision, zb0002)
+		}
+		for za0001 := range z.Leaderships {
+			bts, err = z.Leaderships[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leaderships", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TermOffset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TermOffset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HaltedLog) Msgsize() (s int) {
+	s = 1 + z.Applied.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Leaderships {
+		s += z.Leaderships[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *HeardCopy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint32(o, uint32(z.Partition))
+	o = msgp.AppendUint64(o, uint64(z.Ballot))
+	o = msgp.AppendUint64(o, uint64(z.Committed))
+	o = msgp.AppendBool(o, z.IsVerified)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HeardCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partition")
+				return
+			}
+			z.Partition = model.PartitionID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ballot")
+				return
+			}
+			z.Ballot = model.Ballot(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Committed")
+				return
+			}
+			z.Committed = model.Decree(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsVerified, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsVerified")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HeardCopy) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *HeardDisk) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint32(o, uint32(z.Generation))
+	o, err = z.Newest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Newest")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0001 := range z.Runs {
+		o = msgp.AppendUint64(o, uint64(z.Runs[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
+	for za0002 := range z.Peers {
+		o = msgp.AppendUint32(o, uint32(z.Peers[za0002]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
+	for za0003 := range z.Copies {
+		o, err = z.Copies[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies", za0003)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsImage)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HeardDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = model.Generation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Newest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Newest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if cap(z.Runs) >= int(zb0003) {
+			z.Runs = (z.Runs)[:zb0003]
+		} else {
+			z.Runs = make([]model.RunID, zb0003)
+		}
+		for za0001 := range z.Runs {
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Runs", za0001)
+					return
+				}
+				z.Runs[za0001] = model.RunID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Peers")
+			return
+		}
+		if cap(z.Peers) >= int(zb0005) {
+			z.Peers = (z.Peers)[:zb0005]
+		} else {
+			z.Peers = make([]model.NodeID, zb0005)
+		}
+		for za0002 := range z.Peers {
+			{
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Peers", za0002)
+					return
+				}
+				z.Peers[za0002] = model.NodeID(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies")
+			return
+		}
+		if cap(z.Copies) >= int(zb0007) {
+			z.Copies = (z.Copies)[:zb0007]
+		} else {
+			z.Copies = make([]HeardCopy, zb0007)
+		}
+		for za0003 := range z.Copies {
+			bts, err = z.Copies[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copies", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsImage, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsImage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HeardDisk) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + z.Newest.Msgsize() + msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Copies {
+		s += z.Copies[za0003].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -1507,8 +1899,8 @@ func (z *RebuildPolicy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReturnedDisk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	// array header, size 3
 	o = append(o, 0x93)
@@ -1516,6 +1908,19 @@ func (z *ReturnedDisk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Disk.LastRun))
 	o = msgp.AppendUint64(o, z.Disk.MinEnd)
 	o = msgp.AppendInt(o, z.Quorum)
+	o, err = z.Heard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Heard")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KnownRuns)))
+	for za0001 := range z.KnownRuns {
+		o, err = z.KnownRuns[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownRuns", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -1598,6 +2003,35 @@ func (z *ReturnedDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Heard.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownRuns")
+			return
+		}
+		if cap(z.KnownRuns) >= int(zb0006) {
+			z.KnownRuns = (z.KnownRuns)[:zb0006]
+		} else {
+			z.KnownRuns = make([]KnownRun, zb0006)
+		}
+		for za0001 := range z.KnownRuns {
+			bts, err = z.KnownRuns[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KnownRuns", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1612,7 +2046,10 @@ func (z *ReturnedDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReturnedDisk) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize
+	s = 1 + msgp.Uint32Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + z.Heard.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.KnownRuns {
+		s += z.KnownRuns[za0001].Msgsize()
+	}
 	return
 }
 
@@ -1857,8 +2294,8 @@ func (z *State) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *UnheardDisks) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
 	for za0001 := range z.Nodes {
 		o = msgp.AppendUint32(o, uint32(z.Nodes[za0001]))
@@ -1874,6 +2311,23 @@ func (z *UnheardDisks) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.KnownRuns[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "KnownRuns", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.HeardDisks)))
+	for za0003 := range z.HeardDisks {
+		o, err = z.HeardDisks[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "HeardDisks", za0003)
+			return
+		}
+	}
+	if z.HaltedLog == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.HaltedLog.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "HaltedLog")
 			return
 		}
 	}
@@ -1951,6 +2405,46 @@ func (z *UnheardDisks) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HeardDisks")
+			return
+		}
+		if cap(z.HeardDisks) >= int(zb0005) {
+			z.HeardDisks = (z.HeardDisks)[:zb0005]
+		} else {
+			z.HeardDisks = make([]HeardDisk, zb0005)
+		}
+		for za0003 := range z.HeardDisks {
+			bts, err = z.HeardDisks[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HeardDisks", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.HaltedLog = nil
+		} else {
+			if z.HaltedLog == nil {
+				z.HaltedLog = new(HaltedLog)
+			}
+			bts, err = z.HaltedLog.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HaltedLog")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1968,6 +2462,15 @@ func (z *UnheardDisks) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint32Size)) + msgp.IntSize + z.DefinitionRevision.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.KnownRuns {
 		s += z.KnownRuns[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.HeardDisks {
+		s += z.HeardDisks[za0003].Msgsize()
+	}
+	if z.HaltedLog == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.HaltedLog.Msgsize()
 	}
 	return
 }

@@ -27,6 +27,10 @@ func ExplainLoss(loss *admin.Loss) (facts []Fact) {
 	case loss.LastDecreeSource == recovery.SourceBlock:
 	case loss.LastBallot != 0:
 		addFact("Kept", "everything that the partition holds now; an approval changes no data")
+		if loss.LastDecreeSource == recovery.SourceDecreeLimit {
+			addFact("At risk", "decrees %d to %d of the ballots up to %d", loss.FirstDecree, loss.LastDecree, loss.LastBallot)
+			break
+		}
 		addFact("Missing", "decrees %d to %d of the ballots up to %d; they are in quarantine", loss.FirstDecree, loss.LastDecree, loss.LastBallot)
 		addFact("Known committed", "decrees %d to %d", loss.FirstDecree, loss.CommittedThrough)
 	default:

@@ -1,7 +1,6 @@
 package incident
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -11,14 +10,13 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
 var overlappingPartitions = sim.Options{Nodes: 4, Partitions: 2}
 
 // writeAfterImages takes cold images of nodes, restarts every node except stale, and writes to partition.
-func (s *scenario) writeAfterImages(partition model.PartitionID, nodes []*sim.Node, stale *sim.Node) (images []fault.Image, write *sim.Call) {
+func (s *scenario) writeAfterImages(partition model.PartitionID, nodes []*sim.Node, stale ...*sim.Node) (images []fault.Image, write *sim.Call) {
 	s.t.Helper()
 	s.DeposeLeader(0)
 	s.stopNodes(s.Nodes...)
@@ -26,7 +24,7 @@ func (s *scenario) writeAfterImages(partition model.PartitionID, nodes []*sim.No
 		images = append(images, node.Disk.Snapshot())
 	}
 	s.ElectLeader()
-	s.startNodes(s.listNodesExcept(stale)...)
+	s.startNodes(s.listNodesExcept(stale...)...)
 	s.waitUntil("the partition is open on two members", func() bool {
 		return !s.GetRecord(partition).Sealed && len(s.GetRecord(partition).WriteSet) == 2
 	})
@@ -104,33 +102,6 @@ func TestReturnedImageLacksTheRunOfAnApprovedPartition(t *testing.T) {
 		s.approveLoss(0, s.diagnosePartition(0).Loss)
 		s.requireOnlyCurrentDisksResume(1, shared, images)
 		s.requireValues(write)
-	})
-}
-
-// In both variants the rebuild hears two images, which only the gone copy of partition 0 can disprove.
-func TestReturnedDiskDisprovesImagesTooLate(t *testing.T) {
-	variants := map[string]bool{"proven partition": false, "evidence in an approved partition": true}
-	runVariants(t, overlappingPartitions, variants, func(s *scenario, isApproved bool) {
-		shared, exclusive := s.groupNodesByPartition()
-		images, write := s.writeAfterImages(1, shared, exclusive[1])
-		row, gone := 185, exclusive[:1]
-		if isApproved {
-			row, gone = 186, exclusive[:]
-		}
-		s.LeaveFaultModel() // The known bug violates the simulation's invariants.
-		s.DeposeLeader(0)
-		s.cutPower(s.listNodesExcept(exclusive[1])...)
-		swapDisks(shared, images)
-		s.loseMetadata(gone...)
-		require.Equal(s.t, isApproved, slices.Contains(s.rebuildMetadata(gone...).Unproven, 1))
-		s.requireStaysDead()
-		if isApproved {
-			s.approveLoss(0, s.diagnosePartition(0).Loss)
-		}
-		s.startNodes(gone...)
-		s.Run(2 * s.Config.Settings.IsolationTimeout)
-		read := s.Get(write.Key)
-		knownbug.ExpectSymptom(s.t, row, read.IsOK() && !read.Response.Found, "partition 1 serves from images that lack an acknowledged write")
 	})
 }
 

@@ -62,8 +62,8 @@ func TestRebuildNeedsEveryNodeAndAnApprovalForALostOne(t *testing.T) {
 	require.ErrorContains(t, err, "n3 did not answer")
 	result, err := c.RebuildMeta("n3")
 	require.NoError(t, err)
-	require.Equal(t, 2, result.Complete)
-	require.Equal(t, 6, result.Incomplete)
+	require.Zero(t, result.Complete, "only n3 could expose an image among the copies of the two other partitions")
+	require.Equal(t, 8, result.Incomplete)
 
 	c.Run(10 * time.Second)
 	for partition := range model.PartitionID(8) {

@@ -106,7 +106,7 @@
   text: 'l.findDisprovedDisks(held)'
   replacement: 'l.findDisprovedDisks(nil)'
   package: testing/incident
-  test: TestReturnedDiskDisprovesTheImagesThatWereHeard
+  test: TestReturnedDiskShowsAGrantThatImagesOfTheCurrentRunsLack
 - name: history_append_follows_the_name
   file: meta/consensus/log_store.go
   text: ' || info.Inode != s.inode'
@@ -125,3 +125,39 @@
   replacement: 'return false && !hasEntry && !isMember &&'
   package: testing/incident
   test: TestWipedDisksThatARestoredServiceRegistersAreNotHeard
+- name: history_member_needs_a_heard_peer
+  file: meta/state/restore_record.go
+  text: ' || u.hasUncheckedMember(record)'
+  replacement: ''
+  package: testing/incident
+  test: TestRebuildProvesNothingFromDisksThatOnlyAGoneNodeCouldExpose
+- name: history_exposed_image_withdraws_proofs
+  file: meta/restore_heard_disks.go
+  text: 'l.halted || !disk.IsUnreportedImage()'
+  replacement: 'true'
+  package: testing/incident
+  test: TestReturnedDiskStopsThePartitionsThatImagesHaveProven
+- name: history_returned_disk_exposes_a_missing_run
+  file: meta/restore_heard_disks.go
+  text: 'found && lacksRun && isUnseen'
+  replacement: 'found && lacksRun && isUnseen && false'
+  package: testing/incident
+  test: TestReturnedDiskExposesAnImageByItsMissingRun
+- name: history_stale_disk_exposes_no_image
+  file: meta/restore_heard_disks.go
+  text: 'record.Revision.IsAfter(disk.Newest) ||'
+  replacement: 'true ||'
+  package: testing/incident
+  test: TestStaleReturnedDiskStopsNoPartition
+- name: history_returned_disk_exposes_a_missing_ballot
+  file: meta/restore_heard_disks.go
+  text: '!mayBeOneLyingDisk(withoutBallot, isVerified)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestReturnedDiskExposesImagesByTheirMissingBallot
+- name: history_lost_record_exposes_an_image
+  file: meta/restore_heard_disks.go
+  text: '!unheard.HaltedLog.Contains(record.Revision)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestReturnedDiskExposesAnImageByItsMissingRun

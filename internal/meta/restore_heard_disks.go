@@ -1,0 +1,136 @@
+package meta
+
+import (
+	"slices"
+
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// A rebuild that lacks a node accepts the other disks only until that node contradicts them. It stores what each disk knew,
+// so the comparison does not depend on the partitions' records, which proofs and approvals replace. Invariant: each
+// partition that had a copy on an exposed image gets a loss report, also if it has served since.
+
+// summarizeDisk returns what the disk of node knows. copies lists those of dump.
+func summarizeDisk(node model.NodeID, dump *wire.RecordDump, copies []*heldCopy) metastate.HeardDisk {
+	disk := metastate.HeardDisk{Generation: dump.Generation, Newest: dump.Newest, Runs: slices.Clone(dump.Runs)}
+	for _, held := range copies {
+		for _, grant := range held.record.Copies {
+			if grant.Node == node {
+				disk.Runs = append(disk.Runs, grant.Run)
+			} else if grant.Role != model.RoleRetired {
+				disk.Peers = append(disk.Peers, grant.Node)
+			}
+		}
+		if own := held.record.FindCopy(node); own != nil && own.Role != model.RoleRetired {
+			disk.Copies = append(disk.Copies, metastate.HeardCopy{
+				Partition: held.record.Partition, Ballot: max(held.record.Ballot, held.getPrepared().Ballot), Committed: held.settled.Decree,
+				IsVerified: held.log != nil && held.log.Tail == model.TailVerified,
+			})
+		}
+	}
+	slices.Sort(disk.Runs)
+	slices.Sort(disk.Peers)
+	disk.Runs, disk.Peers = slices.Compact(disk.Runs), slices.Compact(disk.Peers)
+	return disk
+}
+
+// summarizeHeardDisks returns the value of UnheardDisks.HeardDisks. dumps is indexed as in mergeDumps, and copies by partition.
+func summarizeHeardDisks(dumps []*wire.RecordDump, copies [][]*heldCopy, unheard []model.NodeID) []metastate.HeardDisk {
+	disks, copiesByNode := make([]metastate.HeardDisk, len(dumps)), make([][]*heldCopy, len(dumps))
+	for _, held := range slices.Concat(copies...) {
+		copiesByNode[held.node] = append(copiesByNode[held.node], held)
+	}
+	for index, dump := range dumps {
+		if node := model.NodeID(index); dump != nil && !slices.Contains(unheard, node) {
+			disks[node] = summarizeDisk(node, dump, copiesByNode[node])
+		}
+	}
+	return disks
+}
+
+// findExposedImages returns the heard disks that lack a run or a ballot that the copies in dump, from the returned disk
+// of node, know them to have had. The evidence holds even if that disk is itself no witness.
+func (l *Leader) findExposedImages(node model.NodeID, dump *wire.RecordDump) (images []model.NodeID) {
+	unheard, names := &l.state.Unheard, l.getNodeNamesOfDump(dump)
+	findDisk := func(recorded model.NodeID) (id model.NodeID, disk metastate.HeardDisk, found bool) {
+		if int(recorded) < len(names) {
+			id, found = l.nodeIDs[names[recorded]]
+		}
+		disk = unheard.GetHeardDisk(id)
+		return id, disk, found && !disk.IsImage && disk.Newest.Term != 0
+	}
+	for _, held := range l.listHeldCopies(node, dump, len(l.partitions)) {
+		record := held.record
+		if record.Revision.Term > l.state.TermOffset {
+			continue // The rebuilt service has written it.
+		}
+		for _, grant := range record.Copies {
+			id, disk, found := findDisk(grant.Node)
+			lacksRun := grant.Run != 0 && grant.Role != model.RoleRetired && disk.Generation <= grant.Generation && !slices.Contains(disk.Runs, grant.Run)
+			// A disk that has seen the record's entry may have forgotten the run since.
+			isUnseen := record.Revision.IsAfter(disk.Newest) || unheard.HaltedLog.Contains(disk.Newest) && !unheard.HaltedLog.Contains(record.Revision)
+			if found && lacksRun && isUnseen {
+				images = append(images, id)
+			}
+		}
+		var withoutBallot []model.NodeID
+		isVerified := false
+		for _, member := range record.WriteSet {
+			id, disk, found := findDisk(member.Node)
+			index := slices.IndexFunc(disk.Copies, func(heard metastate.HeardCopy) bool { return heard.Partition == record.Partition })
+			if found && index >= 0 && disk.Generation == member.Generation && disk.Copies[index].Ballot < held.getCommittedBallot() {
+				withoutBallot, isVerified = append(withoutBallot, id), isVerified || disk.Copies[index].IsVerified
+			}
+		}
+		if !mayBeOneLyingDisk(withoutBallot, isVerified) {
+			images = append(images, withoutBallot...)
+		}
+	}
+	slices.Sort(images)
+	return slices.Compact(images)
+}
+
+// tickImages gives a loss report to each partition that has relied on an exposed image. It works from the stored state, so a
+// new leader continues it.
+func (l *Leader) tickImages() {
+	for index, disk := range l.state.Unheard.HeardDisks {
+		node := model.NodeID(index)
+		if l.halted || !disk.IsUnreportedImage() ||
+			slices.ContainsFunc(l.listPendingCommands(), func(c *metastate.Command) bool { return slices.Contains(c.ReportedImages, node) }) {
+			continue
+		}
+		isReported := true
+		for _, heard := range disk.Copies {
+			next := l.withdrawProof(node, heard)
+			if isReported = isReported && next == nil; next != nil && !l.partitions[heard.Partition].proposed {
+				l.proposeRecord(next, nil)
+			}
+		}
+		if isReported {
+			l.command.ReportedImages = append(l.command.ReportedImages, node)
+		}
+	}
+}
+
+// withdrawProof returns the next record of the partition of heard, which is a copy on the image of node. It returns nil
+// if a loss report, pending or approved, covers whatever the image may have hidden.
+func (l *Leader) withdrawProof(node model.NodeID, heard metastate.HeardCopy) *model.Record {
+	record := l.getRecord(heard.Partition)
+	// No entry from before the rebuild has a higher ballot or decree.
+	last := model.Position{Ballot: model.Ballot((l.state.TermOffset+1)*model.BallotsPerTerm - 1), Decree: heard.Committed + metastate.UnknownDecreeLead}
+	isReport := func(found model.Contradiction) bool { return found.Last.Ballot == last.Ballot }
+	switch {
+	case metastate.IsSuspended(record) && metastate.IsResumable(record):
+		return metastate.ClearWitnesses(metastate.NewEpoch(record))
+	case metastate.IsSuspended(record) || record.MayBeApprovedLoss(last) || slices.ContainsFunc(record.Contradictions, isReport):
+		return nil
+	}
+	last.Decree = max(last.Decree, record.LostThrough+metastate.UnknownDecreeLead)
+	next := metastate.NewEpoch(record)
+	next.Contradictions = append(slices.Clip(record.Contradictions), model.Contradiction{
+		Partition: record.Partition, Node: node, First: heard.Committed + 1, Last: last, ToTime: l.driver.GetWallTime(),
+	})
+	return next
+}
