@@ -179,6 +179,7 @@ func findBound(record *model.Record, survivors []Survivor) (bound, Problem) {
 		}
 	}
 	compareDecrees := func(a, b model.Position) int { return cmp.Compare(a.Decree, b.Decree) }
+	slices.SortFunc(ends, compareDecrees)
 	// The records that a member's log has lost may include a later write set.
 	hasLostRecords := func(s Survivor) bool {
 		return s.Tail == model.TailUnbounded && slices.Contains(record.WriteSet, s.Member)
@@ -196,10 +197,10 @@ func findBound(record *model.Record, survivors []Survivor) (bound, Problem) {
 		lowest := slices.MinFunc(uninterrupted, compareDecrees)
 		return bound{RuleVerifiedTail, lowest, lowest}, ProblemNone
 	case len(verified) > 0:
-		// An image that includes memory has a verified tail too, so a longer history is kept.
-		return bound{RuleVerifiedTail, slices.MinFunc(verified, compareDecrees), slices.MaxFunc(ends, compareDecrees)}, ProblemNone
+		// An image that includes memory has a verified tail too. Beside another witness it may therefore be the lying disk,
+		// and the history must reach the second-shortest end, also through damaged entries.
+		return bound{RuleVerifiedTail, ends[min(1, len(ends)-1)], slices.MaxFunc(ends, compareDecrees)}, ProblemNone
 	case len(ends) >= 2:
-		slices.SortFunc(ends, compareDecrees)
 		return bound{RuleTwoWitnesses, ends[1], ends[len(ends)-1]}, ProblemNone
 	case slices.ContainsFunc(survivors, func(survivor Survivor) bool { return survivor.Mark == MarkReached }):
 		return bound{RuleRemoteMark, ends[0], ends[0]}, ProblemNone

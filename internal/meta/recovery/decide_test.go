@@ -73,8 +73,8 @@ func TestProvenDecisions(t *testing.T) {
 			newRecord(), 0, []testLog{newLog(0, 10).withCommitted(9).withPrimaryRun(openBallot), newLog(1, 12)},
 			expect(RuleVerifiedTail, 12),
 		},
-		"damage beyond the lowest mark": {
-			newRecord(), 0, []testLog{newLog(0, 14).withDamage(12).withTail(verified), newLog(1, 10).withTail(verified)},
+		"damage of a mark beyond two other witnesses": {
+			newRecord(), 0, []testLog{newLog(0, 14).withDamage(12).withTail(verified), newLog(1, 10), newLog(2, 9)},
 			expect(RuleVerifiedTail, 11),
 		},
 		"running primary's committed point": {
@@ -188,6 +188,10 @@ func TestDamagedDecisions(t *testing.T) {
 		"before a verified tail": {
 			newRecord(), 0, []testLog{newLog(0, 10).withDamage(6).withTail(verified)},
 			expect(RuleVerifiedTail, 5, 10, SourceWitness, 1, 2, 3),
+		},
+		"beyond a mark that may be an image's": {
+			newRecord(), 0, []testLog{newLog(0, 14).withDamage(12).withTail(verified), newLog(1, 10).withTail(verified)},
+			expect(RuleVerifiedTail, 11, 14, SourceWitness, 2, 3),
 		},
 		"last entry of the longer witness": {
 			newRecord(), 0, []testLog{newLog(0, 9), newLog(1, 10).withDamage(10)}, expect(RuleTwoWitnesses, 9, 10, SourceWitness, 2, 3),

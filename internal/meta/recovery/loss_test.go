@@ -38,7 +38,7 @@ func TestLossReportOfEachSource(t *testing.T) {
 			},
 		},
 		"witness": {
-			newRecord(), 0, []testLog{newLog(0, 7).withCommitted(6).withDamage(2, 6).withTail(verified), newLog(1, 9).withDamage(6)},
+			newRecord(), 0, []testLog{newLog(0, 7).withCommitted(6).withDamage(2, 6).withTail(verified), newLog(1, 9).withDamage(6), newLog(2, 1)},
 			Loss{
 				First: 6, Last: 7, Source: SourceWitness, CommittedThrough: 6, FromTime: getEntryTime(5),
 				ToTime: getEntryTime(7), Keys: [][]byte{getEntryKey(6), getEntryKey(7)}, HasAllKeys: true, LikelyLast: 7,

@@ -40,13 +40,19 @@
   package: meta/recovery
   test: TestProvenDecisions
   simulation: caught
-- name: rule_lowest_verified
+- name: rule_verified_needs_only_the_second_lowest
   file: meta/recovery/decide.go
-  text: 'slices.MinFunc(verified'
-  replacement: 'slices.MaxFunc(verified'
-  package: meta/recovery
-  test: TestProvenDecisions
+  text: 'ends[min(1, len(ends)-1)]'
+  replacement: 'ends[len(ends)-1]'
+  package: testing/incident
+  test: TestDamagedEntryOfOnlyTheVerifiedWitnessNeedsNoApproval
   simulation: caught
+- name: rule_verified_needs_the_second_lowest
+  file: meta/recovery/decide.go
+  text: 'ends[min(1, len(ends)-1)]'
+  replacement: 'slices.MinFunc(verified, compareDecrees)'
+  package: testing/incident
+  test: TestVerifiedTailVoidsNoDamagedEntryOfTheOtherWitness
 - name: rule_two_witnesses_suffice
   file: meta/recovery/decide.go
   text: 'case len(ends) >= 2:'
