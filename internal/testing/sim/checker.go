@@ -7,6 +7,7 @@ import (
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/history"
 )
 
 // LossSample compares one approved report with the acknowledged writes that the approval really lost.
@@ -33,14 +34,18 @@ type partitionTruth struct {
 	decisions []decision
 	// appliedBallot is the highest ballot of a record that a replica has applied.
 	appliedBallot model.Ballot
-	// acknowledged holds the receipts that no approval has given up.
-	acknowledged []model.Position
+	// acknowledged holds the acknowledged writes that no approval has given up.
+	acknowledged []*Call
 	// highestAcknowledged is the highest decree in acknowledged.
 	highestAcknowledged model.Decree
 	// committed maps each decree that a serving replica has committed to its digest.
 	committed map[model.Decree]model.Digest
 	// highestCommitted is the highest decree that any replica has ever committed.
 	highestCommitted model.Decree
+	// committedByNode holds the committed point of each copy that has not left the record since, as last observed.
+	committedByNode map[model.NodeID]model.Decree
+	// hasDamagedTable ends the rise of committedByNode, which therefore describes copies without a lost block.
+	hasDamagedTable bool
 	// approvedRanges holds the keys of the approved blocks.
 	approvedRanges []model.KeyRange
 }
@@ -81,9 +86,9 @@ func (c *Cluster) checkError(err error) {
 	}
 }
 
-// isLostBy reports whether stored excludes the acknowledged write at receipt. Only an approval that reported
-// the write may do that (P1).
-func (c *Cluster) isLostBy(partition model.PartitionID, stored decision, receipt model.Position) bool {
+// isLostBy reports whether stored excludes the acknowledged write. Only an approval that reported the write may do that (P1).
+func (c *Cluster) isLostBy(partition model.PartitionID, stored decision, write *Call) bool {
+	receipt := write.Response
 	isDamaged := stored.loss != nil && model.ContainsDecree(stored.loss.Entries, receipt.Decree)
 	if receipt.Ballot >= stored.fence || receipt.Decree <= stored.point && !isDamaged {
 		return false
@@ -98,15 +103,28 @@ func (c *Cluster) isLostBy(partition model.PartitionID, stored decision, receipt
 		c.failf("P1: partition %d lost acknowledged decree %d outside the reported range %d to %d",
 			partition, receipt.Decree, stored.loss.First, stored.loss.Last)
 	}
+	c.checkLossDetails(stored.loss, write)
 	return true
+}
+
+// checkLossDetails requires that the time window of loss has the lost write, and its key list too if that is complete.
+func (c *Cluster) checkLossDetails(loss *metastate.StoredLoss, write *Call) {
+	from, to := time.Duration(loss.FromTime-wallClockOrigin), time.Duration(loss.ToTime-wallClockOrigin)
+	if c.wallClocks.worst < history.OneClockWrong && (write.answeredAt < from || write.sentAt > to) {
+		c.failf("P1: partition %d lost decree %d, which was written from %v to %v, outside the reported window %v to %v",
+			write.Partition, write.Response.Decree, write.sentAt, write.answeredAt, from, to)
+	}
+	if loss.HasAllKeys && !slices.ContainsFunc(loss.Keys, func(key []byte) bool { return string(key) == write.Key }) {
+		c.failf("P1: partition %d lost decree %d of key %q, which the complete key list %q lacks",
+			write.Partition, write.Response.Decree, write.Key, loss.Keys)
+	}
 }
 
 func (c *Cluster) checkAcknowledgement(call *Call) {
 	truth := &c.checker.partitions[call.Partition]
-	receipt := model.Position{Ballot: call.Response.Ballot, Decree: call.Response.Decree}
-	if !slices.ContainsFunc(truth.decisions, func(stored decision) bool { return c.isLostBy(call.Partition, stored, receipt) }) {
-		truth.acknowledged = append(truth.acknowledged, receipt)
-		truth.highestAcknowledged = max(truth.highestAcknowledged, receipt.Decree)
+	if !slices.ContainsFunc(truth.decisions, func(stored decision) bool { return c.isLostBy(call.Partition, stored, call) }) {
+		truth.acknowledged = append(truth.acknowledged, call)
+		truth.highestAcknowledged = max(truth.highestAcknowledged, call.Response.Decree)
 	}
 }
 
@@ -179,13 +197,11 @@ func (c *Cluster) checkEvent(record *model.Record, event *metastate.Event) {
 		return
 	}
 	truth.decisions = append(truth.decisions, stored)
-	truth.acknowledged = slices.DeleteFunc(truth.acknowledged, func(receipt model.Position) bool {
-		return c.isLostBy(record.Partition, stored, receipt)
-	})
+	truth.acknowledged = slices.DeleteFunc(truth.acknowledged, func(write *Call) bool { return c.isLostBy(record.Partition, stored, write) })
 	if stored.loss != nil {
 		truth.committed, truth.highestAcknowledged = nil, 0
-		for _, receipt := range truth.acknowledged {
-			truth.highestAcknowledged = max(truth.highestAcknowledged, receipt.Decree)
+		for _, write := range truth.acknowledged {
+			truth.highestAcknowledged = max(truth.highestAcknowledged, write.Response.Decree)
 		}
 	}
 }
@@ -201,7 +217,7 @@ func (c *Cluster) checkReplicas() {
 		server := record.FindServer()
 		for _, node := range c.Nodes {
 			r := node.GetReplica(record.Partition)
-			if r == nil {
+			if truth.observeCopy(record, node.ID, r); r == nil {
 				continue
 			}
 			truth.highestCommitted = max(truth.highestCommitted, r.GetProgress().Committed)

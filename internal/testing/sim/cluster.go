@@ -67,6 +67,8 @@ type Cluster struct {
 	meta    metaGroup
 	clients clientState
 	checker checker
+	// runs keeps ended runs too.
+	runs map[model.RunID]*nodeRun
 	// monitor is nil except in a random schedule.
 	monitor    *monitor
 	wallClocks wallClockState
@@ -77,7 +79,7 @@ func NewCluster(options Options) *Cluster {
 	options.Nodes, options.Partitions = max(options.Nodes, model.ReplicaCount), max(options.Partitions, 1)
 	c := &Cluster{
 		Config:   &config.Cluster{ID: cmp.Or(options.ClusterID, "sim"), Partitions: options.Partitions, Recovery: config.RecoveryAuto, Settings: GetDefaultSettings()},
-		Coverage: make(map[string]int), options: options,
+		Coverage: make(map[string]int), options: options, runs: make(map[model.RunID]*nodeRun),
 		random: rand.New(rand.NewPCG(options.Seed, 0)), logger: slog.New(slog.DiscardHandler),
 	}
 	c.Store = &ObjectStore{MemoryStore: archive.NewMemoryStore(func() int64 { return wallClockOrigin + int64(c.now) })}

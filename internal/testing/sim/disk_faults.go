@@ -12,10 +12,9 @@ import (
 func (s *schedule) corruptSectors(node *Node, files string, sectorCount int) {
 	mode := fault.Modes[s.random.IntN(len(fault.Modes))]
 	corruption := fault.Corruption{Sectors: sectorCount, Mode: mode, Files: files, Cached: s.random.IntN(4) == 0, Seed: s.random.Uint64()}
+	before := node.Disk.Snapshot()
 	sectors, err := node.Disk.Corrupt(corruption)
-	for _, sector := range sectors {
-		s.damagedFiles = append(s.damagedFiles, sector.File)
-	}
+	s.recordBadSectors(before, sectors...)
 	if err == nil && len(sectors) > 0 {
 		if corruption.Cached {
 			s.countFault("bad sector under a cached page", node.Address())

@@ -17,7 +17,6 @@ import (
 type machineTruth struct {
 	// hasReplacedDisk is set once the disk was wiped or restored, or lied.
 	hasReplacedDisk bool
-	hasLostPower    bool
 	// hasDamagedLog and hasDamagedTables are set by bad sectors.
 	hasDamagedLog, hasDamagedTables bool
 	hasFailedSync                   bool
@@ -69,7 +68,7 @@ func (s *schedule) killNode(node *Node) {
 func (s *schedule) stopNode(node *Node) { node.Stop() }
 
 func (s *schedule) applyPowerCut(node *Node, loseSynced time.Duration) {
-	s.machines[node.ID].hasLostPower, s.machines[node.ID].losesPowerOnExit = true, false
+	s.machines[node.ID].losesPowerOnExit = false
 	node.CutPower(fault.PowerCut{Torn: s.random.IntN(2) == 0, LoseSynced: loseSynced, Seed: s.random.Uint64()})
 	s.restartLater(node)
 }

@@ -3,13 +3,9 @@ package sim
 import (
 	"cmp"
 	"fmt"
-	"maps"
-	"path"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/history"
@@ -88,7 +84,8 @@ func (s *schedule) verifyService(round int) error {
 			return err
 		case diagnosis.Loss != nil:
 			problem = fmt.Errorf("liveness: partition %d is %s: %s", partition, diagnosis.State, diagnosis.Reason)
-			if round >= 2 && !s.ignoresArchive(partition, diagnosis.Loss) && s.isLossExplained(partition, diagnosis.Loss.LastDecreeSource) {
+			s.tracef("loss report of partition %d: survivors %+v, blocks %+v", partition, diagnosis.Survivors, diagnosis.Loss.KeyRanges)
+			if round >= 2 && !s.ignoresArchive(partition, diagnosis.Loss) && s.isLossExplained(partition, diagnosis.Loss) {
 				_, _ = s.Approve(partition, diagnosis.Loss.Token)
 			}
 		case s.isApplyingApproval(partition):
@@ -125,68 +122,4 @@ func (s *schedule) listExitErrors() (exitErrors []error) {
 		exitErrors = append(exitErrors, node.ExitErr)
 	}
 	return exitErrors
-}
-
-// isLossExplained reports whether what really happened to the machines leaves partition without a proof. It
-// does not use the decision under test.
-func (s *schedule) isLossExplained(partition model.PartitionID, source string) bool {
-	record := s.GetRecord(partition)
-	if source == recovery.SourceBlock {
-		isOfPartition := func(name string) bool { return path.Base(path.Dir(name)) == fmt.Sprintf("%d", partition) }
-		return slices.ContainsFunc(s.Store.corruptTables, isOfPartition) ||
-			slices.ContainsFunc(s.damagedFiles, func(name string) bool { return strings.HasPrefix(name, fmt.Sprintf("tables/%d-", partition)) })
-	}
-	if record.Sealed {
-		// Any copy that holds the sealed position intact is a proof.
-		return !slices.ContainsFunc(record.Copies, func(holder model.Copy) bool {
-			r, sealed := s.Nodes[holder.Node].GetReplica(partition), record.LastSeal().Position.Decree
-			return sealed == 0 || r != nil && r.GetPrepared() >= sealed
-		})
-	}
-	if s.hasDamagedEntries(partition) {
-		return true
-	}
-	witnessCount := 0
-	for _, member := range record.WriteSet {
-		truth := s.machines[member.Node]
-		isNewGeneration := s.GetState().GetNode(member.Node).Generation != member.Generation
-		if truth.hasReplacedDisk && (isNewGeneration || truth.hasDamagedLog) {
-			continue
-		}
-		witnessCount++
-		if !truth.hasLostPower && !truth.hasReplacedDisk && !s.hasCrashedUnverifiably(record, member) {
-			return false
-		}
-	}
-	return witnessCount < 2
-}
-
-// hasCrashedUnverifiably reports whether the run that holds member's role has ended in one of the two ways that leave a tail
-// unverified without a power cut: before it stored anything of the replica, or with a bad sector in a frame that had a
-// remote mark and no identifiers yet.
-func (s *schedule) hasCrashedUnverifiably(record *model.Record, member model.Member) bool {
-	stored, run := s.GetState().GetNode(member.Node), s.monitor.runsByID[record.FindCopy(member.Node).Run]
-	if run == nil || run.id == stored.Address.Run {
-		return false
-	}
-	if r := run.node.GetReplica(record.Partition); r == nil || r.GetPrepared() == 0 && !r.IsEvidenceDurable() {
-		return true
-	}
-	marked := stored.FindMarkedRun(run.id)
-	return s.machines[member.Node].hasDamagedLog && marked != nil && run.highestMark > marked.End
-}
-
-// hasDamagedEntries reports whether an entry of partition is damaged in one log, and intact in none.
-func (s *schedule) hasDamagedEntries(partition model.PartitionID) bool {
-	isIntact := map[model.Position]bool{}
-	for _, node := range s.Nodes {
-		if r := node.GetReplica(partition); r != nil {
-			entries, damaged := r.GetEntries()
-			for index := range entries {
-				position := entries[index].Position()
-				isIntact[position] = isIntact[position] || !slices.Contains(damaged, position.Decree)
-			}
-		}
-	}
-	return slices.Contains(slices.Collect(maps.Values(isIntact)), false)
 }

@@ -65,8 +65,9 @@ func (s *schedule) damageSharedBlocks(spared *Node) {
 			File: table.GetKey(partition, &file).GetPath(true), Offset: s.random.Int64N(file.DataSize/vfs.SectorSize+1) * vfs.SectorSize,
 		}
 		for _, node := range s.Nodes {
-			if node != spared && fault.DamageSector(node.Disk.FS(), sector, fault.ModeFlip, s.random.Uint64()) == nil {
-				s.machines[node.ID].hasDamagedTables, s.damagedFiles = true, append(s.damagedFiles, sector.File)
+			if before := node.Disk.Snapshot(); node != spared && fault.DamageSector(node.Disk.FS(), sector, fault.ModeFlip, s.random.Uint64()) == nil {
+				s.machines[node.ID].hasDamagedTables = true
+				s.recordBadSectors(before, sector)
 			}
 		}
 	}

@@ -28,7 +28,7 @@ func (s *schedule) leaveLoneSurvivor(survivor *Node) {
 	s.countFault("lone survivor", survivor.Address())
 	for _, node := range s.Nodes {
 		truth, cut := &s.machines[node.ID], fault.PowerCut{Torn: s.random.IntN(2) == 0, Seed: s.random.Uint64()}
-		if truth.hasLostPower, truth.losesPowerOnExit = true, false; node == s.lossyNode && s.random.IntN(4) != 0 {
+		if truth.losesPowerOnExit = false; node == s.lossyNode && s.random.IntN(4) != 0 {
 			truth.hasReplacedDisk, cut.LoseSynced = true, 1+s.drawPause()
 		}
 		node.CutPower(cut)

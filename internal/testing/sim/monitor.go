@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -13,6 +14,7 @@ import (
 type monitor struct {
 	*Cluster
 	onTransition func(transition, *Node)
+	onApproval   func(previous *model.Record, approval *metastate.Event)
 	// runs and runsByID keep ended runs too.
 	runs       map[*process]*observedRun
 	runsByID   map[model.RunID]*observedRun
@@ -41,8 +43,6 @@ type observedRun struct {
 	isHandlingFence      bool
 	// hasRestarted is set once the next run has registered in the same generation.
 	hasRestarted bool
-	// highestMark is the highest remote mark that the run has sent.
-	highestMark uint64
 }
 
 // observedReplica is what the monitor has seen of one replica during one run.
@@ -59,9 +59,9 @@ type observedReplica struct {
 }
 
 // startMonitor must precede the first registration.
-func (c *Cluster) startMonitor(onTransition func(transition, *Node)) {
+func (c *Cluster) startMonitor(onTransition func(transition, *Node), onApproval func(*model.Record, *metastate.Event)) {
 	c.monitor = &monitor{
-		Cluster: c, onTransition: onTransition, registrations: make([]registration, len(c.Nodes)),
+		Cluster: c, onTransition: onTransition, onApproval: onApproval, registrations: make([]registration, len(c.Nodes)),
 		runs: make(map[*process]*observedRun), runsByID: make(map[model.RunID]*observedRun),
 	}
 	for range c.Config.Partitions {
@@ -126,7 +126,6 @@ func (m *monitor) observeMessage(l *link, message wire.Message, receive func(wir
 		}
 	case *wire.Replication:
 		m.observeInstalls(message)
-		sender.highestMark = max(sender.highestMark, message.Marks.Mark.LSN)
 		if len(message.Acks) > 0 {
 			m.onTransition(transitionPromise, sender.machine)
 			return func(wire.Message) {

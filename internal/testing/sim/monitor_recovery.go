@@ -66,6 +66,9 @@ func (m *monitor) checkDecisions(previous *model.Record, stored *metastate.Parti
 		if event.Kind == metastate.EventApproval && !slices.Contains(m.checker.approvedTokens, event.Loss.Token) {
 			m.failf("P1: partition %d stored the approval of token %s, which no operator submitted", record.Partition, event.Loss.Token)
 		}
+		if event.Kind == metastate.EventApproval {
+			m.onApproval(previous, &event)
+		}
 		if event.Kind == metastate.EventSeal {
 			m.checkWitnesses(previous, record.LastSeal().Fence, event.Evidence)
 		}

@@ -36,6 +36,8 @@ type Node struct {
 	run     *nodeRun
 	// poweredOff is set while the machine does not even refuse connections.
 	poweredOff bool
+	// powerCutAt is the time of the last power cut, or 0.
+	powerCutAt time.Duration
 	slowness   slowness
 }
 
@@ -51,6 +53,9 @@ type nodeRun struct {
 	syncing, syncRequested bool
 	stalledUntil           time.Duration
 	storeDelay             time.Duration
+	trustsFsync            bool
+	// highestMark is the highest remote mark that the run has sent.
+	highestMark uint64
 }
 
 // Address returns the node's network address.
@@ -74,7 +79,7 @@ func (n *Node) Start() {
 	}
 	c := n.cluster
 	c.tracef("start n%d", n.ID)
-	run := &nodeRun{process: c.newProcess(n.Address()), machine: n, id: model.RunID(c.random.Uint64() | 1)}
+	run := &nodeRun{process: c.newProcess(n.Address()), machine: n, id: model.RunID(c.random.Uint64() | 1), trustsFsync: n.TrustFsync}
 	self := c.Config.Nodes[n.ID]
 	run.node, n.ExitErr = node.Start(run, node.Options{
 		ClusterID: c.Config.ID, PartitionCount: c.Config.Partitions, Settings: c.Config.Settings, FS: n.Disk.FS(), Mark: &n.mark,
@@ -89,7 +94,7 @@ func (n *Node) Start() {
 		n.Disk.Crash()
 		return
 	}
-	n.run, run.flush = run, run.node.Flush
+	n.run, c.runs[run.id], run.flush = run, run, run.node.Flush
 	if c.monitor != nil {
 		c.monitor.addRun(run)
 	}
@@ -145,7 +150,7 @@ func (n *Node) CutPower(cut fault.PowerCut) {
 	}
 	n.cluster.countFault(kind, n.Address())
 	n.endRun(false)
-	n.mark, n.poweredOff = memoryMark{}, true
+	n.mark, n.poweredOff, n.powerCutAt = memoryMark{}, true, n.cluster.now
 	if err := n.Disk.CutPower(cut); err != nil {
 		panic(err)
 	}
@@ -244,6 +249,9 @@ func (r *nodeRun) SendLive(to model.NodeID, message wire.Message) { r.sendPeer(t
 func (r *nodeRun) SendBulk(to model.NodeID, message wire.Message) { r.sendPeer(to, true, message) }
 
 func (r *nodeRun) sendPeer(to model.NodeID, isBulk bool, message wire.Message) {
+	if batch, isReplication := message.(*wire.Replication); isReplication {
+		r.highestMark = max(r.highestMark, batch.Marks.Mark.LSN)
+	}
 	reportFailure := func() {
 		if !isBulk {
 			r.runAfter(r.cluster.drawLatency(networkLatency), func() { r.node.HandlePeerFailure(to) })

@@ -41,8 +41,8 @@ type schedule struct {
 	// unroutedNode, if not nil, is named by no stale route.
 	unroutedNode *Node
 	triggers     []trigger
-	// damagedFiles lists the files that have had a bad sector on any node.
-	damagedFiles []string
+	// badSectors lists the table sectors that have been damaged on any node.
+	badSectors []badSector
 }
 
 // RunSchedule runs the random schedule of seed, and checks safety throughout and liveness at its end.
@@ -61,7 +61,7 @@ func (s *schedule) run(checkEnd func() error) (result ScheduleResult) {
 	}()
 	s.SetClientFilter(s.drawClientFate)
 	s.After(0, s.sendBurst)
-	s.startMonitor(s.handleTransition)
+	s.startMonitor(s.handleTransition, s.checkApprovalIsNeeded)
 	s.startFaults()
 	s.Run(s.faultsEnd)
 	result.Err = s.checkLiveness()
