@@ -1,19 +1,34 @@
-# Two logs from earlier in their runs seal below acknowledged writes (open)
+# Two logs from earlier in their runs seal below acknowledged writes (partly open)
 
 **Found by** an independent test of the log. After a power cut, two nodes got back earlier copies of `log/`, and 100 of 200 writes read nil.
 
-**Cause.** After a power cut, only the log shows where a run ended.
+**Cause.** After a power cut, only the log shows where a run ended. The metadata leader heard of commits every 5 s, and a log only with
+its next entry. So the leader believed the two logs, and the complete copy took its last batch for writes in flight.
 
-**Fix.** None is possible without a second synchronous write for each commit. The two disks and the metadata equal those of a power cut at
-the moment of the copy, after which two witnesses must recover. Remote marks are that second write, and help if a holder is up. Storing the
-identity periodically would cover only what the saved committed point covers, which is all but the last 5 s.
+**A wrong guess.** The first analysis held that the metadata is equal in both histories, so that no fix exists. That was true only because
+nobody told the leader, which outlives a power cut of the nodes.
 
-**Tests.** `TestUndetectableRestoreServesOnlyUntilACompleteCopyReturns` marks the wrong read as expected, and requires the partition to stop
-when the complete copy returns. `TestUndetectableRestoreOfOnlyTheLastWriteQuarantinesIt` shows the limit below.
+**Fix.**
 
-**The stop has a limit.** A log learns of a commit with the next entry. If only the last batch is lost, the returning copy equals one that
-had prepared writes in flight, as after most power cuts. Stopping on those would stop ordinary recoveries, so they go to quarantine and the
-partition serves on. Logging each commit by itself would narrow that window at the price of more syncs, and not close it. The first
-reproduction writes its 100 keys in one batch, and still loses them. With one more write before the power cut, the partition stops.
+- A node reports each commit to the leader ahead of its receipts, within a rate limit, and waits for no answer. The leader uses the report
+  as the floor, and saves it when a node of the partition fails. The existing rule then refuses the short logs until the third copy answers.
+- A member logs its committed point within a tick. If the leader fails with the nodes, the returning copy therefore stops the partition
+  also when only the last batch was lost.
 
-**Cost.** None.
+| Alternative | Why it lost |
+| --- | --- |
+| Report each node's LSN, and disqualify a short log | One lying disk would cost the proof of partitions that lost nothing |
+| Bind a log or a mark to its inode | Files that an operator puts back, or copies to a new disk, must stay a witness. A snapshot keeps its inodes |
+| Acknowledge only after Raft has stored the commit | The metadata service saves lazily by requirement, and writes must outlast its outages |
+| Acknowledge only after every member has logged the commit | A second replicated round for each write. It would only make the late stop certain, and prevent no stale read. Not tried |
+
+**What remains.** The leader knows nothing if it fails with the nodes, before the periodic save, or if the last report did not reach it. Two
+restored logs and the metadata then equal those of a power cut at the moment of the copy, after which two witnesses must recover. So
+the partition serves until a complete copy returns, unless a mark holder is up. If in addition every lost write was acknowledged within 100 ms and
+one sync of the power cut, that copy equals one with writes in flight. They go to quarantine, and the partition serves on.
+
+**Tests.** `TestReportedCommitExposesRestoredWitnesses`, `TestLoggedCommitOfTheLastWriteStopsThePartition`, `TestApprovalGivesUpAReportedCommit`,
+and five mutants. The first reproduction passes unchanged. The two `TestUndetectableRestore...` mark what remains.
+
+**Cost.** A new message and a new log record, both in cluster version 3. The leader receives at most 100 reports a second from each node,
+and 2,000 in all. A write that no other follows within 100 ms takes a second frame, of 8 KiB, in each log. No write waits for either.

@@ -33,7 +33,7 @@ func (l *Leader) surveyPartitions(partitions []model.PartitionID, done func(find
 	items := make([][]wire.FenceItem, len(l.sessions))
 	for index, partition := range partitions {
 		record := l.getRecord(partition)
-		findings[index].record, saved[index] = record, l.state.Partitions[partition].Committed
+		findings[index].record, saved[index] = record, l.partitions[partition].GetKnownCommitted(&l.state.Partitions[partition])
 		for _, holder := range record.Copies {
 			items[holder.Node] = append(items[holder.Node], wire.FenceItem{Partition: partition, Epoch: record.Epoch})
 		}

@@ -102,6 +102,7 @@ func (l *Leader) updateHealth(session *session, event healthEvent) {
 		}
 		l.scheduleAssignment(session)
 	case event == eventExpired || event == eventLeft || event == eventRunReplaced:
+		l.saveReportedCommits(session)
 		if (previous.isLive() || previous == healthPresumed) && !l.detector.IsImpaired(session.node) {
 			session.unavailableSince = l.now
 		}

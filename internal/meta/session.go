@@ -130,6 +130,10 @@ func (l *Leader) HandleNodeMessage(connection Connection, message wire.Message) 
 		l.handleRegister(connection, *message)
 	case *wire.Heartbeat:
 		l.handleHeartbeat(connection, session, message)
+	case *wire.CommitReport:
+		if isRegistered {
+			l.handleCommitReport(message)
+		}
 	case *wire.FenceReply:
 		if isRegistered && message.Survey != 0 {
 			l.collectReply(message.Survey, session.node, message)

@@ -147,6 +147,67 @@ func (z ClusterVersion) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z CommittedPoint) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Partition))
+	o = msgp.AppendUint64(o, uint64(z.Decree))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CommittedPoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partition")
+				return
+			}
+			z.Partition = PartitionID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Decree")
+				return
+			}
+			z.Decree = Decree(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CommittedPoint) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Contradiction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 9
@@ -2999,8 +3060,8 @@ func (z *LeaseHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -3065,6 +3126,15 @@ func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, int64(z.ClusterTime))
+	if z.Committed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Committed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Committed")
+			return
+		}
+	}
 	return
 }
 
@@ -3256,6 +3326,25 @@ func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Committed = nil
+		} else {
+			if z.Committed == nil {
+				z.Committed = new(CommittedPoint)
+			}
+			bts, err = z.Committed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Committed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -3307,6 +3396,11 @@ func (z *LogHeader) Msgsize() (s int) {
 		s += z.Mark.Msgsize()
 	}
 	s += msgp.Int64Size
+	if z.Committed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Committed.Msgsize()
+	}
 	return
 }
 

@@ -104,3 +104,12 @@ func (s Settings) ApplyOverrides(overrides Settings) Settings {
 	}
 	return s
 }
+
+// maxTrackingProgressInterval is the longest ProgressInterval with which committed points are tracked between their saves.
+const maxTrackingProgressInterval = time.Minute
+
+// TracksCommits reports whether each commit soon reaches the metadata leader's memory and the members' logs. No proof
+// needs that. It exposes faults outside the fault model. The receiver may be nil.
+func (d *Definition) TracksCommits() bool {
+	return d.HasVersion(3) && d.Settings.ProgressInterval <= maxTrackingProgressInterval
+}

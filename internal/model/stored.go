@@ -1,6 +1,6 @@
 package model
 
-//msgp:vartuple EntryHeader ReplicaState Truncation LogHeader Quarantined
+//msgp:vartuple CommittedPoint EntryHeader ReplicaState Truncation LogHeader Quarantined
 
 // LogHeader is the header of one record of a node's log. Exactly one pointer is set.
 type LogHeader struct {
@@ -18,6 +18,14 @@ type LogHeader struct {
 	Mark *HeldMark
 	// ClusterTime accompanies Revision. It is the highest committed time that the node has seen.
 	ClusterTime ClusterTime
+	// Committed needs cluster version 3.
+	Committed *CommittedPoint
+}
+
+// CommittedPoint is a replica's committed point, if no entry has followed to store it.
+type CommittedPoint struct {
+	Partition PartitionID
+	Decree    Decree
 }
 
 // EntryHeader identifies a log entry.

@@ -51,6 +51,7 @@ func (n *Node) HandleMetaConnected() {
 		n.budget.measureAt = 0
 		n.lease.resume = true
 		n.sendHeartbeat(n.driver.Now())
+		n.repeatCommitReports()
 	}
 }
 

@@ -108,6 +108,7 @@ type Node struct {
 	archive    archiveState
 	marks      markSender
 	heldMarks  markStore
+	commits    commitReporter
 
 	// entryBytesCopied counts the entries received for assembly and catch-up.
 	entryBytesCopied int64
@@ -123,6 +124,7 @@ const (
 	markChanges
 	markAwaitsSync
 	markScrub
+	markCommitReport
 )
 
 // Close releases the node's files. The driver calls it after Exit, once no work is running.
@@ -265,6 +267,7 @@ func (n *Node) FlushExceptPeers() {
 	}
 	n.flushQueue = n.flushQueue[:0]
 	n.requestSync()
+	n.flushCommitReport()
 	n.flushResponses()
 	n.flushChanges()
 }

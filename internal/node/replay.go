@@ -145,6 +145,8 @@ func (d *headerDecoder) decode(data []byte) (*model.LogHeader, model.PartitionID
 		return header, header.Truncation.Partition, nil
 	case header.Entry == nil && header.State == nil && header.Record != nil && len(header.Record.Seals) > 0:
 		return header, header.Record.Partition, nil
+	case header.Entry == nil && header.State == nil && header.Record == nil && header.Committed != nil:
+		return header, header.Committed.Partition, nil
 	default:
 		return nil, 0, fmt.Errorf("header of %d bytes has no valid content", len(data))
 	}

@@ -1188,6 +1188,119 @@ func (z *ChangeRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CommitReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Progress)))
+	for za0001 := range z.Progress {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Progress[za0001].Partition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress", za0001, "Partition")
+			return
+		}
+		o, err = z.Progress[za0001].Ballot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress", za0001, "Ballot")
+			return
+		}
+		o, err = z.Progress[za0001].Committed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress", za0001, "Committed")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CommitReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress")
+			return
+		}
+		if cap(z.Progress) >= int(zb0002) {
+			z.Progress = (z.Progress)[:zb0002]
+		} else {
+			z.Progress = make([]Progress, zb0002)
+		}
+		for za0001 := range z.Progress {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Progress[za0001].Partition.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Progress", za0001, "Partition")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Progress[za0001].Ballot.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Progress", za0001, "Ballot")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Progress[za0001].Committed.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Progress", za0001, "Committed")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = model.SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CommitReport) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Progress {
+		s += 1 + z.Progress[za0001].Partition.Msgsize() + z.Progress[za0001].Ballot.Msgsize() + z.Progress[za0001].Committed.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))

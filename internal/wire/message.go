@@ -33,6 +33,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[Task](), reflect.TypeFor[TaskReply](),
 	reflect.TypeFor[PeerProbe](),
 	reflect.TypeFor[Revocations](),
+	reflect.TypeFor[CommitReport](),
 }
 
 // preencoded is a message with the result of AppendMessage.

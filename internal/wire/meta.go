@@ -6,7 +6,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-//msgp:vartuple Progress Heartbeat Assignment
+//msgp:vartuple Progress CommitReport Heartbeat Assignment
 //msgp:vartuple FenceItem Fence FenceReply
 
 // Progress is a primary's committed point, which the metadata service saves lazily.
@@ -14,6 +14,11 @@ type Progress struct {
 	Partition model.PartitionID
 	Ballot    model.Ballot
 	Committed model.Decree
+}
+
+// CommitReport has the committed points that have advanced since a node's last report. It needs cluster version 3.
+type CommitReport struct {
+	Progress []Progress
 }
 
 // Heartbeat is a node's report to the metadata leader.

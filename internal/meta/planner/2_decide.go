@@ -30,7 +30,7 @@ func (p *Planner) planRecovery(record *model.Record, reason string) {
 	decision, waiting, incomplete := p.collectEvidence(record, reason)
 	if decision.Rule == recovery.RuleVerifiedTail && decision.IsFromDisks && p.lacksLiveMember(record) {
 		// The verified tails may be those of images, which that member would contradict.
-		decision = recovery.DecideWithMarks(record, p.State.Partitions[record.Partition].Committed,
+		decision = recovery.DecideWithMarks(record, p.getFloor(),
 			p.Round.listUnverifiedEvidence(), p.Verdicts)
 	}
 	if decision.Problem != recovery.ProblemNone {
@@ -48,6 +48,11 @@ func (p *Planner) planRecovery(record *model.Record, reason string) {
 	}
 }
 
+// getFloor returns the highest decree that the leader knows to be committed.
+func (p *Planner) getFloor() model.Decree {
+	return p.GetKnownCommitted(&p.State.Partitions[p.Record.Partition])
+}
+
 // collectEvidence decides on the result of requestEvidence.
 func (p *Planner) collectEvidence(record *model.Record, reason string) (decision recovery.Decision, waiting, incomplete bool) {
 	evidence, waiting, incomplete := p.requestEvidence(record, reason)
@@ -55,7 +60,7 @@ func (p *Planner) collectEvidence(record *model.Record, reason string) (decision
 		return recovery.Decision{Rule: recovery.RuleNone, Problem: recovery.ProblemNoWitness}, waiting, true
 	}
 	start, stages := p.Clock.Now(), &p.Stages
-	decision = recovery.DecideWithMarks(record, p.State.Partitions[record.Partition].Committed, evidence, p.Verdicts)
+	decision = recovery.DecideWithMarks(record, p.getFloor(), evidence, p.Verdicts)
 	stages.DecidedAt, stages.DecideTime = start, p.Clock.Now()-start
 	if lacksOnlyData(&decision) && (!waiting || p.IsRestoring) && !p.decideWithArchive(record, &decision, evidence) {
 		incomplete = true

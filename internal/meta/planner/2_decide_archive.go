@@ -88,6 +88,6 @@ func (p *Planner) decideWithArchive(record *model.Record, decision *recovery.Dec
 	}
 	p.setDeadline(answer.expiresAt)
 	evidence = answer.AppendEvidence(evidence, record.Epoch)
-	*decision = recovery.DecideWithMarks(answer.CompleteRecord(record), p.State.Partitions[record.Partition].Committed, evidence, p.Verdicts)
+	*decision = recovery.DecideWithMarks(answer.CompleteRecord(record), p.getFloor(), evidence, p.Verdicts)
 	return true
 }

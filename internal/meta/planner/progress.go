@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -56,6 +57,8 @@ type Progress struct {
 	Requests []Request
 	// ApprovalEnd is the server's last request of the kind ChangeApprovalEnded, or nil. It holds only for the epoch Since.
 	ApprovalEnd *wire.ChangeRequest
+	// Reported is the newest element of a wire.CommitReport.
+	Reported wire.Progress
 	// Round collects the evidence of the current epoch, or is nil.
 	Round *Round
 	// inheritedLimit is the decree limit before a recovery. It reflects the partition's load, so the writes that have queued
@@ -70,6 +73,14 @@ type Progress struct {
 	IsRestoring bool
 	archive     *ArchiveAnswer
 	Stages      StageTimes
+}
+
+// GetKnownCommitted returns the saved committed point of stored, or a higher one that its primary has reported.
+func (p *Progress) GetKnownCommitted(stored *metastate.Partition) model.Decree {
+	if stored.Record.Sealed || stored.Record.Ballot != p.Reported.Ballot {
+		return stored.Committed // An approval may have given up the reported decrees.
+	}
+	return max(stored.Committed, p.Reported.Committed)
 }
 
 // enterPhase makes every change of a partition's phase.

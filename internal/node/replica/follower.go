@@ -119,6 +119,9 @@ func (r *Replica) HandlePrepare(from model.NodeID, run model.RunID, prepare *wir
 		r.requestResend()
 	}
 	r.learnCommitted(prepare.Committed)
+	if len(prepare.Entries) == 0 {
+		r.saveCommitted()
+	}
 	if len(prepare.Offers) > 0 {
 		r.fetchOffers(prepare.Offers, from)
 	}

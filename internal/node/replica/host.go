@@ -41,6 +41,8 @@ type Host interface {
 	ScheduleFlush(replica *Replica)
 	// ScheduleChanges sends the result of replica.AppendChanges after the current batch of events.
 	ScheduleChanges(replica *Replica)
+	// ScheduleCommitReport sends the result of replica.GetProgress to the metadata leader soon.
+	ScheduleCommitReport(replica *Replica)
 	Respond(caller Caller, response wire.Response)
 	// AddPendingBytes counts size more bytes of a Caller.Size. It returns false if the node is then overloaded.
 	AddPendingBytes(size int) bool

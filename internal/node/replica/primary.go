@@ -249,6 +249,7 @@ func (r *Replica) maybeCommit() {
 	if decree > r.committed {
 		r.acknowledgeWrites(decree)
 		r.advanceCommitted(decree)
+		r.env.ScheduleCommitReport(r)
 		r.advanceCheckpoints()
 	}
 }

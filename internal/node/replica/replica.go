@@ -26,6 +26,8 @@ type Replica struct {
 	promised model.Ballot
 	// committed is between the log's base and its last decree.
 	committed model.Decree
+	// loggedCommitted is the committed point in the newest log record that has one.
+	loggedCommitted model.Decree
 	// prepared is the end of the log's intact, durable prefix.
 	prepared  model.Decree
 	tailEpoch uint64
@@ -294,6 +296,7 @@ func (r *Replica) Tick(now time.Duration) {
 	}
 	r.maybeDeleteRetiredCopy()
 	r.tickApprovalEnd()
+	r.saveCommitted()
 	switch {
 	case r.primary != nil:
 		r.tickApproval(now)
@@ -340,5 +343,6 @@ func (r *Replica) AppendChanges(changes []wire.ChangeRequest) []wire.ChangeReque
 // Resign gives up the replica's role and answers its pending writes, because the node is stopping.
 func (r *Replica) Resign() {
 	r.saveDamagedFiles()
+	r.saveCommitted()
 	r.dropRole()
 }

@@ -10,6 +10,14 @@ import (
 )
 
 func (r *Replica) appendRecord(header *model.LogHeader, payload []byte) wal.LSN {
+	switch {
+	case header.Entry != nil:
+		r.loggedCommitted = header.Entry.Committed
+	case header.State != nil:
+		r.loggedCommitted = header.State.Committed
+	case header.Committed != nil:
+		r.loggedCommitted = header.Committed.Decree
+	}
 	r.lastLSN = r.env.Append(r, header, payload)
 	return r.lastLSN
 }
@@ -23,6 +31,14 @@ func (r *Replica) getState() *model.ReplicaState {
 
 func (r *Replica) saveState() {
 	r.stateLSN = r.appendRecord(&model.LogHeader{State: r.getState()}, nil)
+}
+
+// saveCommitted logs a member's committed point that no later entry has stored. Without it, the last acknowledged writes
+// would look like writes in flight after a restart, and contradict no history that lacks them.
+func (r *Replica) saveCommitted() {
+	if r.committed > r.loggedCommitted && r.grant.Role.IsMember() && r.env.Identity.Definition.TracksCommits() && r.env.HasSpace() {
+		r.appendRecord(&model.LogHeader{Committed: &model.CommittedPoint{Partition: r.partition, Decree: r.committed}}, nil)
+	}
 }
 
 // getEntryHeader returns the log header of entry. It is valid until the next call on any replica of the node.
@@ -162,6 +178,8 @@ func (r *Replica) Replay(record wal.Record, header *model.LogHeader) {
 		r.applyTruncation(record.LSN, header.Truncation)
 	case header.Record != nil && record.LSN >= r.recordLSN:
 		r.recordLSN, r.record = record.LSN, header.Record
+	case header.Committed != nil && record.LSN >= r.stateLSN:
+		r.committed = max(r.committed, header.Committed.Decree)
 	}
 }
 

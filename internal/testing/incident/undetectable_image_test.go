@@ -32,15 +32,17 @@ var undetectableRestores = map[int]func(s *scenario, writeCount int) []*sim.Call
 	},
 }
 
-// runUndetectableRestores calls check after each restore, once c has returned.
+// runUndetectableRestores calls check after each restore, once c has returned. The power fails right after the last
+// receipt, and the metadata leader loses its memory with the nodes.
 func runUndetectableRestores(t *testing.T, writeCount int, check func(s *scenario, row int, writes []*sim.Call)) {
 	t.Parallel()
 	for row, restore := range undetectableRestores {
 		t.Run(fmt.Sprint(row), func(t *testing.T) {
-			runScript(t, withoutRemoteMarks, func(s *scenario) {
+			runScript(t, withCommitTracking, func(s *scenario) {
 				s.LeaveFaultModel()
 				s.Run(fileCheckPeriod)
 				writes := restore(s, writeCount)
+				s.ElectLeader()
 				s.startNodes(s.a, s.b)
 				s.waitForWriteSet(s.a, s.b)
 				read := s.Get(writes[0].Key)

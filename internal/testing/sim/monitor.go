@@ -101,10 +101,9 @@ func (m *monitor) observeMessage(l *link, message wire.Message, receive func(wir
 	case *wire.Heartbeat:
 		m.checkHeartbeat(sender, l.to, message)
 		m.checkChangeRequests(sender, message.Changes)
-		for _, progress := range message.Progress {
-			// A process that resumes can commit, report that, and lose its role in one step.
-			m.checkCommittedPoint(sender.machine, sender.node.GetReplica(progress.Partition))
-		}
+		m.checkProgress(sender, message.Progress)
+	case *wire.CommitReport:
+		m.checkProgress(sender, message.Progress)
 	case *wire.FenceReply:
 		m.checkEvidence(sender, message)
 	case *wire.Assignment:
@@ -135,6 +134,14 @@ func (m *monitor) observeMessage(l *link, message wire.Message, receive func(wir
 		}
 	}
 	return receive
+}
+
+// checkProgress checks the committed points that sender reports. A process that resumes can commit, report that, and lose
+// its role in one step.
+func (m *monitor) checkProgress(sender *observedRun, reported []wire.Progress) {
+	for _, progress := range reported {
+		m.checkCommittedPoint(sender.machine, sender.node.GetReplica(progress.Partition))
+	}
 }
 
 // observeCommit checks the metadata entry that has just been committed.

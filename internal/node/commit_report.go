@@ -1,0 +1,67 @@
+package node
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// A node reports its primaries' commits to the metadata leader. No write waits for that. Within the node's rate of reports,
+// each is sent ahead of the receipts that it covers (journal/row-092-earlier-logs.md).
+
+const (
+	// The mean interval of a node's reports is at least minCommitReportInterval, and that of all nodes together at least
+	// clusterCommitReportInterval.
+	minCommitReportInterval     = 10 * time.Millisecond
+	clusterCommitReportInterval = 500 * time.Microsecond
+	// commitReportBurst is the number of reports that a quiet node sends without a pause.
+	commitReportBurst = 16
+)
+
+type commitReporter struct {
+	// queue lists the replicas with markCommitReport.
+	queue []*replica.Replica
+	// nextAt is the earliest time of the next report.
+	nextAt     time.Duration
+	isTimerSet bool
+}
+
+func (h replicaHost) ScheduleCommitReport(r *replica.Replica) {
+	if h.identity.current.Definition.TracksCommits() {
+		enqueueReplica(&h.commits.queue, r, markCommitReport)
+	}
+}
+
+// repeatCommitReports gives a new leader what its predecessor had only in memory.
+func (n *Node) repeatCommitReports() {
+	for _, r := range n.replicas {
+		replicaHost{n}.ScheduleCommitReport(r)
+	}
+}
+
+// flushCommitReport sends the queued committed points, or has a later batch of events do so.
+func (n *Node) flushCommitReport() {
+	state := &n.commits
+	if len(state.queue) == 0 || state.isTimerSet {
+		return
+	}
+	now := n.driver.Now()
+	if now < state.nextAt {
+		state.isTimerSet = true
+		n.driver.RunAfter(state.nextAt-now, func() { state.isTimerSet = false })
+		return
+	}
+	report := &wire.CommitReport{Progress: make([]wire.Progress, 0, len(state.queue))}
+	for _, r := range state.queue {
+		if r.Marks &^= markCommitReport; r.GetRole() == model.RolePrimary {
+			report.Progress = append(report.Progress, r.GetProgress())
+		}
+	}
+	if state.queue = state.queue[:0]; len(report.Progress) > 0 {
+		interval := max(minCommitReportInterval, clusterCommitReportInterval*time.Duration(len(n.identity.current.Definition.NodeNames)))
+		state.nextAt = max(state.nextAt, now-commitReportBurst*interval) + interval
+		n.driver.SendMeta(report)
+	}
+}
