@@ -84,9 +84,23 @@ func (l *Leader) evaluateEvidence(record *model.Record, savedCommitted model.Dec
 		survivors := decision.Survivors
 		decision = recovery.DecideWithMarks(record, savedCommitted, evidence[index:index+1], l.marks.verdicts)
 		decision.Survivors = survivors
-		decision.WaitingFor = slices.DeleteFunc(decision.WaitingFor, func(node model.NodeID) bool { return l.getSession(node).isLive() })
+		decision.WaitingFor = slices.DeleteFunc(decision.WaitingFor, func(node model.NodeID) bool {
+			return l.getSession(node).isLive() && l.explainUnaskedCopy(server.Node, node) == ""
+		})
 	}
 	return decision
+}
+
+// explainUnaskedCopy returns why a live node may have data that server has failed to get from it, or "".
+func (l *Leader) explainUnaskedCopy(server, node model.NodeID) string {
+	switch {
+	case l.isImpaired(node) || l.detector.HasReportedSilence(server, node):
+		return "runs, but the primary cannot rely on its answers"
+	case len(l.state.GetNode(node).FormerDisks) > 0:
+		return "runs on another disk than before"
+	default:
+		return ""
+	}
 }
 
 // Diagnose evaluates one partition or, if partition is nil, each that is dead or has lost blocks.
@@ -148,6 +162,13 @@ func (l *Leader) describeFinding(found *finding) admin.PartitionDiagnosis {
 	for _, holder := range record.Copies {
 		if session := l.getSession(holder.Node); session.isLive() && session.stats.LocalError != "" {
 			diagnosis.Reason += fmt.Sprintf("; %s has a local error: %s", l.GetNodeName(holder.Node), session.stats.LocalError)
+		}
+	}
+	if server := l.getActiveServer(record.Partition); server != nil {
+		for _, node := range decision.WaitingFor {
+			if cause := l.explainUnaskedCopy(server.Node, node); cause != "" && l.getSession(node).isLive() {
+				diagnosis.Reason += "; " + l.GetNodeName(node) + " " + cause
+			}
 		}
 	}
 	diagnosis.Reason += l.explainArchive(found)

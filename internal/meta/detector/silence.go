@@ -109,6 +109,11 @@ func (d *Detector) ListUnexplainedLinks() (pairs [][2]model.NodeID) {
 	return pairs
 }
 
+// HasReportedSilence reports whether reporter's last report says that peer sends it no echo.
+func (d *Detector) HasReportedSilence(reporter, peer model.NodeID) bool {
+	return slices.ContainsFunc(d.getNode(reporter).silences, func(silence wire.PeerDelay) bool { return silence.Node == peer })
+}
+
 // suspect is a node with the links that it explains.
 type suspect struct {
 	node  model.NodeID

@@ -100,9 +100,12 @@ func (p *Planner) comparePrimaries(record *model.Record, a, b *model.Copy) int {
 }
 
 // rankPrimary is lower for a better primary. The lone reader comes first, because then no lease has to end.
+// Each member that a handoff counts on must rank before the primary that it replaces, or that would be chosen again without end.
 func (p *Planner) rankPrimary(holder *model.Copy) int {
 	switch {
 	case p.IsImpaired(holder.Node):
+		return 4
+	case p.IsDraining(holder.Node):
 		return 3
 	case !p.MayBePrimary(holder.Node):
 		return 2

@@ -83,14 +83,14 @@ func (p *Planner) planDrain(record *model.Record) bool {
 }
 
 // ListRemaining returns the members of an open partition's write set that are working and are neither
-// draining nor in excluded.
+// impaired, draining nor in excluded.
 func (c *Cluster) ListRemaining(progress *Progress, record *model.Record, excluded []model.NodeID) (remaining []model.NodeID) {
 	if record.Sealed || progress.Round != nil {
 		return nil
 	}
 	for _, member := range record.WriteSet {
 		if cause, _ := c.FindFailure(progress, record.FindCopy(member.Node)); cause == "" &&
-			c.IsLive(member.Node) && !c.IsDraining(member.Node) && !slices.Contains(excluded, member.Node) {
+			c.IsLive(member.Node) && !c.IsImpaired(member.Node) && !c.IsDraining(member.Node) && !slices.Contains(excluded, member.Node) {
 			remaining = append(remaining, member.Node)
 		}
 	}

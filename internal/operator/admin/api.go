@@ -217,7 +217,7 @@ type StopCheck struct {
 	OK bool `json:"ok"`
 	// AtRisk lists the partitions that would lack two working replicas.
 	AtRisk []model.PartitionID `json:"at_risk"`
-	// WaitingFor names their other copies that are down, silent, draining or catching up.
+	// WaitingFor names their other copies that are down, silent, impaired, draining or catching up.
 	WaitingFor []string `json:"waiting_for"`
 	// LocalErrors has "name: cause" for each live node that a local error keeps from holding roles.
 	LocalErrors []string `json:"local_errors"`

@@ -52,7 +52,7 @@ func describeStopRisk(check *admin.StopCheck) string {
 		if check.LosesQuorum {
 			kind = "processes"
 		}
-		risks = append(risks, fmt.Sprintf("these %s are down, draining or catching up: %s", kind, formatList(check.WaitingFor, maxListedRows)))
+		risks = append(risks, fmt.Sprintf("these %s are down, impaired, draining or catching up: %s", kind, formatList(check.WaitingFor, maxListedRows)))
 	}
 	return strings.Join(risks, "; ")
 }

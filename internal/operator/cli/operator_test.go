@@ -96,7 +96,7 @@ func TestDiagnosisOfOnePartitionEndsWithTheApprovalCommand(t *testing.T) {
 	requireOutput(t, result, exitNotAllWell,
 		"> n4 6 committed 1230, prepared 1234 2026-03-01T04:05:06.000Z 7 drop, without n4: write set n17 n399",
 		"n4 6 1230 1234 no no 0", "At risk decrees 1235 to 3400",
-		"Certainly lost decrees 1235 to 1290", `"a\x1b[2J"`, "power on n17 n399")
+		"Certainly lost decrees 1235 to 1290", `"a\x1b[2J"`, "power on or repair n17 n399")
 	require.True(t, strings.HasSuffix(result.stdout, "salvor recover --partition 17 --accept-loss 17-abc\n"))
 }
 

@@ -40,7 +40,7 @@ func printPartitionDiagnosis(output io.Writer, partition admin.PartitionDiagnosi
 	printLoss(output, partition.Loss)
 	fmt.Fprintln(output)
 	if len(partition.WaitingFor) > 0 {
-		fmt.Fprintf(output, "To avoid this loss, power on %s, and run:\n  %s\n", formatFullList(partition.WaitingFor),
+		fmt.Fprintf(output, "To avoid this loss, power on or repair %s, and run:\n  %s\n", formatFullList(partition.WaitingFor),
 			suggest.formatCommand("recover --partition %d --wait 5m", partition.ID))
 	}
 	if partition.Loss.Token == "" {

@@ -71,7 +71,10 @@ func Summarize(diagnosis *admin.Diagnosis, nodes []admin.NodeStatus, isRecoveryM
 			}
 		}
 		down := slices.DeleteFunc(slices.Clone(partition.WaitingFor), func(name string) bool { return isAlive[name] })
-		requirements = append(requirements, requirement{down, requiredCount - (len(partition.WaitingFor) - len(down)), partition.MarkProofs})
+		if cause != causeLostBlock { // A live node that has not supplied a block does not replace one that is down.
+			requiredCount -= len(partition.WaitingFor) - len(down)
+		}
+		requirements = append(requirements, requirement{down, requiredCount, partition.MarkProofs})
 	}
 	summary.Causes = slices.DeleteFunc(summary.Causes, func(counted CauseCount) bool { return counted.Count == 0 })
 	summary.NeedsRecover = isRecoveryManual && summary.ProvenCount > 0

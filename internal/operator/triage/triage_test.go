@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
@@ -96,4 +97,12 @@ func TestTimelineSplitsAtAPause(t *testing.T) {
 		Kind: "drop", Count: 2, First: time.Unix(1, 0), Last: time.Unix(3, 0), Dropped: []string{"n2", "n10"},
 	}, timeline[0])
 	require.Equal(t, []admin.EventGroup{{Kind: "seal", Count: 2, First: time.Unix(2, 0), Last: time.Unix(60, 0)}}, CountDecisions(groups))
+}
+
+func TestPlanForALostBlockNamesTheDownNodeBesideALiveOne(t *testing.T) {
+	partition := newBlockedPartition([]admin.Survivor{{Witness: true}}, "n0", "n1")
+	partition.Loss = &admin.Loss{LastDecreeSource: recovery.SourceBlock}
+	nodes := []admin.NodeStatus{{Name: "n0", Alive: true}, {Name: "n1"}}
+	summary := Summarize(&admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{partition}}, nodes, false)
+	require.Equal(t, []Step{{"n1", 1, 1}}, summary.Nodes)
 }

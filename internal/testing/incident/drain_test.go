@@ -96,3 +96,34 @@ func TestRollingRestartWithDrainFailsNoWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestDrainedPrimaryGivesWayToADecommissionedBackup(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 5}, func(s *scenario) {
+		for _, node := range s.Nodes {
+			if s.GetRecord(0).FindCopy(node.ID) == nil {
+				node.Kill() // No new copy joins.
+			}
+		}
+		s.decommissionNode(s.b)
+		s.decommissionNode(s.c)
+		epochSum := s.sumEpochs()
+		require.True(s.t, s.pollDrain(s.a).OK)
+		s.Run(time.Second)
+		require.True(s.t, s.pollDrain(s.a).Done)
+		require.LessOrEqual(s.t, s.sumEpochs(), epochSum+3, "a seal, an opening and a drop")
+		s.writeKey()
+	})
+}
+
+func TestImpairedBackupsDoNotAllowADrain(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 16, Partitions: 32}, func(s *scenario) {
+		s.b.SlowDisk(100 * time.Millisecond)
+		s.c.SlowDisk(100 * time.Millisecond)
+		s.runLoad(7 * time.Second)
+		require.Len(s.t, s.listAlarms(), 2)
+		require.Len(s.t, s.GetRecord(0).WriteSet, model.ReplicaCount)
+		state := s.pollDrain(s.a)
+		require.Contains(s.t, state.AtRisk, model.PartitionID(0))
+		require.Subset(s.t, state.WaitingFor, getNames(s.b, s.c))
+	})
+}

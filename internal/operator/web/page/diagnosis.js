@@ -69,7 +69,7 @@ export function renderPartition({ partition, provisional, facts, timeline, losse
     ...(losses ?? []).flatMap(renderLoss),
   ];
   if (partition.loss) {
-    const advice = partition.waiting_for.length > 0 ? `To avoid this loss, power on ${partition.waiting_for.join(", ")}. ` : "";
+    const advice = partition.waiting_for.length > 0 ? `To avoid this loss, power on or repair ${partition.waiting_for.join(", ")}. ` : "";
     const approval = provisional ? [] : ["For the approval command, run ", createCode(`salvor diagnose --partition ${partition.id}`)];
     content.push(createParagraph(advice, ...approval));
   }
