@@ -7,13 +7,32 @@
 **Cause.** An acknowledged reply counted as evidence of a connected client, but a half-closed socket acknowledges too. Also, a write's wait
 counted from when it was parsed, so a pipeline that advanced slowly ignored even a FIN that had arrived.
 
-**Fix.** The node reads ahead whenever it has the memory, whatever is acknowledged. A connection that parses commands checks its TCP state every 0.5 s.
+**Fix.** The node reads ahead whenever it has the memory, whatever is acknowledged. A connection that does not wait for input checks its TCP state every 50 ms,
+and a write's wait counts from the close at the latest. Once input has waited 0.4 s in the receive buffer, that check also reads ahead, without delaying
+a write, and leaves a quarter of the memory to stalled pipelines.
 
-**Tests.** `TestAcknowledgedRepliesHideNoHalfClose`, `TestAdvancingPipelineOfHalfClosedClientStartsNoLateWrite`.
+On real processes, 400 `SET ... GET`s, a `SET` and 1 MB of `GET`s, then a half-close, replaced a value written 1 s later in 5 of 7 runs without the last step, and in 0 of 4 with it.
 
-**Cost.** One system call per active connection in 0.5 s. Late writes with 16 KiB unread behind them wait 0.1 s for each 0.25 s of evidence.
-A loader that half-closes over 0.5 s before its last write starts gets `TRYAGAIN` for the rest.
+**An attempt that lost.** Reading every backlog ahead also passed that case. But a loader that half-closes after 27 MB then finished sending at once, and
+only 55,000 to 60,000 of its 200,000 writes ran. With the 0.4 s all of them run, as before.
 
-**Still open.** A FIN stays hidden in the client's send buffer if the node lacks the memory to read ahead (`TestHalfCloseWithoutMemoryToReadAhead`),
-or if the pipeline advances without a stall, so that nothing starts a read-ahead. Up to the FIN, such a client sends the same bytes as a connected
-bulk loader. Refusing them would refuse every large load, and reading every load ahead exhausts the memory, which is the first case.
+**Tests.** `TestAcknowledgedRepliesHideNoHalfClose`, `TestAdvancingPipelineOfHalfClosedClientStartsNoLateWrite`, `TestAdvancingPipelineHidesNoHalfClose`,
+`TestWaitOfAWriteCountsFromAnEarlierHalfClose`.
+
+**Cost.** One timer for each active connection in 50 ms, and two system calls if it is busy. Late writes with 16 KiB unread behind them wait 0.1 s for each 0.25 s of evidence.
+A loader that half-closes over 0.5 s before its last write starts gets `TRYAGAIN` for the rest, which can include the 32 MiB that were read ahead.
+`valkey-cli --pipe` took 1.67 to 2.00 s for 200,000 writes, against 1.64 to 1.77 s, in four alternating runs on a busy machine.
+
+**Still open.** A FIN stays hidden behind more input than the node may read ahead (`TestHalfCloseWithoutMemoryToReadAhead`). No node with bounded
+memory can see it:
+
+1. Let the node hold at most M bytes of a connection's input, its receive buffer included. A write W waits at the head of that input.
+2. Clients A and B both send W and M + 1 further bytes. A then half-closes, and B stays connected.
+3. The last byte does not fit, and TCP sends no FIN before it. Both acknowledge replies and probe the window, so their packets are the same.
+4. The node therefore treats both alike. If it starts W, it breaks the bound for A. If it refuses W, a failover fails the writes of every large load, and
+   so does any delay of 0.5 s. If it waits, nothing ever frees the memory.
+
+The node starts W. Client A can still read the reply, so the history is linearizable. A closed socket answers a reply with a reset, which needs no window.
+
+Two smaller gaps remain. While input leaves the receive buffer within 0.4 s, the time that it spent in the client's send buffer is not counted. And
+a TLS `close_notify` without a FIN is seen only when the parser reaches it, because the node reads ahead below TLS.

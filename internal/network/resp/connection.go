@@ -51,8 +51,6 @@ type connection struct {
 	isInCommand  bool
 	// lastArrivalTime is that of the previous command, or zero.
 	lastArrivalTime time.Duration
-	// nextHalfCloseCheck is the arrival time from which a command calls checkHalfClose.
-	nextHalfCloseCheck time.Duration
 	// refusedBytes is the size of the current command, if an overload has refused it.
 	refusedBytes int
 	// lastCursor is that of the last SCAN reply. It outlasts its eviction from the cursorTable.
@@ -176,9 +174,6 @@ func (c *connection) noteArrival(command *command) error {
 		return newRefusal(errAbandoned)
 	case sinceLast >= lateAge:
 		c.client.checkInputAge()
-	}
-	if command.arrivalTime >= c.nextHalfCloseCheck {
-		c.nextHalfCloseCheck = command.arrivalTime + c.client.checkHalfClose()
 	}
 	return nil
 }

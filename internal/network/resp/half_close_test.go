@@ -2,10 +2,14 @@ package resp
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"math"
 	"net"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,17 +79,61 @@ func TestAdvancingPipelineOfHalfClosedClientStartsNoLateWrite(t *testing.T) {
 	f.requireNeverApplied(key)
 }
 
-func TestAcknowledgementIsNoEvidenceBesideUnreadInput(t *testing.T) {
+// The reads behind the write exceed the receive buffer, and no command waits for as long as the late age.
+func TestAdvancingPipelineHidesNoHalfClose(t *testing.T) {
+	f := startWithoutTimeout(t, defaultLimits)
+	const readCount, trailingBytes = 10 * maxPendingGets, 1 << 20
+	halfClosed, releaseReads := context.WithCancel(t.Context())
+	defer releaseReads()
+	var requestCount atomic.Int64
+	f.cluster.Nodes[1].Intercept(func(request *wire.Request) *wire.Response {
+		if <-halfClosed.Done(); requestCount.Add(1) <= readCount/maxPendingGets {
+			time.Sleep(f.server.limits.getLateAge() / 3)
+		}
+		return f.cluster.ApplyRequest(request)
+	})
+	client, key, read := f.dialServer(), f.cluster.FindKey(2), fmt.Sprintf("GET %s\n", f.cluster.FindKey(1))
+	client.sendInput("%sSET %s old\n%s", strings.Repeat(read, readCount), key, strings.Repeat(read, trailingBytes/len(read)))
+	require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
+	releaseReads()
+	client.skipLines(math.MaxInt)
+	f.requireNeverApplied(key)
+}
+
+func TestWaitOfAWriteCountsFromAnEarlierHalfClose(t *testing.T) {
 	f := startFixture(t)
+	client, socket := f.connectSocket()
+	require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
+	_, err := socket.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	gate := writeGate{pipeline: &pipeline{client: socket}, lateTime: math.MaxInt64}
+	routertest.WaitUntil(t, func() bool { return errors.Is(gate.CheckAttempt(clock.Now()), errAbandoned) })
+}
+
+func TestBacklogOfAFastPipelineStaysRecent(t *testing.T) {
+	const unreadBytes = 1 << 20
+	var watch closeWatch
+	for now := time.Duration(0); now < time.Minute; now += closeCheckInterval {
+		require.Equal(t, max(0, now-3*closeCheckInterval), watch.sampleBacklog(unreadBytes, now))
+		watch.consumedBytes.Add(unreadBytes / 4)
+	}
+}
+
+// connectSocket returns both ends of a connection that the server does not serve.
+func (f *fixture) connectSocket() (*rawClient, *clientSocket) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = listener.Close() })
 	f.address = listener.Addr().String()
 	client := f.dialServer()
 	accepted, err := listener.Accept()
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = accepted.Close() })
-	socket := newClientSocket(f.server, &transport.QuotaConn{Socket: accepted.(*net.TCPConn)}, f.server.pauses.getPeriod())
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = accepted.Close() })
+	return client, newClientSocket(f.server, &transport.QuotaConn{Socket: accepted.(*net.TCPConn)}, f.server.pauses.getPeriod())
+}
+
+func TestAcknowledgementIsNoEvidenceBesideUnreadInput(t *testing.T) {
+	client, socket := startFixture(t).connectSocket()
 	client.sendInput("%s", strings.Repeat("v", openWindowBytes))
 	routertest.WaitUntil(t, func() bool { return socket.countUnreadBytes() == openWindowBytes })
 	socket.input.mutex.Lock() // readAhead then takes no memory, which only a served connection would release.

@@ -21,6 +21,7 @@ type clientSocket struct {
 	raw      syscall.RawConn
 	input    inputQueue
 	presence presenceState
+	watch    closeWatch
 }
 
 func newClientSocket(server *Server, conn *transport.QuotaConn, period *period) *clientSocket {

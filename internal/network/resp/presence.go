@@ -43,7 +43,7 @@ const (
 
 // presenceState is the evidence about one client. Times are readings of clock.Now.
 type presenceState struct {
-	// mayHideClose is set from when input is found to have waited in a full receive buffer, or before a FIN, until the next confirmation.
+	// mayHideClose is set from when input is found to have waited in a full receive buffer, until the next confirmation.
 	mayHideClose atomic.Bool
 	// hasInputEnded is set at the end of the input, which TLS can signal without a FIN.
 	hasInputEnded atomic.Bool
@@ -68,19 +68,6 @@ func (s *clientSocket) checkInputAge() {
 		s.presence.mayHideClose.Store(true)
 		s.getPresence(clock.Now())
 	}
-}
-
-// checkHalfClose notices a FIN behind a pipeline that advances, whose commands are read too recently to count as late. It
-// returns the delay after which to call it again.
-func (s *clientSocket) checkHalfClose() time.Duration {
-	lateAge := s.server.limits.getLateAge()
-	if info, err := readTCPInfo(s); err == nil && info.State != unix.BPF_TCP_ESTABLISHED {
-		if inputAge := time.Duration(info.Last_data_recv) * time.Millisecond; inputAge < lateAge {
-			return lateAge - inputAge
-		}
-		s.presence.mayHideClose.Store(true)
-	}
-	return lateAge
 }
 
 // getPresence does not block. It starts readAhead if that can decide.
@@ -131,7 +118,7 @@ func (s *clientSocket) samplePresence(now time.Duration) presence {
 
 // confirmByReadingAhead falls back on isAcknowledged if the memory runs out, because deferred writes cause no newer reply.
 func (s *clientSocket) confirmByReadingAhead(isAcknowledged bool) {
-	endTime, isComplete := s.readAhead()
+	endTime, isComplete := s.readAhead(0)
 	state := &s.presence
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -153,7 +140,7 @@ type writeGate struct {
 
 func (g *writeGate) CheckAttempt(now time.Duration) error {
 	client := g.pipeline.client
-	if now < g.lateTime && !client.presence.mayHideClose.Load() {
+	if now < g.lateTime && !client.presence.mayHideClose.Load() && !client.wasClosedBy(now-client.server.limits.getLateAge()) {
 		return nil
 	}
 	switch presence := client.getPresence(now); {

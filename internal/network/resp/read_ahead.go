@@ -32,14 +32,15 @@ type inputQueue struct {
 }
 
 // Read returns the input that was read ahead, and then that of the socket.
-func (s *clientSocket) Read(buffer []byte) (int, error) {
+func (s *clientSocket) Read(buffer []byte) (count int, err error) {
+	defer func() { s.watch.consumedBytes.Add(int64(count)) }()
 	input := &s.input
 	input.mutex.Lock()
 	defer input.mutex.Unlock()
 	if len(input.chunks) == 0 {
 		return s.readSocket(buffer)
 	}
-	count := copy(buffer, input.chunks[0])
+	count = copy(buffer, input.chunks[0])
 	if input.chunks[0] = input.chunks[0][count:]; len(input.chunks[0]) == 0 {
 		input.chunks[0], input.chunks = nil, input.chunks[1:]
 	}
@@ -55,8 +56,11 @@ func (s *clientSocket) readSocket(buffer []byte) (count int, err error) {
 		}
 		s.input.lastReadTime = now
 		count, err = readDescriptor(descriptor, buffer)
-		return !errors.Is(err, unix.EAGAIN)
+		isEmpty := errors.Is(err, unix.EAGAIN)
+		s.watch.isAwaitingInput.Store(isEmpty)
+		return !isEmpty
 	})
+	s.scheduleCloseCheck()
 	return count, cmp.Or(waitErr, err)
 }
 
@@ -80,8 +84,8 @@ func (s *clientSocket) countUnreadBytes() (count int) {
 }
 
 // readAhead keeps the receive buffer empty until a FIN that the client had queued has arrived. It is incomplete if its
-// memory runs out first.
-func (s *clientSocket) readAhead() (endTime time.Duration, isComplete bool) {
+// free memory falls to reservedBytes first.
+func (s *clientSocket) readAhead(reservedBytes int64) (endTime time.Duration, isComplete bool) {
 	info, err := readTCPInfo(s)
 	if err != nil {
 		return 0, false
@@ -90,7 +94,7 @@ func (s *clientSocket) readAhead() (endTime time.Duration, isComplete bool) {
 	// Only sleeps count toward the duration, so that a shortage of CPU time does not shorten it.
 	const interval = 5 * time.Millisecond
 	for remaining := drainTime + min(drainRoundTrips*time.Duration(info.Min_rtt)*time.Microsecond, time.Second); remaining > 0; {
-		if !s.canReadAhead(0) || s.isAbandoned(0) {
+		if !s.canReadAhead(reservedBytes) || s.isAbandoned(0) {
 			return clock.Now(), false
 		}
 		if !s.queueInput(buffer) {

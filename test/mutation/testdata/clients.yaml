@@ -9,7 +9,7 @@
   text: 'unreadBytes >= openWindowBytes'
   replacement: 'unreadBytes < 0'
   package: network/resp
-  test: TestBlockedPipelineOfClosedClientStartsNoWrite
+  test: TestAcknowledgementIsNoEvidenceBesideUnreadInput
 - name: backlog_may_hide_a_close
   file: network/resp/presence.go
   text: 's.countUnreadBytes() < openWindowBytes'
@@ -59,11 +59,17 @@
   package: network/resp
   test: TestAcknowledgementIsNoEvidenceBesideUnreadInput
 - name: advancing_pipeline_sees_a_half_close
-  file: network/resp/connection.go
-  text: 'command.arrivalTime >= c.nextHalfCloseCheck'
-  replacement: 'false'
+  file: network/resp/read_ahead.go
+  text: 's.scheduleCloseCheck()'
+  replacement: ''
   package: network/resp
   test: TestAdvancingPipelineOfHalfClosedClientStartsNoLateWrite
+- name: advancing_pipeline_is_read_ahead
+  file: network/resp/close_watch.go
+  text: 'unreadBytes >= openWindowBytes'
+  replacement: 'false'
+  package: network/resp
+  test: TestAdvancingPipelineHidesNoHalfClose
 - name: key_is_present_only_by_both_clocks
   file: meta/cluster_time.go
   text: 'assignment.Latest = '
