@@ -34,5 +34,4 @@ memory can see it:
 
 The node starts W. Client A can still read the reply, so the history is linearizable. A closed socket answers a reply with a reset, which needs no window.
 
-Two smaller gaps remain. While input leaves the receive buffer within 0.4 s, the time that it spent in the client's send buffer is not counted. And
-a TLS `close_notify` without a FIN is seen only when the parser reaches it, because the node reads ahead below TLS.
+A smaller gap remains. While input leaves the receive buffer within 0.4 s, the time that it spent in the client's send buffer is not counted.

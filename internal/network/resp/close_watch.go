@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 )
 
@@ -64,14 +62,17 @@ func (s *clientSocket) checkClose(scheduledAt time.Duration) {
 	watch := &s.watch
 	if !watch.isAwaitingInput.Load() {
 		unreadBytes, closeTime := s.countUnreadBytes(), scheduledAt
+		reservedBytes := s.server.limits.readAheadBytes / 4 // They are for the writes that are deferred until a confirmation.
 		since := watch.sampleBacklog(unreadBytes, scheduledAt)
 		if unreadBytes >= openWindowBytes && clock.Now()-since >= s.server.limits.getLateAge()-drainTime {
 			closeTime = since // A FIN that arrives now may have waited at the client for as long.
-			s.readAhead(s.server.limits.readAheadBytes / 4) // The reserve is for the writes that are deferred until a confirmation.
+			s.readAhead(reservedBytes)
+		} else if unreadBytes < openWindowBytes && s.tls != nil {
+			s.decryptTail(reservedBytes)
 		}
 		if info, err := readTCPInfo(s); err != nil {
 			return
-		} else if info.State != unix.BPF_TCP_ESTABLISHED {
+		} else if s.hasClientClosed(info) {
 			watch.closeTime.Store(int64(min(closeTime, clock.Now()-time.Duration(info.Last_data_recv)*time.Millisecond)))
 			return
 		}

@@ -95,7 +95,9 @@ func (c *connection) serveCommands() {
 		}
 	}
 	c.server.slotNotifier.removeSubscriber(c.pipeline)
-	c.client.presence.hasInputEnded.Store(errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF))
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		c.client.presence.hasInputEnded.Store(true)
+	}
 	if errors.Is(err, errProtocol) || errors.Is(err, errAbandoned) {
 		c.pipeline.addReply(&command{}, redcon.AppendError(nil, err.Error()))
 	}

@@ -126,10 +126,10 @@ func (f *fixture) connectSocket() (*rawClient, *clientSocket) {
 	f.t.Cleanup(func() { _ = listener.Close() })
 	f.address = listener.Addr().String()
 	client := f.dialServer()
-	accepted, err := listener.Accept()
+	accepted, err := transport.NewQuota(1).LimitListener(listener).Accept()
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = accepted.Close() })
-	return client, newClientSocket(f.server, &transport.QuotaConn{Socket: accepted.(*net.TCPConn)}, f.server.pauses.getPeriod())
+	return client, newClientSocket(f.server, accepted.(*transport.QuotaConn), f.server.pauses.getPeriod())
 }
 
 func TestAcknowledgementIsNoEvidenceBesideUnreadInput(t *testing.T) {

@@ -22,6 +22,8 @@ type clientSocket struct {
 	input    inputQueue
 	presence presenceState
 	watch    closeWatch
+	// tls is nil without TLS.
+	tls *tlsInput
 }
 
 func newClientSocket(server *Server, conn *transport.QuotaConn, period *period) *clientSocket {
@@ -87,7 +89,7 @@ func readTCPInfo(conn syscall.Conn) (info *unix.TCPInfo, err error) {
 func (s *clientSocket) isAbandoned(inputAge time.Duration) bool {
 	info, err := readTCPInfo(s)
 	return err != nil || info.State == unix.BPF_TCP_CLOSE ||
-		info.State != unix.BPF_TCP_ESTABLISHED && time.Duration(info.Last_data_recv)*time.Millisecond >= inputAge
+		s.hasClientClosed(info) && time.Duration(info.Last_data_recv)*time.Millisecond >= inputAge
 }
 
 // waitForReset gives a closed client the time to answer the last replies with a reset. Its FIN may be queued behind

@@ -70,6 +70,11 @@ func (s *clientSocket) checkInputAge() {
 	}
 }
 
+// hasClientClosed reports whether a FIN, a reset or a close_notify has arrived. info is that of the socket.
+func (s *clientSocket) hasClientClosed(info *unix.TCPInfo) bool {
+	return info.State != unix.BPF_TCP_ESTABLISHED || s.presence.hasInputEnded.Load()
+}
+
 // getPresence does not block. It starts readAhead if that can decide.
 func (s *clientSocket) getPresence(now time.Duration) presence {
 	state := &s.presence
@@ -86,7 +91,7 @@ func (s *clientSocket) samplePresence(now time.Duration) presence {
 	state := &s.presence
 	unreadBytes := s.countUnreadBytes() // This precedes the state, so that a FIN which a concurrent read releases is seen.
 	info, err := readTCPInfo(s)
-	if err != nil || info.State != unix.BPF_TCP_ESTABLISHED || state.hasInputEnded.Load() {
+	if err != nil || s.hasClientClosed(info) {
 		return presenceClosed
 	}
 	if info.Bytes_acked > state.acknowledgedBytes {
@@ -100,7 +105,7 @@ func (s *clientSocket) samplePresence(now time.Duration) presence {
 	isAcknowledged := now < state.acknowledgedUntil
 	if now < state.confirmedUntil || isAcknowledged && !s.canReadAhead(minReadAheadBytes) {
 		state.mayHideClose.Store(false)
-	} else if unreadBytes >= openWindowBytes {
+	} else if unreadBytes >= openWindowBytes || s.mayHideAlert(now) {
 		state.mayHideClose.Store(true)
 	}
 	switch {

@@ -33,11 +33,17 @@ type inputQueue struct {
 
 // Read returns the input that was read ahead, and then that of the socket.
 func (s *clientSocket) Read(buffer []byte) (count int, err error) {
-	defer func() { s.watch.consumedBytes.Add(int64(count)) }()
+	defer func() {
+		s.watch.consumedBytes.Add(int64(count))
+		s.scheduleCloseCheck()
+	}()
 	input := &s.input
 	input.mutex.Lock()
 	defer input.mutex.Unlock()
-	if len(input.chunks) == 0 {
+	if len(input.chunks) == 0 && s.tls != nil {
+		s.tls.isReady = true
+		return s.tls.conn.Read(buffer)
+	} else if len(input.chunks) == 0 {
 		return s.readSocket(buffer)
 	}
 	count = copy(buffer, input.chunks[0])
@@ -60,8 +66,14 @@ func (s *clientSocket) readSocket(buffer []byte) (count int, err error) {
 		s.watch.isAwaitingInput.Store(isEmpty)
 		return !isEmpty
 	})
-	s.scheduleCloseCheck()
+	s.watch.isAwaitingInput.Store(false)
 	return count, cmp.Or(waitErr, err)
+}
+
+// pollSocket is readDescriptor for the socket, whatever its read deadline.
+func (s *clientSocket) pollSocket(buffer []byte) (count int, err error) {
+	controlErr := s.raw.Control(func(descriptor uintptr) { count, err = readDescriptor(descriptor, buffer) })
+	return count, cmp.Or(controlErr, err)
 }
 
 // readDescriptor does not block. It returns unix.EAGAIN if there is no input, and io.EOF at its end.
@@ -97,7 +109,7 @@ func (s *clientSocket) readAhead(reservedBytes int64) (endTime time.Duration, is
 		if !s.canReadAhead(reservedBytes) || s.isAbandoned(0) {
 			return clock.Now(), false
 		}
-		if !s.queueInput(buffer) {
+		if s.queueInput(buffer) == 0 {
 			time.Sleep(interval)
 			remaining -= interval
 		}
@@ -105,19 +117,22 @@ func (s *clientSocket) readAhead(reservedBytes int64) (endTime time.Duration, is
 	return clock.Now(), true
 }
 
-// queueInput moves input from the socket to the queue, and reports whether there was any.
-func (s *clientSocket) queueInput(buffer []byte) bool {
+// queueInput moves input from the socket to the queue, and returns its size.
+func (s *clientSocket) queueInput(buffer []byte) (count int) {
 	if !s.input.mutex.TryLock() {
-		return false // Read may be waiting for input, and then empties the receive buffer itself.
+		return 0 // Read may be waiting for input, and then empties the receive buffer itself.
 	}
 	defer s.input.mutex.Unlock()
-	count := 0
-	_ = s.raw.Control(func(descriptor uintptr) { count, _ = readDescriptor(descriptor, buffer) })
+	if s.tls == nil {
+		count, _ = s.pollSocket(buffer) // The TCP state shows the end of the input.
+	} else if s.tls.isReady {
+		count = s.pollTLS(buffer)
+	}
 	if count > 0 {
 		s.input.chunks = append(s.input.chunks, bytes.Clone(buffer[:count]))
 		s.addReadAheadBytes(int64(count))
 	}
-	return count > 0
+	return count
 }
 
 // canReadAhead reports whether there is memory for more than byteCount bytes of input.

@@ -22,7 +22,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
@@ -131,7 +130,7 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) handleSocket(socket net.Conn) {
 	client := socket.(*clientSocket)
 	if credential := s.endpoint.Credential; credential != nil {
-		socket = credentials.Conn{Conn: tls.Server(socket, credential.NewServerConfig(tls.NoClientCert))}
+		socket = client.startTLS(credential.NewServerConfig(tls.NoClientCert))
 	}
 	id, isAdmitted := s.addConnection()
 	if !isAdmitted {

@@ -64,6 +64,18 @@
   replacement: ''
   package: network/resp
   test: TestAdvancingPipelineOfHalfClosedClientStartsNoLateWrite
+- name: read_ahead_finds_close_notify
+  file: network/resp/tls_input.go
+  text: 'hasInputEnded.Store(true)'
+  replacement: 'hasInputEnded.Store(false)'
+  package: network/resp
+  test: TestBlockedPipelineStartsNoWriteAfterCloseNotify
+- name: encrypted_input_may_hide_a_close
+  file: network/resp/presence.go
+  text: ' || s.mayHideAlert(now)'
+  replacement: ''
+  package: network/resp
+  test: TestTLSClientIsNotConnectedWithoutRecentDecryption
 - name: advancing_pipeline_is_read_ahead
   file: network/resp/close_watch.go
   text: 'unreadBytes >= openWindowBytes'
