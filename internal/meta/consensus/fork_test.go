@@ -5,8 +5,6 @@ import (
 
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
-
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // forkGroup returns a group in which m0 and m1 run on images and have committed a command. The stopped m2 has committed
@@ -69,22 +67,6 @@ func TestRebuildSupersedesTheEntriesOfALateMember(t *testing.T) {
 	g.waitForConvergence()
 	g.commit("with the late member")
 	g.waitForConvergence()
-}
-
-func TestCommitThatWasNotSavedRevealsNoRestore(t *testing.T) {
-	g := startGroup(t, 3)
-	applied := g.getProcess("m2").getCommitted().Position
-	g.kill(g.names...)
-	// m2 has lost power before it saved that commit.
-	state, err := openStateStore(g.createConfig("m2"), func(error) {})
-	require.NoError(t, err)
-	require.NoError(t, state.update(func(state *memberState) { state.Committed = position{} }))
-	g.start("m2")
-	waitUntil(t, "m2 has loaded its files", g.getProcess("m2").IsLoaded)
-
-	request := newHeartbeat("m0", applied.Term+1000)
-	request.Entries = []*raft.Log{{Term: request.Term, Index: applied.Index}}
-	knownbug.ExpectSymptom(t, 98, !g.getProcess("m2").replacesCommitted(request), "a leader may replace an entry whose commit was not saved")
 }
 
 func TestAppendNeverReplacesACommittedEntry(t *testing.T) {

@@ -45,6 +45,10 @@ func (i *instance) filterRPC(rpc raft.RPC, snapshots chan<- receivedSnapshot) {
 			rpc.Respond(nil, errForked)
 			return
 		}
+		if isSaveRequest(request) {
+			i.Member.goroutines.Go(func() { i.answerSaveRequest(rpc, request) })
+			return
+		}
 		i.progress.recordCommitIndex(request.LeaderCommitIndex, request.PrevLogEntry > i.log.getLast().Index)
 		// The library's follower commits up to the end of its own log, which may diverge after this request.
 		request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))

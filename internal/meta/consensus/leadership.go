@@ -19,6 +19,7 @@ type leadership struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	proposals chan []byte
+	barrier   *commitBarrier
 
 	mutex   sync.Mutex
 	changed *sync.Cond
@@ -58,6 +59,7 @@ func (i *instance) startLeadership() {
 		defer l.mutex.Unlock()
 		l.changed.Broadcast()
 	})
+	l.barrier = i.startCommitBarrier(l)
 	i.machine.elected.Store(l)
 	i.goroutines.Go(func() { i.submitProposals(l) })
 	i.goroutines.Go(func() { i.watchDisk(l) })

@@ -74,6 +74,8 @@ func (a *machineAdapter) getApplied() position {
 }
 
 func (a *machineAdapter) Apply(entry *raft.Log) any {
+	leading := a.elected.Load()
+	mayLead := leading != nil && leading.term == entry.Term && leading.barrier.awaitSaves(getPosition(entry))
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.isReplaying = entry.Index < a.getApplied().Index
@@ -81,7 +83,7 @@ func (a *machineAdapter) Apply(entry *raft.Log) any {
 		return nil
 	}
 	defer a.applied.Store(new(getPosition(entry)))
-	if active := a.active.Load(); active != nil && active.term != entry.Term {
+	if active := a.active.Load(); active != nil && (active.term != entry.Term || !mayLead) {
 		a.becomeFollower()
 	}
 	switch elected := a.elected.Load(); {
@@ -89,7 +91,7 @@ func (a *machineAdapter) Apply(entry *raft.Log) any {
 		if isCommand(entry) {
 			a.machine.Apply(model.Revision{Term: entry.Term, Index: entry.Index}, entry.Data)
 		}
-	case elected != nil && elected.term == entry.Term && string(entry.Data) == a.name && a.active.Load() == nil:
+	case mayLead && elected != nil && elected.term == entry.Term && string(entry.Data) == a.name && a.active.Load() == nil:
 		a.logger.Info("became the metadata leader", "term", entry.Term)
 		a.active.Store(elected)
 		a.machine.BecomeLeader(entry.Term)

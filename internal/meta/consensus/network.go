@@ -21,8 +21,8 @@ const (
 	snapshotBytesPerTimeout = 8 << 20
 	// progressUnitSize is the amount that a stream must send within rpcTimeout.
 	progressUnitSize = 64 << 10
-	// pooledStreamCount covers replication, heartbeats and leadership confirmation.
-	pooledStreamCount = 3
+	// pooledStreamCount covers replication, heartbeats, leadership confirmation and the saving of commits.
+	pooledStreamCount = 4
 	minRetryDelay     = 2 * time.Millisecond
 	// urgentRetryDelay bounds the delay of retries that the group's next leader waits for.
 	urgentRetryDelay = 40 * time.Millisecond

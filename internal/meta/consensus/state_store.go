@@ -76,7 +76,7 @@ type memberState struct {
 	GroupID uint64
 	// LogEnd is a position that the log has durably reached. It exposes an older version of the log.
 	LogEnd position
-	// Committed is an entry that the member has applied. Term is at or above the term that committed it.
+	// Committed is an entry of the log that is known to be committed. Term is at or above the term that committed it.
 	Committed position
 	// Rebuild is the last committed entry that replaced the whole state, or zero.
 	Rebuild position
@@ -228,8 +228,9 @@ func (s *stateStore) raiseLogEnd(reached position) error {
 func (s *stateStore) saveProgress(reached, applied position) error {
 	return s.update(func(state *memberState) {
 		if state.LogEnd = getLaterPosition(state.LogEnd, reached); applied.Index > state.Committed.Index {
-			state.Committed, state.Term, state.Rebuild = applied, s.term.Load(), *s.rebuild.Load()
+			state.Committed, state.Term = applied, s.term.Load()
 		}
+		state.Rebuild = *s.rebuild.Load()
 	})
 }
 

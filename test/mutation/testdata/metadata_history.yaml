@@ -161,3 +161,9 @@
   replacement: 'false'
   package: testing/incident
   test: TestReturnedDiskExposesAnImageByItsMissingRun
+- name: history_commit_is_saved_before_it_is_applied
+  file: meta/consensus/machine.go
+  text: ' && leading.barrier.awaitSaves(getPosition(entry))'
+  replacement: ''
+  package: meta/consensus
+  test: TestCommitJustBeforeAPowerCutRevealsARestore

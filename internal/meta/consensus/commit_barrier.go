@@ -1,0 +1,153 @@
+package consensus
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+// A member reveals the loss of an entry only if it has saved that the entry was committed (fork.go), and any member may
+// be the one that is not restored. Invariant: a leader applies an entry, and so acts on it, only once every member has
+// saved its commit, except those that are unreachable or late. Those save it as soon as they can.
+
+const (
+	// commitSaveTimeout is the wait after which a member is late. It stays so until a save takes less than half as long.
+	commitSaveTimeout = 500 * time.Millisecond
+	// firstCommitSaveTimeout replaces it for the first entry of a term, which all leases await. The former leader may be frozen.
+	firstCommitSaveTimeout = 50 * time.Millisecond
+	// saveCommitTag marks an append that asks for a save of its previous entry. An older program takes it for a plain append.
+	saveCommitTag = "save commit"
+)
+
+// commitBarrier tracks, for one leadership, the commits that the members have saved.
+type commitBarrier struct {
+	ctx context.Context
+	// getCommitted returns the newest entry that the leadership has committed, so one save covers a whole batch.
+	getCommitted func() position
+
+	mutex   sync.Mutex
+	changed *sync.Cond
+	// required is the commit to save, and timeout bounds the next wait.
+	required position
+	timeout  time.Duration
+	// members is indexed as Config.Members.
+	members []saveProgress
+}
+
+type saveProgress struct {
+	savedIndex uint64
+	isLate     bool
+}
+
+func newCommitBarrier(ctx context.Context, memberCount int, getCommitted func() position) *commitBarrier {
+	b := &commitBarrier{ctx: ctx, getCommitted: getCommitted, timeout: firstCommitSaveTimeout, members: make([]saveProgress, memberCount)}
+	b.changed = sync.NewCond(&b.mutex)
+	context.AfterFunc(ctx, b.wakeWaiters)
+	return b
+}
+
+// startCommitBarrier has every member save the commits of l until that ends.
+func (i *instance) startCommitBarrier(l *leadership) *commitBarrier {
+	b := newCommitBarrier(l.ctx, len(i.config.Members), func() position {
+		if entry := new(raft.Log); i.log.GetLog(i.raft.CommitIndex(), entry) == nil && entry.Term == l.term {
+			return getPosition(entry)
+		}
+		return position{}
+	})
+	for index, name := range i.config.Members {
+		i.goroutines.Go(func() {
+			b.runSaves(&b.members[index], func(committed position) (bool, error) { return i.requestSave(name, committed) })
+		})
+	}
+	return b
+}
+
+func (b *commitBarrier) wakeWaiters() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.changed.Broadcast()
+}
+
+// awaitSaves blocks until the leader may act on the committed entry. It returns false if the leadership has ended.
+func (b *commitBarrier) awaitSaves(entry position) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if entry.Index <= b.required.Index {
+		return b.ctx.Err() == nil
+	}
+	b.required = getLaterPosition(entry, b.getCommitted())
+	b.changed.Broadcast()
+	ctx, cancel := context.WithTimeout(b.ctx, b.timeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, b.wakeWaiters)()
+	isAwaited := func(member saveProgress) bool { return !member.isLate && member.savedIndex < b.required.Index }
+	for ctx.Err() == nil && slices.ContainsFunc(b.members, isAwaited) {
+		b.changed.Wait()
+	}
+	for index, member := range b.members {
+		b.members[index].isLate = member.isLate || isAwaited(member)
+	}
+	b.timeout = max(b.timeout, commitSaveTimeout)
+	return b.ctx.Err() == nil
+}
+
+// runSaves calls save for the newest required commit, one call at a time, until the leadership ends.
+func (b *commitBarrier) runSaves(member *saveProgress, save func(position) (isSaved bool, err error)) {
+	for b.ctx.Err() == nil {
+		b.mutex.Lock()
+		for b.ctx.Err() == nil && member.savedIndex >= b.required.Index {
+			b.changed.Wait()
+		}
+		required := b.required
+		b.mutex.Unlock()
+		retryUntil(b.ctx, backgroundRetryDelay, func() bool {
+			if b.ctx.Err() != nil {
+				return true
+			}
+			start := time.Now()
+			isSaved, err := save(required)
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			if err != nil {
+				member.isLate = true
+			} else if isSaved {
+				member.savedIndex, member.isLate = required.Index, member.isLate && time.Since(start) > commitSaveTimeout/2
+			}
+			b.changed.Broadcast()
+			return member.savedIndex == required.Index
+		})
+	}
+}
+
+// requestSave has the named member save that committed, an entry of the current term, is committed.
+func (i *instance) requestSave(name string, committed position) (isSaved bool, err error) {
+	if name == i.config.Name {
+		return i.saveCommit(committed)
+	}
+	request := newHeartbeat(i.config.Name, committed.Term)
+	request.PrevLogTerm, request.PrevLogEntry, request.LeaderCommitIndex = committed.Term, committed.Index, committed.Index
+	request.Leader = []byte(saveCommitTag) //nolint:staticcheck // The library ignores this field if the header has an address.
+	var response raft.AppendEntriesResponse
+	err = i.network.AppendEntries("", raft.ServerAddress(name), request, &response)
+	return response.Success, err
+}
+
+func isSaveRequest(request *raft.AppendEntriesRequest) bool {
+	return string(request.Leader) == saveCommitTag //nolint:staticcheck // See requestSave.
+}
+
+func (m *Member) answerSaveRequest(rpc raft.RPC, request *raft.AppendEntriesRequest) {
+	isSaved, err := m.saveCommit(position{Term: request.PrevLogTerm, Index: request.PrevLogEntry})
+	rpc.Respond(&raft.AppendEntriesResponse{RPCHeader: newHeader(m.config.Name), Term: m.state.term.Load(), Success: isSaved}, err)
+}
+
+// saveCommit saves that committed was committed in its own term. isSaved is false while the log lacks that entry.
+func (m *Member) saveCommit(committed position) (isSaved bool, err error) {
+	if !m.log.covers(committed) {
+		return false, nil
+	}
+	return true, m.state.saveProgress(committed, committed)
+}
