@@ -12,5 +12,4 @@ and hands over to one that hears over twice as many. No member hears nodes that 
 **Cost.** While most nodes are off, the leader shakes hands with its peers about once a second. Clients still get `UNAVAILABLE` from the end
 of the lease until the handover.
 
-**Still open** (row 187). An independent test of this fix found that a leader keeps leading if it hears the nodes and they do not hear it, or if it is cut
-from two of three nodes. Writes stop while the cut lasts, and none is lost. `TestLeaderThatNoNodeHearsKeepsLeading` shows the first case as an expected failure.
+That fix missed [two other cuts](row-187-leader-that-nodes-do-not-hear.md).

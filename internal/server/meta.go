@@ -252,14 +252,16 @@ func (s *metaServer) PublishRoutes(reply *wire.RoutingReply) {
 }
 
 func (s *metaServer) serveNode(conn *transport.Conn, peerName string, credential *credentials.Credential) {
-	connection := meta.Connection{Name: peerName}
+	connection, contact := meta.Connection{Name: peerName}, &nodeContact{name: peerName}
 	s.loop.run(func() {
 		s.lastConnection++
 		connection.ID, s.nodeConns[s.lastConnection] = s.lastConnection, conn
 		conn.Send(&wire.Redirect{Term: s.term})
 	})
 	receiveMessages(exchangeRevocations(credential, conn), &s.loop, func(message wire.Message) {
-		s.contacts.heardAt[peerName] = s.Now()
+		if s.contacts.noteMessage(contact, message, s.Now()) {
+			conn.Send(&wire.Redirect{Term: s.term})
+		}
 		if _, isProbe := message.(*wire.Redirect); isProbe {
 			return
 		}

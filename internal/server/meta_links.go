@@ -30,6 +30,18 @@ type metaLink struct {
 	conn   *transport.Conn
 	// term is nonzero while the member says that it leads.
 	term uint64
+	// heardAt is the time of the member's last message. awaitsAnswer is set from a probe that names it until its next message.
+	heardAt      time.Duration
+	awaitsAnswer bool
+}
+
+// sendProbe names the member if that is silent. The member then answers, and counts the node as cut off until a probe without a name.
+func (link *metaLink) sendProbe(now time.Duration) {
+	probe := &wire.Redirect{}
+	if link.awaitsAnswer = now-link.heardAt >= metaSilenceTimeout; link.awaitsAnswer {
+		probe.Leader = link.member.Name
+	}
+	link.conn.Send(probe)
 }
 
 // metaLinks keeps a node connected to every metadata member, and sends to the one that leads the highest
@@ -83,8 +95,13 @@ func (m *metaLinks) serveLink(ctx context.Context, link *metaLink, conn *transpo
 	loop := &m.server.loop
 	loop.run(func() { link.conn = conn })
 	receiveMessages(exchangeRevocations(m.server.endpoint.Credential, conn), loop, func(message wire.Message) {
+		if link.heardAt = m.server.Now(); link.awaitsAnswer {
+			link.sendProbe(link.heardAt)
+		}
 		if announcement, isRedirect := message.(*wire.Redirect); isRedirect {
-			m.setTerm(link, announcement.Term)
+			if announcement.Term != link.term {
+				m.setTerm(link, announcement.Term)
+			}
 			return
 		}
 		if link == m.leader {
@@ -130,11 +147,11 @@ func (m *metaLinks) tick() {
 	}
 	if m.leader != nil && m.server.Now()-m.probedAt >= leaderProbeInterval {
 		m.probedAt = m.server.Now()
-		m.leader.conn.Send(&wire.Redirect{})
+		m.leader.sendProbe(m.probedAt)
 	}
 	for _, link := range m.links {
 		if link != m.leader && link.conn != nil {
-			link.conn.Send(&wire.Redirect{})
+			link.sendProbe(m.server.Now())
 		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/local"
 )
 
@@ -63,17 +62,19 @@ func TestRebuildFollowsARestoreOfEveryMember(t *testing.T) {
 	require.Equal(t, 1, result.Complete)
 }
 
-func TestLeaderThatNoNodeHearsKeepsLeading(t *testing.T) {
-	const observationPeriod = 10 * time.Second
-	c := startThreeMembers(t)
-	leader := c.waitForStatus(hasHealthyPartition).Leader
-	require.NoError(t, c.Isolate([]string{leader}, []string{"nodes"}, true))
-	isolatedAt := time.Now()
-	last := c.waitForStatus(func(status *admin.Status) bool {
-		return status.Leader != leader || time.Since(isolatedAt) > observationPeriod
-	})
-	// A busy machine can cause an election, which hides the symptom.
-	knownbug.AllowSymptom(t, 187, last.Leader == leader && !hasHealthyPartition(last), "a leader whose messages reach no node does not hand over")
-	require.NoError(t, c.Heal())
-	c.waitForStatus(hasHealthyPartition)
+func TestLeaderThatMostNodesDoNotHearHandsOver(t *testing.T) {
+	for name, cut := range map[string]struct {
+		nodes    []string
+		isOneWay bool
+	}{
+		"all nodes, one way": {[]string{"nodes"}, true},
+		"two nodes":          {[]string{"n0", "n1"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startThreeMembers(t)
+			leader := c.waitForStatus(hasHealthyPartition).Leader
+			require.NoError(t, c.Isolate([]string{leader}, cut.nodes, cut.isOneWay))
+			c.waitForStatus(func(status *admin.Status) bool { return status.Leader != leader && hasHealthyPartition(status) })
+		})
+	}
 }
