@@ -50,11 +50,12 @@ func (l *Leader) endLearners(next *model.Record) (event *metastate.Event, change
 		if holder.Role != model.RoleLearner {
 			continue
 		}
-		isSurplus := l.countStayingMembers(next) >= model.ReplicaCount
-		isUseless := (isSurplus || l.isImpaired(holder.Node)) && !l.hasLostBlocks(next.Partition)
+		// A spare learner follows only to salvage a lost block. As a member, it would be dropped at once.
+		isSpare := l.countStayingMembers(next) >= model.ReplicaCount || l.isImpaired(holder.Node)
+		isUseless := isSpare && !l.hasLostBlocks(next.Partition)
 		if cause, _ := l.planner.FindFailure(&state.Progress, holder); cause != "" || isUseless || l.isDraining(holder.Node) {
 			*holder, changed = model.Copy{Node: holder.Node}, true
-		} else if !isSurplus && state.FindRequest(wire.ChangePromote, holder) != nil {
+		} else if !isSpare && state.FindRequest(wire.ChangePromote, holder) != nil {
 			holder.Role, changed = model.RoleBackup, true
 			metastate.SetWriteSet(next)
 			event = &metastate.Event{Kind: metastate.EventAdd, Reason: "a learner holds every committed write"}

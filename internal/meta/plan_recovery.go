@@ -12,7 +12,7 @@ import (
 func (l *Leader) newPlanner() planner.Planner {
 	return planner.Planner{Cluster: planner.Cluster{
 		Clock: l.driver, State: l.state, StartedAt: l.startedAt, BallotBase: l.getBallotBase(),
-		IsImpaired: l.isImpaired, CanStoreEntries: l.canStoreEntries, MayBePrimary: l.mayBePrimary,
+		IsImpaired: l.isImpaired, IsCutOff: l.detector.IsCutOff, CanStoreEntries: l.canStoreEntries, MayBePrimary: l.mayBePrimary,
 		LacksCopy: l.lacksCopy, IsNewCopy: l.isNewCopy, ListUnheardHolders: l.listUnheardHolders,
 		MayRecover: l.mayRecover, IsRecoveringMany: l.isRecoveringMany, HasRelocationQuorum: l.hasRelocationQuorum,
 		GrantRole: l.grantRole, PlanNewCopy: l.planNewCopy, PlanLearners: l.planLearners, IsDraining: l.isDraining, FindRunFailure: l.findRunFailure,

@@ -44,6 +44,8 @@ type nodeState struct {
 	// unreached lists the peers that the node was blamed for not reaching.
 	unreached  []model.NodeID
 	checkPeers []model.NodeID
+	// isCutOff is set while the node explains a silent link.
+	isCutOff bool
 }
 
 // Detector holds the recent reports of all nodes, and a verdict on each. The zero value is ready for use.
@@ -127,6 +129,7 @@ func (d *Detector) Update(now time.Duration, conditions Conditions) (changed []m
 			d.closeWindow(conditions)
 		}
 		links := d.listSilentLinks()
+		d.confirmImpairments(links)
 		d.blameUnreachable(links, conditions.IsRecovering)
 		d.clearRecovered()
 		d.assignChecks(links)

@@ -103,6 +103,8 @@ func (p *Planner) comparePrimaries(record *model.Record, a, b *model.Copy) int {
 // Each member that a handoff counts on must rank before the primary that it replaces, or that would be chosen again without end.
 func (p *Planner) rankPrimary(holder *model.Copy) int {
 	switch {
+	case p.IsCutOff(holder.Node):
+		return 5
 	case p.IsImpaired(holder.Node):
 		return 4
 	case p.IsDraining(holder.Node):

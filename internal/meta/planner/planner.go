@@ -34,7 +34,7 @@ type Cluster struct {
 	// BallotBase is above the ballots of every earlier leadership, and below those of this one.
 	BallotBase model.Ballot
 
-	IsLive, IsImpaired, HasLocalError, CanStoreEntries, MayBePrimary, IsDraining func(model.NodeID) bool
+	IsLive, IsImpaired, IsCutOff, HasLocalError, CanStoreEntries, MayBePrimary, IsDraining func(model.NodeID) bool
 
 	IsRecoveringMany, HasRelocationQuorum func() bool
 

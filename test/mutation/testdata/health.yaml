@@ -12,7 +12,7 @@
   test: TestImpairedNodeIsTheSecondCopyIfThereIsNoOther
 - name: unreachable_nodes_are_a_minority
   file: meta/detector/silence.go
-  text: '2*(d.countNodes(d.isWorking)-len(cover)) <= d.countNodes(d.isSteady)'
+  text: '2*(d.countNodes(d.isReachable)-len(cover)) <= d.countNodes(d.isSteady)'
   replacement: 'false'
   package: meta/detector
   test: TestBlamedNodes
