@@ -17,10 +17,15 @@
 #ifndef REPEATS_RESTORES
 #define REPEATS_RESTORES 0
 #endif
+/* With 1, a run whose disk takes no write registers before it is stored. */
+#ifndef HAS_UNSTORED_RUNS
+#define HAS_UNSTORED_RUNS 0
+#endif
 
 mtype = {
   NO_GUARD, CONTINUITY, STORE_FIRST, COMPLETION, REPLACES,
-  TAIL_EPOCH, MARK_FIRST, MARK_RUN, MARK_MATCH, MARK_KEPT, MARK_BEFORE_STORE, STOP_MATCH, FORMER_END
+  TAIL_EPOCH, MARK_FIRST, MARK_RUN, MARK_MATCH, MARK_KEPT, MARK_BEFORE_STORE, STOP_MATCH, FORMER_END,
+  UNCHANGED_DISK, UNCHANGED_END, STORE_CONFIRMED
 };
 #include "guard.pml"
 
@@ -59,6 +64,7 @@ unsigned tail_epoch : 3;
 unsigned short_run : 3;
 unsigned short_lsn : 2;
 bit has_role;
+bit is_unstored;
 
 /* meta.NodeRecord, and the generation that a write set names. */
 unsigned registered_run : 3;
@@ -68,6 +74,8 @@ unsigned highest_generation : 3;
 /* The FormerDisk of member_generation. */
 unsigned former_run : 3;
 unsigned former_end : 2;
+/* UnchangedDisk */
+unsigned unchanged_run : 3;
 
 /*
  * A Register that was sent can arrive at any later time, and many times. Bit x of requests[r] is set once run r
@@ -79,6 +87,7 @@ typedef Request {
   unsigned last_run_end : 2;
   unsigned short_run : 3;
   unsigned short_lsn : 2;
+  bit is_unstored;
 };
 Request contents[MAX_RUNS + 1];
 
@@ -101,7 +110,7 @@ inline copy_disk(target, source) {
 inline write_identity() {
   disk.last_run = last_run; disk.run_id = run_id; disk.tail_epoch = tail_epoch;
   disk.short_run = short_run; disk.short_lsn = short_lsn;
-  disk.registered = phase == REGISTERED; disk.stopped = false; disk.last_lsn = 0
+  disk.registered = phase == REGISTERED && !is_unstored; disk.stopped = false; disk.last_lsn = 0
 }
 
 /* deriveIdentity and beginRegistration */
@@ -114,7 +123,7 @@ inline start_run() {
   last_run = (is_short() -> 0 : disk.run_id);
   short_run = (is_short() -> disk.run_id : disk.short_run);
   short_lsn = (is_short() -> get_known_end() : disk.short_lsn);
-  contents[run_id].last_run = last_run; contents[run_id].last_run_end = disk.log_length * REPEATS_RESTORES;
+  contents[run_id].last_run = last_run; contents[run_id].last_run_end = disk.log_length * (REPEATS_RESTORES || HAS_UNSTORED_RUNS);
   contents[run_id].short_run = short_run; contents[run_id].short_lsn = short_lsn;
   tail_epoch = (is_tail_verified() -> disk.tail_epoch : disk.tail_epoch + 1);
   if
@@ -146,31 +155,36 @@ inline send_register(replaced_run) {
 }
 
 /* State.register */
-#define is_continuous(request) (registered_run != 0 && (registered_run == contents[request].last_run || !has_guard(CONTINUITY)))
+#define has_unchanged_disk(request) (unchanged_run != 0 && unchanged_run == contents[request].last_run && has_guard(UNCHANGED_DISK) && \
+  (contents[request].last_run_end >= contents[registered_run].last_run_end || !has_guard(UNCHANGED_END)))
+#define is_continuous(request) (registered_run != 0 && \
+  (registered_run == contents[request].last_run || has_unchanged_disk(request) || !has_guard(CONTINUITY)))
 #define replaces_registered_run(request) ((requests[request] >> registered_run) & 1 || !has_guard(REPLACES))
 #define resumes_former(request) (former_run != 0 && former_run == contents[request].last_run && \
   (contents[request].last_run_end >= former_end || !has_guard(FORMER_END)))
 inline register_run(request, is_stored) {
   if
   /* Leader.handleChallenge: a former disk replaces no live run. */
-  :: resumes_former(request) && phase != DOWN && registered_run == run_id
+  :: (resumes_former(request) || has_unchanged_disk(request)) && phase != DOWN && registered_run == run_id
   :: request == registered_run || !is_continuous(request) && !resumes_former(request) && (is_stored || !replaces_registered_run(request))
   :: else ->
     /* Without CONTINUITY this would hide the violation of witness_complete. */
     check_property(run_stable, phase == DOWN || registered_run != run_id || !has_guard(CONTINUITY));
     if
-    :: is_continuous(request)
-    :: !is_continuous(request) && resumes_former(request) -> generation = member_generation; former_run = 0
+    :: is_continuous(request) -> unchanged_run = (contents[request].is_unstored && !is_stored -> contents[request].last_run : 0)
+    :: !is_continuous(request) && resumes_former(request) -> generation = member_generation; former_run = 0; unchanged_run = 0
     :: else ->
       former_end = (generation == member_generation -> 0 : former_end);
       former_run = (REPEATS_RESTORES && generation == member_generation -> registered_run : former_run);
-      highest_generation++;
+      highest_generation++; unchanged_run = 0;
       generation = highest_generation
     fi;
     former_end = (former_run == contents[request].short_run && former_end < contents[request].short_lsn -> contents[request].short_lsn : former_end);
     registered_run = request;
-    check_property(generation_stable, was_replaced || contents[request].short_run != 0 || member_generation == 0 || generation == member_generation)
-  fi
+    check_property(generation_stable, was_replaced || contents[request].short_run != 0 || HAS_UNSTORED_RUNS && has_lied ||
+      member_generation == 0 || generation == member_generation)
+  fi;
+  unchanged_run = (is_stored && request == registered_run -> 0 : unchanged_run)
 }
 
 /* The evidence of a registered run that holds no role. */
@@ -188,7 +202,7 @@ inline end_run() {
   for (run_index : 1 .. MAX_RUNS) {
     marks[run_index] = (run_index == disk.run_id || run_index == image.run_id -> marks[run_index] : 0)
   };
-  phase = DOWN; last_run = 0; tail_epoch = 0; short_run = 0; short_lsn = 0; has_role = false
+  phase = DOWN; last_run = 0; tail_epoch = 0; short_run = 0; short_lsn = 0; has_role = false; is_unstored = false
 }
 
 inline restore_image() {
@@ -209,6 +223,9 @@ end:
   :: step(phase == MARKING, store_mark(has_guard(MARK_BEFORE_STORE)); phase = STORING)
   :: step(phase == STORING && !has_guard(STORE_FIRST), send_register(0))
   :: step(phase == STORING, write_identity(); phase = STORED)
+  :: step(phase == STORING && HAS_UNSTORED_RUNS && last_run != 0, is_unstored = true; contents[run_id].is_unstored = true; phase = STORED)
+  :: step(is_current() && is_unstored && disk.run_id == run_id,
+      unchanged_run = (has_guard(STORE_CONFIRMED) -> 0 : unchanged_run); is_unstored = false)
   :: step(phase == STORED, store_mark(true); send_register(0); phase = REGISTERING)
   :: step(phase == REGISTERING && registered_run != run_id && !is_continuous(run_id), send_register(registered_run))
   :: step(phase == REGISTERING && registered_run == run_id, phase = REGISTERED; check_evidence())
@@ -224,7 +241,7 @@ end:
     }
 
   /* The replica is assembled and joins a write set, and then syncs, marks and acknowledges entries. */
-  :: step(is_current() && !has_role, has_role = true; disk.replica_tail_epoch = tail_epoch;
+  :: step(is_current() && !has_role && !is_unstored, has_role = true; disk.replica_tail_epoch = tail_epoch;
       member_generation = generation; acknowledged_length = disk.log_length; has_lied = false; has_rebooted = false;
       former_run = 0; former_end = 0)
   :: step(has_role && disk.log_length < MAX_WRITES, disk.log_length++)
@@ -232,7 +249,7 @@ end:
   :: step(has_role, acknowledged_length = (has_guard(MARK_FIRST) -> marks[run_id] - 1 : disk.log_length))
 
   /* A clean shutdown, a process crash, and the reboot that makes either a power cut. */
-  :: step(phase >= REGISTERING, write_identity(); disk.stopped = true; disk.last_lsn = disk.log_length; end_run())
+  :: step(phase >= REGISTERING && (!is_unstored || disk.run_id == run_id), write_identity(); disk.stopped = true; disk.last_lsn = disk.log_length; end_run())
   :: step(phase != DOWN, end_run())
   :: step(phase == DOWN, erase_marks(); has_rebooted = member_generation != 0)
 

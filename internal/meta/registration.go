@@ -86,6 +86,8 @@ func (l *Leader) handleRegister(connection Connection, request wire.Register) {
 	case !isKnown:
 		l.addNode(request.Address)
 	case l.getSession(node).registering != 0:
+	case l.state.GetNode(node).IsStoreConfirmation(&request):
+		l.proposeRegistration(connection, request)
 	case request.Address.Run == l.getRun(node):
 		l.answerRegistration(connection.ID, &request)
 	case l.isReturnedDisk(connection, &request):
@@ -93,9 +95,13 @@ func (l *Leader) handleRegister(connection Connection, request wire.Register) {
 	case l.isChallenge(&request):
 		l.handleChallenge(connection, &request)
 	default:
-		l.getSession(node).registering = connection.ID
-		l.command.Registrations = append(l.command.Registrations, request)
+		l.proposeRegistration(connection, request)
 	}
+}
+
+func (l *Leader) proposeRegistration(connection Connection, request wire.Register) {
+	l.getSession(request.Address.Node).registering = connection.ID
+	l.command.Registrations = append(l.command.Registrations, request)
 }
 
 // isChallenge reports whether request would end a run that may be alive. The disk of that run itself waits only for
@@ -169,7 +175,7 @@ func (l *Leader) finishRegistration(request *wire.Register) {
 
 func (l *Leader) answerRegistration(connection uint64, request *wire.Register) {
 	node, session := l.state.GetNode(request.Address.Node), l.getSession(request.Address.Node)
-	reply := &wire.Registered{Run: request.Address.Run, Generation: node.Generation, Current: node.Address.Run}
+	reply := &wire.Registered{Run: request.Address.Run, Generation: node.Generation, Current: node.Address.Run, IsUnstored: node.HasUnstoredRun()}
 	if reply.Current == reply.Run && !request.Stored {
 		reply.Definition, session.connection = l.state.Definition, max(session.connection, connection)
 		l.markHeard(session)

@@ -103,7 +103,8 @@ func (n *Node) tickFiles(now time.Duration) {
 	}
 	state.isChecking, state.checkWaiters = true, nil
 	var result fileCheck
-	n.driver.Go(func() { result = n.checkFiles() }, func() {
+	releasesReserve := n.quarantine.lacksSpace && len(n.quarantine.queue) > 0
+	n.driver.Go(func() { result = n.checkFiles(releasesReserve) }, func() {
 		state.isChecking, state.stalledTickCount, state.checkAt = false, 0, n.driver.Now()+fileCheckInterval
 		n.handleFileCheck(result)
 		for _, done := range waiters {
@@ -122,7 +123,7 @@ type fileCheck struct {
 }
 
 // checkFiles opens the node's files for writing, and replaces those that hold no record. It runs off the event loop.
-func (n *Node) checkFiles() (result fileCheck) {
+func (n *Node) checkFiles(releasesReserve bool) (result fileCheck) {
 	file, identityErr := n.options.FS.Open(identityFile)
 	if result.lacksIdentity = errors.Is(identityErr, fs.ErrNotExist); result.lacksIdentity {
 		_, identityErr = n.options.FS.List(".")
@@ -134,11 +135,14 @@ func (n *Node) checkFiles() (result fileCheck) {
 	_, quarantineErr := quarantine.List(n.options.FS)
 	logErr := n.log.CheckFiles()
 	result.restoreErr = n.log.RestoreCatalogAndSpares()
-	if !n.IsReadOnly() {
+	if result.lacksReserve = releasesReserve; releasesReserve {
+		n.emptyStartReserve()
+	} else if !n.IsReadOnly() {
 		lacksSpace, err := n.allocateStartReserve()
 		result.lacksReserve, result.restoreErr = lacksSpace, cmp.Or(result.restoreErr, err)
 	}
 	result.lacksLogFile = identityErr == nil && isLocalError(logErr) && !errors.Is(logErr, fs.ErrPermission)
+	result.lacksLogFile = result.lacksLogFile || logErr == nil && n.log.HasLostFrames()
 	result.err = cmp.Or(identityErr, logErr, quarantineErr)
 	return result
 }
@@ -152,7 +156,7 @@ func (n *Node) handleFileCheck(result fileCheck) {
 	// After a repair the identity names a record that only the rewritten log has, in case the former files return, as on a remount.
 	isRepaired := n.files.checkErr != nil
 	n.files.checkErr = result.err
-	// The log's records are all in memory, so a rewrite replaces a file that was deleted or truncated.
+	// The log's records are all in memory, so a rewrite replaces a file that was deleted, truncated or overwritten.
 	n.log.damaged = n.log.damaged || result.lacksLogFile
 	lacksDefinition := n.files.syncedDefinition.GetRevision() != n.identity.current.Definition.GetRevision() && !n.identity.writing && n.HasSpace()
 	if (result.lacksIdentity || lacksDefinition || isRepaired) && result.err == nil && n.isActive() {

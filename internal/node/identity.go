@@ -140,8 +140,24 @@ func (n *Node) startIdentityWrite() {
 		n.identity.current.LastLSN = uint64(n.log.durable)
 	}
 	identity, storedDefinition := n.getIdentityToStore(), cmp.Or(n.files.syncedDefinition, n.identity.stored.Definition)
-	n.runDiskWork("store the identity", func() error { return storeIdentity(n.options.FS, &identity, storedDefinition) }, func() {
-		n.identity.writing, n.files.syncedDefinition = false, identity.Definition
+	identity.Registered = identity.Registered && !n.identity.isUnconfirmed // The next run then sends the confirmation.
+	mayLackSpace, lacksSpace := n.identity.mayStayUnstored && n.identity.phase == phaseStoring && identity.Run != 0, false
+	n.runDiskWork("store the identity", func() error {
+		// The identity vouches for the end of the log, so that is durable first.
+		err := n.log.FinishOpen()
+		if err == nil {
+			err = storeIdentity(n.options.FS, &identity, storedDefinition)
+		}
+		if lacksSpace = mayLackSpace && vfs.IsFull(err); lacksSpace {
+			return nil
+		}
+		return err
+	}, func() {
+		if n.identity.writing = false; lacksSpace {
+			n.beginUnstoredRun()
+		} else {
+			n.identity.isStored, n.files.syncedDefinition = true, identity.Definition
+		}
 		for _, done := range waiters {
 			done()
 		}

@@ -76,6 +76,8 @@ func (n *Node) HasSpace() bool {
 	return n.log.tablesFullUntil == 0 && !n.files.lacksReserve && n.log.HasSpace()
 }
 
+func (h replicaHost) IsLogOutOfSpace() bool { return h.log.isOutOfSpace }
+
 // isDiskUnusable reports whether the disk is full or stalled, or has a local error.
 func (n *Node) isDiskUnusable() bool {
 	return !n.HasSpace() || n.log.isOutOfSpace || n.isDiskStalled() || n.getLocalError() != nil

@@ -35,6 +35,8 @@ type quarantineState struct {
 	queue         []quarantineItem
 	writing       bool
 	retryAt       time.Duration
+	// lacksSpace is set if the last write found the disk full.
+	lacksSpace bool
 	// logged holds the names that the log has produced in this run. purged is the sorted names that must not return.
 	logged      map[string]bool
 	purged      []string
@@ -113,7 +115,7 @@ func (n *Node) writeQuarantine() {
 	item := state.queue[0]
 	var err error
 	n.driver.Go(func() { err = quarantine.Write(n.options.FS, item.name, item.data) }, func() {
-		state.writing = false
+		state.writing, state.lacksSpace = false, vfs.IsFull(err)
 		if err == nil {
 			state.queue = state.queue[1:]
 		}

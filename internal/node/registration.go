@@ -32,6 +32,12 @@ type identityState struct {
 	startup          wire.Startup
 	unidentifiedLoss bool
 	writing          bool
+	// mayStayUnstored is set if the run may register although its disk has no space for current.
+	mayStayUnstored bool
+	// isStored is set once the identity file durably names the run.
+	isStored bool
+	// isUnconfirmed is set from the start of an unstored run until the metadata service has stored isStored.
+	isUnconfirmed bool
 }
 
 func (s *identityState) noteRevision(revision model.Revision) {
@@ -95,7 +101,7 @@ func (n *Node) handleRefusal(reply *wire.Registered) {
 
 // sendRegistration sends the registration that the run awaits an answer to, if any.
 func (n *Node) sendRegistration() {
-	if n.identity.phase != phaseCompleting && n.identity.phase != phaseRegistering {
+	if !n.awaitsStoreConfirmation() && n.identity.phase != phaseCompleting && n.identity.phase != phaseRegistering {
 		return
 	}
 	identity := n.getRequestedIdentity()
@@ -104,6 +110,7 @@ func (n *Node) sendRegistration() {
 		Stored: n.identity.phase == phaseCompleting, Newest: n.identity.newest, Startup: n.identity.startup,
 		Software: model.GetSoftware(), PartitionCount: n.options.PartitionCount, Origin: identity.Definition.GetOrigin(),
 		FollowsStop: n.identity.stored.Stopped && n.identity.phase == phaseRegistering,
+		IsUnstored:  n.identity.isUnconfirmed && !n.identity.isStored,
 	}
 	request.Address.Run, request.LastRunEnd = identity.Run, identity.LastRunEnd
 	if identity.Definition.HasVersion(3) {
@@ -118,6 +125,8 @@ func (n *Node) handleRegistered(reply *wire.Registered) {
 	case reply.Run != n.getRequestedIdentity().Run || state.phase == phaseStoring:
 	case reply.Refusal != "":
 		n.handleRefusal(reply)
+	case n.awaitsStoreConfirmation() && reply.Current == reply.Run && !reply.IsUnstored:
+		n.endUnstoredRun()
 	case state.phase == phaseCompleting:
 		n.storeRegistration()
 	case state.phase == phaseRegistering && reply.Current != reply.Run:

@@ -9,7 +9,8 @@ import (
 
 // The entries in flight when a disk fills can use up the log's spares, and even an overwrite needs space if a copy shares the
 // file's blocks. A start must still store its identity and its replicas' states. So a file holds space that no run uses,
-// a start on a full disk empties it, and the node accepts no entry until it has allocated the file again.
+// a start on a full disk empties it, and the node accepts no entry until it has allocated the file again. So does a
+// quarantine item without space, because the log frees none until that is stored.
 
 const (
 	startReserveFile = "reserve"
@@ -33,9 +34,13 @@ func (n *Node) releaseStartReserve() {
 		return
 	}
 	state.lacksReserve = true
+	n.emptyStartReserve()
+}
+
+func (n *Node) emptyStartReserve() {
 	// XFS frees the blocks of a removed file in the background, and those of a truncated one at once. After a failure, the
-	// start may still find the space that it needs.
-	if file, err := fileSystem.Open(startReserveFile); err == nil {
+	// caller may still find the space that it needs.
+	if file, err := n.options.FS.Open(startReserveFile); err == nil {
 		_ = errors.Join(file.Truncate(0), file.Sync(), file.Close())
 	}
 }

@@ -32,7 +32,7 @@ func (n *Node) advanceStop() {
 	case state.phase == phaseLeft && n.log.isOutOfSpace && n.getLocalError() != nil:
 		n.storeMarker(n.log.durable) // The later records cannot become durable, so the run has acted on none of them.
 		return
-	case n.stopDeadline == 0 || state.phase == phaseLeft || state.writing:
+	case n.stopDeadline == 0 || state.phase == phaseLeft || state.writing && !n.identity.isUnconfirmed:
 		return
 	case state.phase < phaseRegistering:
 		n.exitRun(nil) // This run has changed nothing, so the earlier run's marker still holds.
@@ -50,6 +50,10 @@ func (n *Node) advanceStop() {
 	}
 	if state.phase = phaseLeft; n.IsReadOnly() {
 		n.exitRun(nil)
+		return
+	}
+	if n.identity.isUnconfirmed {
+		n.stopUnstoredRun()
 		return
 	}
 	n.saveRevision()

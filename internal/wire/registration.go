@@ -36,6 +36,8 @@ type Register struct {
 	// ShortRun and ShortLSN are as in model.Identity. They need cluster version 3.
 	ShortRun model.RunID
 	ShortLSN uint64
+	// IsUnstored is set while the disk has no space for the run, and so may still name LastRun. It needs cluster version 3.
+	IsUnstored bool
 }
 
 // Registered answers Register, and a Heartbeat of a run that is not the registered one.
@@ -50,6 +52,8 @@ type Registered struct {
 	Definition *model.Definition
 	// IsMassRecovery is as in Assignment.
 	IsMassRecovery bool
+	// IsUnstored is set while a disk that names the predecessor of Current still continues Generation.
+	IsUnstored bool
 }
 
 // Redirect tells who leads the metadata service. A member sends it to each node when that connects, and

@@ -20,7 +20,7 @@ func (n *NodeRecord) GetGeneration(request *wire.Register) (generation model.Gen
 	case n.Address.Run != 0 && n.Address.Run == request.LastRun:
 		return n.Generation, true
 	}
-	for _, former := range n.FormerDisks {
+	for _, former := range n.listResumableDisks() {
 		if former.LastRun == request.LastRun && request.LastRunEnd >= former.MinEnd {
 			return former.Generation, true
 		}
@@ -28,14 +28,42 @@ func (n *NodeRecord) GetGeneration(request *wire.Register) (generation model.Gen
 	return max(n.Generation, n.HighestGeneration) + 1, !request.Stored && request.Replaces == n.Address.Run
 }
 
+// listResumableDisks returns a new slice of the disks, other than that of the registered run, that continue a generation.
+func (n *NodeRecord) listResumableDisks() []FormerDisk {
+	if n.HasUnstoredRun() {
+		return append(slices.Clone(n.FormerDisks), n.UnchangedDisk)
+	}
+	return slices.Clone(n.FormerDisks)
+}
+
+// HasUnstoredRun reports whether UnchangedDisk is set.
+func (n *NodeRecord) HasUnstoredRun() bool { return n.UnchangedDisk.LastRun != 0 }
+
+// IsStoreConfirmation reports whether request is the first to show that the registered run is on its disk.
+func (n *NodeRecord) IsStoreConfirmation(request *wire.Register) bool {
+	return n.Address.Run == request.Address.Run && n.HasUnstoredRun() && !request.IsUnstored
+}
+
+// newUnchangedDisk returns UnchangedDisk after request. A new generation is no witness, and so has nothing to preserve.
+func (n *NodeRecord) newUnchangedDisk(request *wire.Register, generation model.Generation) FormerDisk {
+	if !request.IsUnstored || generation > max(n.Generation, n.HighestGeneration) {
+		return FormerDisk{}
+	}
+	return FormerDisk{Generation: generation, LastRun: request.LastRun, MinEnd: request.LastRunEnd}
+}
+
 func (s *State) applyRegistration(request *wire.Register) {
 	node := s.GetOrCreateNode(request.Address.Node)
 	generation, takesEffect := node.GetGeneration(request)
+	if node.IsStoreConfirmation(request) {
+		node.UnchangedDisk = FormerDisk{}
+	}
 	if !takesEffect {
 		return
 	}
+	unchangedDisk := node.newUnchangedDisk(request, generation)
 	if generation != node.Generation && node.Address.Run != 0 {
-		disks := append(slices.Clone(node.FormerDisks), FormerDisk{Generation: node.Generation, LastRun: node.Address.Run})
+		disks := append(node.listResumableDisks(), FormerDisk{Generation: node.Generation, LastRun: node.Address.Run})
 		newest := slices.Clone(disks[max(0, len(disks)-maxFormerDiskCount):])
 		node.FormerDisks = slices.DeleteFunc(disks, func(disk FormerDisk) bool {
 			member := model.Member{Node: request.Address.Node, Generation: disk.Generation}
@@ -44,6 +72,7 @@ func (s *State) applyRegistration(request *wire.Register) {
 	}
 	node.HighestGeneration = max(node.HighestGeneration, node.Generation, generation)
 	node.Address, node.Generation, node.Software, node.Index = request.Address, generation, request.Software, s.Applied.Index
+	node.UnchangedDisk = unchangedDisk
 	node.RecordRunEnd(request)
 	node.recordShortRun(request)
 }

@@ -47,6 +47,9 @@ type NodeRecord struct {
 	MarkedRuns []model.MarkedRun
 	// Silences lists the newest runs that get no renewal, oldest first.
 	Silences []model.Silence
+	// UnchangedDisk is nonzero while Address.Run is not known to be stored on its disk. Until then the run writes no log record,
+	// so a disk that names the previous run lacks nothing. It needs cluster version 3.
+	UnchangedDisk FormerDisk
 }
 
 // NodeZone sets NodeRecord.Zone.

@@ -1486,8 +1486,8 @@ func (z *LimitChange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -1529,6 +1529,11 @@ func (z *NodeRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.UnchangedDisk.Generation))
+	o = msgp.AppendUint64(o, uint64(z.UnchangedDisk.LastRun))
+	o = msgp.AppendUint64(o, z.UnchangedDisk.MinEnd)
 	return
 }
 
@@ -1734,6 +1739,56 @@ func (z *NodeRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnchangedDisk")
+			return
+		}
+		for zb0012 > 0 {
+			{
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnchangedDisk", "Generation")
+					return
+				}
+				z.UnchangedDisk.Generation = model.Generation(zb0013)
+			}
+			if zb0012--; zb0012 == 0 {
+				break
+			}
+			{
+				var zb0014 uint64
+				zb0014, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnchangedDisk", "LastRun")
+					return
+				}
+				z.UnchangedDisk.LastRun = model.RunID(zb0014)
+			}
+			if zb0012--; zb0012 == 0 {
+				break
+			}
+			z.UnchangedDisk.MinEnd, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnchangedDisk", "MinEnd")
+				return
+			}
+			if zb0012--; zb0012 == 0 {
+				break
+			}
+			for ; zb0012 > 0; zb0012-- {
+				bts, err = model.SkipZeroField(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1756,6 +1811,7 @@ func (z *NodeRecord) Msgsize() (s int) {
 	for za0003 := range z.Silences {
 		s += z.Silences[za0003].Msgsize()
 	}
+	s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

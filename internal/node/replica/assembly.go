@@ -121,7 +121,8 @@ func (r *Replica) maybeFinishAssembly() {
 		r.saveState()
 		assembly.verifiedLSN = r.stateLSN
 	}
-	if r.prepared < assembly.target.Decree || r.durableLSN < assembly.verifiedLSN {
+	// A lone reader needs no verified tail, and a member prepares no entry ahead of that state.
+	if r.prepared < assembly.target.Decree || r.durableLSN < assembly.verifiedLSN && !r.env.IsLogOutOfSpace() {
 		return
 	}
 	assembly.complete = true

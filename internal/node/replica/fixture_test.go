@@ -42,6 +42,8 @@ type testHost struct {
 	isOverloaded  bool
 }
 
+func (h *testHost) IsLogOutOfSpace() bool { return false }
+
 func (h *testHost) ScheduleCommitReport(*Replica) {}
 
 func (h *testHost) AddPendingBytes(int) bool { return !h.isOverloaded }

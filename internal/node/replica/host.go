@@ -26,6 +26,8 @@ type Host interface {
 	Append(replica *Replica, header *model.LogHeader, payload []byte) wal.LSN
 	// HasSpace reports whether the log accepts entries.
 	HasSpace() bool
+	// IsLogOutOfSpace reports whether the log prepares no record at all.
+	IsLogOutOfSpace() bool
 	// Quarantine keeps the data that the truncation record at lsn removed.
 	Quarantine(lsn wal.LSN, data *model.Quarantined)
 	// ReadQuarantine calls done with the partition's readable items, oldest first.

@@ -138,7 +138,8 @@ func (l *Log) storeCatalog(added ...fileName) error {
 	for _, name := range retired {
 		stored.retired = append(stored.retired, name.getRetiredName())
 	}
-	err := vfs.OverwriteMirrored(l.fs, catalogPath, stored.encode(), l.catalogLayout)
+	l.catalogData = stored.encode()
+	err := vfs.OverwriteMirrored(l.fs, catalogPath, l.catalogData, l.catalogLayout)
 	if l.catalogInfo = (vfs.FileInfo{}); err == nil {
 		l.catalogInfo, _ = l.fs.Stat(catalogPath) // After a failure, RestoreCatalogAndSpares stores the catalog again.
 	}

@@ -68,6 +68,9 @@ func (l *Log) planStep() (step commitStep, requiredSectorCount int, err error) {
 	if l.failure != nil {
 		return step, 0, l.failure
 	}
+	if l.refusesWrites() {
+		return step, 0, errSuspended
+	}
 	if l.failed.segment != nil {
 		return l.failed, 0, nil
 	}

@@ -17,6 +17,8 @@ type logFile struct {
 	last LSN
 	// damaged excludes a file with a bad sector from reuse. Log.reclaimMutex guards it.
 	damaged bool
+	// checkedCopyCount is the number of sectors of copies that HasLostFrames has found valid. Log.reclaimMutex guards it.
+	checkedCopyCount int
 	// inode is that of the file that this process has written or first seen under name, or 0. Log.mutex guards it.
 	inode uint64
 }
@@ -52,14 +54,17 @@ type Log struct {
 	// reclaimMutex keeps Reclaim from removing a file that Verify reads.
 	reclaimMutex sync.Mutex
 	// allocationMutex serializes the changes to the catalog, so that spares are used in number order. It
-	// guards catalogLayout, catalogInfo, free and obsolete.
+	// guards the fields from catalogLayout to pendingRepair.
 	allocationMutex sync.Mutex
 	catalogLayout   vfs.MirrorLayout
-	// catalogInfo identifies the catalog's file as the log last stored or read it.
+	// catalogInfo and catalogData identify the catalog's file as the log last stored or read it.
 	catalogInfo vfs.FileInfo
+	catalogData []byte
 	// free is the reclaimed files that can become spares, and obsolete is the files to remove. The stored
 	// catalog may still list them until finishRetirement has succeeded.
 	free, obsolete []fileName
+	// pendingRepair is the writes of Open, until they have succeeded. A change also requires mutex.
+	pendingRepair func() error
 
 	// mutex guards the fields below. It is never held during a read, a write or a sync.
 	mutex sync.Mutex
@@ -83,10 +88,14 @@ type Log struct {
 	peakBatchSectorCount int
 	// peakLiveSectorCount decays with each SetLiveSize.
 	peakLiveSectorCount int
+	// sideLiveSectorCount is the part of the side file that counted as live when it was written.
+	sideLiveSectorCount int
 	// spaceSectorCount is the argument of SetSpaceLimit, or 0.
 	spaceSectorCount int
 	// isDiskFull means that the last preallocation failed with ENOSPC.
 	isDiskFull bool
+	// isSuspended is set from Suspend until Resume.
+	isSuspended bool
 
 	commitState
 }

@@ -22,6 +22,8 @@ type OpenOptions struct {
 	MaxSize int64
 	// NewID is the source of the ID of a log that has none. It differs between logs.
 	NewID uint64
+	// MaySuspend makes Open succeed if the disk has no space for its writes. The log is then suspended until FinishOpen succeeds.
+	MaySuspend bool
 }
 
 // Open continues the scanned log, which accepts s.Loss for good. It may set s.ID. When it returns, every visited record is
@@ -29,17 +31,17 @@ type OpenOptions struct {
 func (s *Scan) Open(options OpenOptions) (*Log, error) {
 	l := &Log{fs: s.fs, maxSectorCount: int(cmp.Or(options.MaxSize, defaultMaxSize) / vfs.SectorSize)}
 	l.id = cmp.Or(s.ID, 1+xxh3.Hash(binary.LittleEndian.AppendUint64(nil, options.NewID))%maxID)
-	if err := l.recoverState(&s.replayer); err != nil {
+	l.recoverState(&s.replayer)
+	err := l.FinishOpen()
+	if isDeferred := vfs.IsFull(err) && options.MaySuspend && s.ID != 0; err != nil && !isDeferred {
 		_ = l.Close()
 		return nil, fmt.Errorf("open log: %w", err)
 	}
 	return l, nil
 }
 
-func (l *Log) recoverState(replayed *replayer) error {
-	if err := l.fs.MakeDirectory(directory); err != nil {
-		return err
-	}
+// recoverState changes no file, and leaves that to l.pendingRepair.
+func (l *Log) recoverState(replayed *replayer) {
 	// The tail is not prepared until it has been repaired.
 	l.prepared, l.accepted, l.catalogLayout = replayed.prepared, replayed.accepted, replayed.layout
 	if replayed.isEndUnknown {
@@ -55,14 +57,24 @@ func (l *Log) recoverState(replayed *replayer) error {
 		}
 	}
 	if replayed.side != nil {
-		l.side = &replayed.side.logFile
+		l.side, l.sideLiveSectorCount = &replayed.side.logFile, replayed.side.name.sectorCount
 	}
 	last := l.adoptSegments(replayed.segments)
+	l.appended, l.written = replayed.LastLSN, replayed.LastLSN
+	l.pendingRepair = func() error { return l.repairFiles(replayed, last) }
+}
+
+// repairFiles can be repeated after an error. last is the result of adoptSegments.
+func (l *Log) repairFiles(replayed *replayer, last *scannedFile) error {
+	if err := l.fs.MakeDirectory(directory); err != nil {
+		return err
+	}
 	if err := l.repairDirectory(replayed); err != nil {
 		return err
 	}
 	replayed.ID, l.writer.id = l.id, l.id
 	l.catalogInfo, _ = l.fs.Stat(catalogPath) // As in storeCatalog.
+	l.catalogData, _, _ = vfs.ReadMirrored(l.fs, catalogPath)
 	if last != nil {
 		if err := l.activateSegment(&last.logFile); err != nil {
 			return err
@@ -71,7 +83,9 @@ func (l *Log) recoverState(replayed *replayer) error {
 			return fmt.Errorf("repair the end of %s: %w", last.name.getPath(), err)
 		}
 	}
-	l.appended, l.written, l.prepared = replayed.LastLSN, replayed.LastLSN, replayed.LastLSN
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.prepared = replayed.LastLSN
 	return nil
 }
 

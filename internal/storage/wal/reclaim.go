@@ -17,7 +17,7 @@ func (l *Log) GetReclaimCut() (cut LSN, needed bool) {
 	defer l.mutex.Unlock()
 	cut = l.getCut()
 	if l.usedSectorCount <= l.getSectorLimit() && !l.isDiskFull || len(l.segments) < 2 {
-		return cut, false
+		return cut, l.isSideFileOutdated()
 	}
 	remaining := l.usedSectorCount
 	for _, segment := range l.segments[:len(l.segments)-1] {
@@ -28,6 +28,12 @@ func (l *Log) GetReclaimCut() (cut LSN, needed bool) {
 		remaining -= segment.name.sectorCount
 	}
 	return cut, true
+}
+
+// isSideFileOutdated reports whether space is short, and the caller no longer needs over half of the side file. A full log
+// fills no further segment, so nothing else would free that space. It requires l.mutex.
+func (l *Log) isSideFileOutdated() bool {
+	return l.sideLiveSectorCount > 2*l.peakLiveSectorCount+minSegmentSectorCount && (l.isDiskFull || l.sideLiveSectorCount > l.getSectorLimit())
 }
 
 // SetLiveSize takes the size of the records that the caller still needs. While they would fill the half of the log that a
@@ -129,7 +135,7 @@ func (l *Log) detachFiles(side *logFile) (err error) {
 	if l.side != nil {
 		released = append(released, l.side)
 	}
-	l.side = side
+	l.side, l.sideLiveSectorCount = side, min(side.name.sectorCount, l.peakLiveSectorCount)
 	for len(l.segments) > 0 && l.segments[0].last < side.name.cut {
 		segment := l.segments[0]
 		released, l.segments = append(released, segment), l.segments[1:]
@@ -159,7 +165,9 @@ func (l *Log) selectRecycledFiles(released []*logFile, minSectorCount int) (recy
 		isUseful := file.name.kind == kindSegment && sectorCount >= minSectorCount &&
 			retainedSectorCount+sectorCount <= l.getSectorLimit()*5/4
 		if l.isDiskFull {
-			isUseful = sectorCount >= minSegmentSectorCount && len(l.spares)+len(l.free)+len(recycled) < spareCount
+			// As a spare, a large side file would keep the space that the reclamation is to free.
+			isOversized := file.name.kind == kindSide && sectorCount > spareCount*max(l.maxSectorCount/32, minSegmentSectorCount)
+			isUseful = !isOversized && sectorCount >= minSegmentSectorCount && len(l.spares)+len(l.free)+len(recycled) < spareCount
 		}
 		if isUseful && !file.damaged {
 			recycled = append(recycled, file.name)

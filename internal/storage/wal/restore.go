@@ -98,13 +98,16 @@ func (l *Log) checkInode(used *logFile) error {
 }
 
 // RestoreCatalogAndSpares drops the spares that were deleted or truncated, which Preallocate then replaces, and stores a
-// catalog again that was deleted, truncated or replaced. It returns nil at once while another call changes the catalog.
+// catalog again that another program has changed. It returns nil at once while another call changes the catalog.
 // An error that matches ErrNoSpace is not permanent.
 func (l *Log) RestoreCatalogAndSpares() error {
 	if !l.allocationMutex.TryLock() {
 		return nil
 	}
 	defer l.allocationMutex.Unlock()
+	if l.pendingRepair != nil {
+		return nil
+	}
 	l.mutex.Lock()
 	spares := slices.Clone(l.spares)
 	l.mutex.Unlock()
@@ -114,12 +117,18 @@ func (l *Log) RestoreCatalogAndSpares() error {
 		}
 	}
 	info, err := l.fs.Stat(catalogPath)
-	if l.hasCatalog() && (errors.Is(err, iofs.ErrNotExist) || err == nil && info != l.catalogInfo) {
+	if l.hasCatalog() && (errors.Is(err, iofs.ErrNotExist) || err == nil && (info != l.catalogInfo || l.isCatalogOverwritten())) {
 		if err := l.retireFiles(); err != nil {
 			return l.classifyError(fmt.Errorf("store %s: %w", catalogPath, err))
 		}
 	}
 	return nil
+}
+
+// isCatalogOverwritten requires l.allocationMutex.
+func (l *Log) isCatalogOverwritten() bool {
+	data, _, err := vfs.ReadMirrored(l.fs, catalogPath)
+	return errors.Is(err, vfs.ErrCorrupt) || err == nil && !slices.Equal(data, l.catalogData)
 }
 
 // dropSpare requires l.allocationMutex. It does nothing if Sync has used the spare meanwhile.

@@ -56,14 +56,14 @@ func writeZeros(file vfs.File, start, end int) error {
 func (l *Log) HasSpace() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return !l.isDiskFull
+	return !l.isDiskFull && !l.refusesWrites()
 }
 
 // NeedsPreallocation reports whether a spare segment is missing.
 func (l *Log) NeedsPreallocation() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return len(l.spares) < spareCount && l.failure == nil
+	return len(l.spares) < spareCount && l.failure == nil && !l.refusesWrites()
 }
 
 // Preallocate creates the missing spare segments, which Sync otherwise creates while commits wait.

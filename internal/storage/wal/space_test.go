@@ -96,3 +96,31 @@ func TestSideFileThatDoesNotFitChangesNothing(t *testing.T) {
 	_, records, _ := openLog(t, disk.FS(), smallOptions)
 	requireRecords(t, expected, records)
 }
+
+func TestSideFileOfFlushedRecordsIsReclaimedOnAFullDisk(t *testing.T) {
+	disk := newDisk()
+	log, records, _ := openLog(t, disk.FS(), Options{MaxSize: 4 << 20})
+	for range 200 {
+		records = append(records, commitRecord(t, log, 3000))
+	}
+	log.SetLiveSize(200 * 3000)
+	log.SetSpaceLimit(4096) // It leaves no file for reuse.
+	require.NoError(t, log.Reclaim(log.Rotate(), records))
+	log.SetSpaceLimit(0)
+	commitRecord(t, log, 0)
+	disk.SetFreeBytes(new(int64(0)))
+	require.ErrorIs(t, log.Preallocate(), ErrNoSpace)
+	_, isNeeded := log.GetReclaimCut()
+	require.False(t, isNeeded)
+
+	for range 100 {
+		log.SetLiveSize(0)
+	}
+	cut, isNeeded := log.GetReclaimCut()
+	require.True(t, isNeeded)
+	require.NoError(t, log.Reclaim(cut, records[:1]))
+	require.True(t, log.HasSpace())
+	log.SetSpaceLimit(4096)
+	_, isNeeded = log.GetReclaimCut()
+	require.False(t, isNeeded)
+}

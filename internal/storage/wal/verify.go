@@ -92,6 +92,45 @@ func (l *Log) CheckFiles() error {
 	return nil
 }
 
+// HasLostFrames reports whether a file lacks prepared frames, as after an overwrite in place with an older version, which
+// changes neither its inode nor its size. The caller repairs that with Rotate and Reclaim. A file that cannot be read
+// shows nothing, and neither does a call during a Reclaim or a Verify.
+//
+// An older version lacks the newest copy that the file had at the overwrite. So it suffices to read the copies that are new
+// since the last call, and the newest one that it has read.
+func (l *Log) HasLostFrames() bool {
+	if l.isOpenUnfinished() || !l.reclaimMutex.TryLock() {
+		return false
+	}
+	defer l.reclaimMutex.Unlock()
+	return slices.ContainsFunc(l.getUsedFiles(), l.lacksNewestCopies)
+}
+
+func (l *Log) lacksNewestCopies(used *logFile) (isLacking bool) {
+	l.mutex.Lock()
+	start, sectorCount := used.gap.end, used.name.sectorCount
+	l.mutex.Unlock()
+	if start == sectorCount {
+		return false
+	}
+	file, err := l.fs.Open(used.name.getPath())
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	end := min(sectorCount-used.checkedCopyCount+1, sectorCount)
+	reader := newDeviceReader(l.id, end-start)
+	err = reader.readSectors(file.ReadDeviceAt, start, end, func(index int, sector []byte) error {
+		_, kind, err := reader.classifySector(sector, used.name, index)
+		isLacking = isLacking || kind != sectorValid
+		return err
+	})
+	if used.damaged = used.damaged || isLacking; err == nil && !isLacking {
+		used.checkedCopyCount = sectorCount - start
+	}
+	return isLacking
+}
+
 func (l *Log) getUsedFiles() []*logFile {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -16,6 +16,8 @@ type Denial struct {
 	Paths []string
 	// Descriptors fails every operation that needs a new file descriptor with EMFILE.
 	Descriptors bool
+	// Space fails every creation and write with ENOSPC, overwrites included, as on a full disk whose blocks are shared.
+	Space bool
 }
 
 // Validate returns an error if a path is outside the data directory.
@@ -31,6 +33,9 @@ func (d Denial) Validate() error {
 func (d Denial) checkOperation(kind operation, name string) error {
 	if d.Descriptors && kind.needsDescriptor() {
 		return syscall.EMFILE
+	}
+	if d.Space && (kind.isWrite() || kind == operationCreate) {
+		return syscall.ENOSPC
 	}
 	if slices.ContainsFunc(d.Paths, func(denied string) bool {
 		denied = path.Clean(denied)

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -120,5 +121,45 @@ func TestLogFromBeforeARewriteIsNoWitness(t *testing.T) {
 			s.startNodes(target)
 			require.Greater(s.t, s.getGeneration(target), generation)
 		}
+	})
+}
+
+// overwriteInPlace keeps the file's inode, as cp does.
+func overwriteInPlace(fileSystem vfs.FS, name string, older []byte) error {
+	file, err := fileSystem.Open(name)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(older, 0)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+func TestSegmentThatIsOverwrittenInPlaceIsRewritten(t *testing.T) {
+	laterWriteCounts := map[string]int{"idle": 0, "later writes": 2, "later segments": 30}
+	runVariants(t, withoutRemoteMarks, laterWriteCounts, func(s *scenario, laterWriteCount int) {
+		s.Run(fileCheckPeriod)
+		s.changeActiveSegments(overwriteInPlace)
+		s.writeKeys(laterWriteCount)
+		s.Run(fileCheckPeriod)
+		s.verifyRecoveryFromPowerCut()
+	})
+}
+
+func TestLogThatIsOverwrittenAfterItsCheckIsRewritten(t *testing.T) {
+	suffixes := map[string]string{"catalog": "catalog", "segments": ".segment"}
+	runVariants(t, withoutRemoteMarks, suffixes, func(s *scenario, suffix string) {
+		s.Run(fileCheckPeriod)
+		older := []fileTree{s.readTree(s.Nodes[0]), s.readTree(s.Nodes[1]), s.readTree(s.Nodes[2])}
+		s.writeKeys(20)
+		s.Run(fileCheckPeriod)
+		for index, target := range s.Nodes {
+			for _, name := range s.listFiles(target, "log") {
+				if content := older[index]["log/"+name]; content != nil && strings.HasSuffix(name, suffix) {
+					require.NoError(s.t, overwriteInPlace(target.Disk.FS(), "log/"+name, content))
+				}
+			}
+		}
+		s.Run(fileCheckPeriod)
+		s.verifyRecoveryFromPowerCut()
 	})
 }

@@ -1,22 +1,201 @@
 package incident
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// The failed sync stands for a full disk whose blocks are shared, in a directory that has no allocated reserve file.
+// startWithoutSpace starts nodes on disks that take no write, as full ones whose blocks are shared.
+func (s *scenario) startWithoutSpace(nodes ...*sim.Node) {
+	s.t.Helper()
+	for _, node := range nodes {
+		node.Disk.SetDenial(fault.Denial{Space: true})
+	}
+	s.startNodes(nodes...)
+}
+
+func (s *scenario) provideSpace() {
+	for _, node := range s.Nodes {
+		node.Disk.SetDenial(fault.Denial{})
+	}
+}
+
 func TestStartWhoseOverwriteFindsNoSpaceLosesNoWitness(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		s.buildHistories((*scenario).stopNodes)
 		s.a.Disk.FailFileSync(1, fault.SyncFailure{Files: "log", NoSpace: true})
-		s.a.Start()
-		knownbug.ExpectSymptom(t, 128, vfs.IsFull(s.a.ExitErr), "the start fails with ENOSPC")
 		s.startNodes(s.a)
 		s.waitForReader(s.a)
+		s.startNodes(s.b, s.c)
+		s.verifyRecovery(0)
+	})
+}
+
+func TestUnstoredRunsServeReadsAndKeepTheirGeneration(t *testing.T) {
+	runVariants(t, sim.Options{}, verifiedShutdowns, func(s *scenario, shutDown shutdown) {
+		_, writes := s.buildHistories(shutDown)
+		generation := s.getGeneration(s.a)
+		for index := range 3 {
+			s.startWithoutSpace(s.a)
+			s.waitForReader(s.a)
+			s.requireValues(writes...)
+			if index < 2 {
+				shutDown(s, s.a)
+				require.NoError(s.t, s.a.ExitErr)
+			}
+		}
+		s.provideSpace()
+		s.startNodes(s.b, s.c)
+		s.verifyRecovery(0)
+		s.cutPower(s.Nodes...)
+		s.startNodes(s.Nodes...)
+		s.verifyRecovery(0)
+		require.Equal(s.t, generation, s.getGeneration(s.a))
+	})
+}
+
+func TestUnstoredRunsProveAndServeAfterAPowerCut(t *testing.T) {
+	runWithAndWithoutMarks(t, func(s *scenario, _ bool) {
+		writes := s.writeKeys(5)
+		s.cutPower(s.Nodes...)
+		s.startWithoutSpace(s.a, s.b)
+		s.waitUntil("a lone reader", func() bool { return s.GetPartitionState(0) == wire.StateReadOnly })
+		s.Run(3 * fileCheckPeriod)
+		s.requireValues(writes...)
+		s.provideSpace()
+		s.startNodes(s.c)
+		s.verifyRecovery(0)
+	})
+}
+
+func TestUnstoredRunDonatesTheOnlyCopy(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		_, writes := s.buildHistories((*scenario).stopNodes)
+		s.b.Wipe()
+		s.c.Wipe()
+		s.startWithoutSpace(s.a)
+		s.startNodes(s.b, s.c)
+		s.waitForWriteSet(s.b, s.c)
+		s.requireValues(writes...)
+	})
+}
+
+func TestDiskOfAnUnstoredRunResumesAfterAnEmptyMountPoint(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.buildHistories((*scenario).stopNodes)
+		s.startWithoutSpace(s.a)
+		s.killNodes(s.a)
+		s.provideSpace()
+		disk := s.a.Disk.Snapshot()
+		s.a.Wipe()
+		s.startNodes(s.a)
+		s.killNodes(s.a)
+		s.a.Restore(disk)
+		s.startNodes(s.a)
+		s.waitForReader(s.a)
+	})
+}
+
+func TestImageFromBeforeAnUnstoredRunIsNoWitnessOfItsWrites(t *testing.T) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
+		s.stopNodes(s.a)
+		s.waitForWriteSet(s.b, s.c)
+		image, generation := s.a.Disk.Snapshot(), s.getGeneration(s.a)
+		s.startWithoutSpace(s.a)
+		confirmations := interceptMessages[*wire.Register](s, s.a.Address(), sim.Meta, sim.Drop, nil)
+		s.provideSpace()
+		s.requireNever(fileCheckPeriod, "a joins before its confirmation", s.IsHealthy)
+		confirmations.fate = sim.Deliver
+		s.waitUntilHealthy()
+		s.writeKey()
+		s.cutPower(s.Nodes...)
+		s.a.Restore(image)
+		s.startNodes(s.a)
+		require.Greater(s.t, s.getGeneration(s.a), generation)
+		s.requireUnproven(s.b, s.c)
+	})
+}
+
+func TestShorterImageContinuesNoUnstoredRun(t *testing.T) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
+		s.Run(fileCheckPeriod)
+		image, generation := s.a.Disk.Snapshot(), s.getGeneration(s.a)
+		s.writeKey()
+		s.cutPower(s.Nodes...)
+		s.startWithoutSpace(s.a)
+		s.cutPower(s.a)
+		s.provideSpace()
+		s.a.Restore(image)
+		s.startNodes(s.a)
+		require.Greater(s.t, s.getGeneration(s.a), generation)
+	})
+}
+
+func TestFullLogsServeReadsAfterAPowerCutWithoutTheReserve(t *testing.T) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
+		writes := s.writeKeys(3)
+		s.Run(fileCheckPeriod)
+		for _, target := range s.Nodes {
+			s.keepDiskFull(target) // Another program takes the space that a start frees.
+		}
+		s.SetValueSize(3 << 10)
+		s.sendWrites(s.a, 100)
+		s.Run(fileCheckPeriod)
+		for range 3 {
+			s.cutPower(s.Nodes...)
+			s.startNodes(s.Nodes...)
+			s.Run(fileCheckPeriod)
+			s.requireValues(writes...)
+		}
+	})
+}
+
+func TestQuarantineItemDoesNotKeepADiskFull(t *testing.T) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
+		s.Run(fileCheckPeriod)
+		s.writeKeys(24)
+		s.waitForIdleDisks()
+		s.a.Disk.SetFreeBytes(new(int64))
+		s.Isolate(s.a.Address())
+		write := s.sendWrite(s.a)
+		s.killNodes(s.b, s.c)
+		s.startNodes(s.b, s.c)
+		s.waitForWriteSet(s.b, s.c)
+		s.BreakStalledLinks()
+		s.Heal()
+		s.Run(fileCheckPeriod)
+		s.writeKeys(8)
+		s.Run(fileCheckPeriod)
+		s.waitUntilHealthy()
+		require.Len(s.t, s.listFiles(s.a, "quarantine"), 1)
+		s.requireQuarantine(s.a, write)
+	})
+}
+
+func TestStartOnAFullDiskStoresItsRecordsInTheReserve(t *testing.T) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
+		s.Run(fileCheckPeriod)
+		for _, target := range s.Nodes {
+			target.Disk.SetFreeBytes(new(int64))
+		}
+		s.SetValueSize(3 << 10)
+		s.sendWrites(s.a, 100)
+		s.Run(fileCheckPeriod)
+		s.cutPower(s.Nodes...)
+		s.startNodes(s.Nodes...)
+		s.Run(fileCheckPeriod)
+		run := s.GetState().GetNode(s.a.ID).Address.Run
+		data, _, err := vfs.ReadMirrored(s.a.Disk.FS(), "identity")
+		var stored model.Identity
+		require.NoError(s.t, errors.Join(err, model.Decode(data, &stored)))
+		require.Equal(s.t, run, stored.LoggedRun)
 	})
 }

@@ -16,7 +16,7 @@ func (m *monitor) checkRegister(run *observedRun, request *wire.Register) {
 	m.onTransition(transitionRegistration, run.machine)
 	var stored model.Identity
 	data, _, err := vfs.ReadMirrored(run.machine.Disk.FS(), "identity")
-	if err == nil && model.Decode(data, &stored) == nil && stored.Run != run.id {
+	if err == nil && model.Decode(data, &stored) == nil && stored.Run != run.id && !request.IsUnstored {
 		m.failf("I5: %v registers run %d, and its disk has run %d", run.address, run.id, stored.Run)
 	}
 }

@@ -99,7 +99,7 @@
   text: 'n.releaseStartReserve()'
   replacement: ''
   package: testing/incident
-  test: TestFullDisksServeReadsAfterAPowerCut
+  test: TestStartOnAFullDiskStoresItsRecordsInTheReserve
 - name: read_only_run_is_unheard
   file: node/tasks.go
   text: 'case n.mayLackRecords():'

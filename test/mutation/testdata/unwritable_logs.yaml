@@ -1,0 +1,54 @@
+- name: unstored_run_is_continued
+  file: meta/state/generations.go
+  text: 'node.UnchangedDisk = unchangedDisk'
+  replacement: '_ = unchangedDisk'
+  package: testing/incident
+  test: TestUnstoredRunsServeReadsAndKeepTheirGeneration
+- name: unstored_run_needs_the_whole_log
+  file: meta/state/generations.go
+  text: ', MinEnd: request.LastRunEnd}'
+  replacement: '}'
+  package: testing/incident
+  test: TestShorterImageContinuesNoUnstoredRun
+- name: unstored_run_writes_no_record
+  file: node/unstored_run.go
+  text: 'n.log.Suspend()'
+  replacement: ''
+  package: testing/incident
+  test: TestImageFromBeforeAnUnstoredRunIsNoWitnessOfItsWrites
+- name: overwritten_segment_is_found
+  file: node/files.go
+  text: 'logErr == nil && n.log.HasLostFrames()'
+  replacement: 'false'
+  package: testing/incident
+  test: TestSegmentThatIsOverwrittenInPlaceIsRewritten
+- name: overwritten_checked_copy_is_found
+  file: storage/wal/verify.go
+  text: 'used.checkedCopyCount+1'
+  replacement: 'used.checkedCopyCount'
+  package: testing/incident
+  test: TestLogThatIsOverwrittenAfterItsCheckIsRewritten
+- name: overwritten_catalog_is_found
+  file: storage/wal/restore.go
+  text: ' || l.isCatalogOverwritten()'
+  replacement: ''
+  package: testing/incident
+  test: TestLogThatIsOverwrittenAfterItsCheckIsRewritten
+- name: full_log_completes_an_assembly
+  file: node/replica/assembly.go
+  text: ' && !r.env.IsLogOutOfSpace()'
+  replacement: ''
+  package: testing/incident
+  test: TestFullLogsServeReadsAfterAPowerCutWithoutTheReserve
+- name: full_log_frees_its_side_file
+  file: storage/wal/reclaim.go
+  text: 'return cut, l.isSideFileOutdated()'
+  replacement: 'return cut, false'
+  package: storage/wal
+  test: TestSideFileOfFlushedRecordsIsReclaimedOnAFullDisk
+- name: full_log_stores_its_quarantine_item
+  file: node/files.go
+  text: 'n.quarantine.lacksSpace &&'
+  replacement: 'false &&'
+  package: testing/incident
+  test: TestQuarantineItemDoesNotKeepADiskFull
