@@ -13,6 +13,21 @@ treats a key as due by the later of the two times. That deletes nothing: only th
 
 **Cost.** One more field in an assignment. [Row 170](row-170-two-clocks-disagree.md) now also affects a restarted primary whose own clock is the earlier one.
 
-**Still open.** If the only rack that answers shares the leader's slow clock, no reading contradicts it (`TestOnlyMachineHasASlowClockAfterARestart`).
-The leader and the node then have the state of a short outage, in which a lone reader must serve the key. The other metadata members' clocks could tell,
-but the leader does not receive them. That was not attempted.
+## The only rack shares the leader's slow clock
+
+**Cause.** No reading contradicted that clock, because the leader did not read the other members' clocks.
+
+**Fix.** While the racks' votes are not decisive, the leader reads each member's clock five times a second, in a Raft handshake. The members of two or more
+machines then vote instead of a single rack. A late reading has no vote, but still bounds the time from below. A node also keeps the latest time that it was
+told until an agreement. It used to forget that time when the later clock fell silent, and served the key again.
+
+**Rejected unbuilt:** one vote for each address. A member and a node can share a clock under two addresses, and would outvote a correct member, as in
+[an earlier bug](one-slow-machine-expires-keys.md).
+
+**Tests.** `member_clocks_test.go`, and `TestMemberClocksExpireKeysAfterAnOutage` on real processes.
+
+**Cost.** One field in the handshake, which older programs ignore. With one rack and two members up, a wrong clock on the follower now has the effect of row 170.
+Before, only one on the leader had. Two members whose clocks are both ahead now outvote a single rack.
+
+**Still open** if all members are on the slow machine (`TestOnlyMachineHasASlowClockAfterARestart`). The cluster then has one clock, and its state equals that
+after a short outage, in which a lone reader must serve the key.

@@ -3,6 +3,7 @@ package meta
 import (
 	"fmt"
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -52,7 +53,10 @@ type timeState struct {
 	// readings holds each node's last reported wall clock, and offsets the last one that was certainly not late. An offset
 	// is a vote, so it ends when its node is down or a later reading contradicts it.
 	readings, offsets map[model.NodeID]clustertime.Offset
-	// latest is the upper median of the last votes. The leader's own clock joins a single vote.
+	// memberReadings is indexed by name. needsMemberClocks is set while the racks' votes are not decisive.
+	memberReadings    map[string]memberReading
+	needsMemberClocks bool
+	// latest is the upper median of the last votes, or that of the members' clocks if it is later. The leader's own clock joins a single vote.
 	latest clustertime.Offset
 	// awaited is the lowest expiry that one of waiting needs the committed time to pass, or 0.
 	awaited                    model.ClusterTime
@@ -63,6 +67,7 @@ type timeState struct {
 func (l *Leader) startClusterTime() {
 	l.time.offsets = make(map[model.NodeID]clustertime.Offset)
 	l.time.readings = make(map[model.NodeID]clustertime.Offset)
+	l.time.memberReadings = make(map[string]memberReading)
 	l.handleTimeCommitted()
 }
 
@@ -102,6 +107,10 @@ func (l *Leader) advanceClusterTime() {
 			votes = append(votes, own)
 		}
 		_, state.latest = clustertime.GetMedians(votes)
+		if members := l.listMemberClocks(math.MaxInt64); len(members) > 0 { // A late reading is still a lower bound.
+			_, upper := clustertime.GetMedians(members)
+			state.latest = max(state.latest, upper)
+		}
 		state.nextUpdateAt = l.now + clockUpdateInterval
 	}
 	current := state.clock.GetTime(l.now)
@@ -174,7 +183,8 @@ func (l *Leader) getOwnOffset() clustertime.Offset {
 }
 
 // listClockVotes returns the median wall clock of the live nodes of each rack, or of each machine in a cluster of one rack.
-// The only possible vote is joined by the leader's own clock, unless a metadata member shares a machine with its nodes.
+// If those are not decisive, the members vote too. If all members are on one machine, its clock joins the only possible vote,
+// unless a node of that vote is on the same machine.
 func (l *Leader) listClockVotes(own clustertime.Offset) (votes []clustertime.Offset) {
 	groups, liveGroups := make(map[string][]clustertime.Offset), make(map[string]bool)
 	var addresses []string
@@ -193,7 +203,10 @@ func (l *Leader) listClockVotes(own clustertime.Offset) (votes []clustertime.Off
 		}
 	}
 	votes = clustertime.ListVotes(slices.Collect(maps.Values(groups)))
-	if len(votes) == 1 && len(liveGroups) == 1 && !slices.ContainsFunc(addresses, l.isOnMemberMachine) {
+	l.time.needsMemberClocks = !clustertime.IsDecisive(votes) && l.hasMembersOnTwoMachines()
+	if isOnlyRack := len(votes) == 1 && len(liveGroups) == 1; l.time.needsMemberClocks {
+		votes = l.addMemberVotes(votes, isOnlyRack)
+	} else if isOnlyRack && !slices.ContainsFunc(addresses, l.isOnMemberMachine) {
 		votes = append(votes, own)
 	}
 	return votes

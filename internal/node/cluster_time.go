@@ -38,9 +38,12 @@ type timeState struct {
 	renewalSentAt time.Duration
 	// renewalOffset is the node's wall clock less its monotonic clock at that renewal.
 	renewalOffset time.Duration
-	// provisional and latest are those of the wire.TimeAssignment that arrived at provisionalAt.
-	provisional, latest model.ClusterTime
-	provisionalAt       time.Duration
+	// provisional is that of the wire.TimeAssignment that arrived at provisionalAt.
+	provisional   model.ClusterTime
+	provisionalAt time.Duration
+	// latestOffset is the highest wire.TimeAssignment.Latest less the node's monotonic clock. Only an agreement refutes it:
+	// a leader that is new, or no longer hears the later clock, sends none.
+	latestOffset model.ClusterTime
 	// agreementDeadline is 0 before the run's first renewal.
 	agreementDeadline time.Duration
 	// lead is how far renewal was ahead of the median wall clock.
@@ -64,7 +67,7 @@ func (n *Node) EstimateClusterTime() (estimate model.ClusterTime, isAgreed bool)
 		return math.MaxInt64, false // Any key may be due: the node's wall clock alone does not tell how long it was down.
 	} else if state.renewal == 0 {
 		// Of two clocks that disagree, either may be right, so a key is present only if it is by both.
-		latest := state.latest + model.ClusterTime((n.driver.Now() - state.provisionalAt).Milliseconds())
+		latest := state.latestOffset + model.ClusterTime(n.driver.Now().Milliseconds())
 		return max(state.received, latest, model.ClusterTime(n.driver.GetWallTime()/int64(time.Millisecond))), false
 	}
 	elapsed := n.driver.Now() - state.renewalSentAt
@@ -113,6 +116,11 @@ func (n *Node) applyCommittedTime(committed model.ClusterTime) {
 		n.time.received = committed
 		n.releaseTimeWaiters()
 	}
+}
+
+func (s *timeState) applyProvisionalTime(assigned wire.TimeAssignment, now time.Duration) {
+	s.provisional, s.provisionalAt = assigned.Provisional, now
+	s.latestOffset = max(s.latestOffset, assigned.Latest-model.ClusterTime(now.Milliseconds()))
 }
 
 // applyCurrentTime takes the leader's time from the renewal of the heartbeat of sentAt.

@@ -98,7 +98,7 @@ func (n *Node) handleAssignment(assignment *wire.Assignment) {
 			lease.nextHeartbeatAt, lease.nextProgressAt = 0, 0 // Their intervals may have changed.
 			n.writeIdentity(func() {})
 		}
-		n.time.provisional, n.time.latest, n.time.provisionalAt = assignment.Time.Provisional, assignment.Time.Latest, n.driver.Now()
+		n.time.applyProvisionalTime(assignment.Time, n.driver.Now())
 		for _, address := range assignment.Nodes {
 			n.driver.SetPeer(address)
 		}

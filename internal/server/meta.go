@@ -90,7 +90,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	raftListener := newConnListener(options.Listener.Addr())
 	addresses := make(map[string]string)
 	raftConfig := consensus.Config{
-		ClusterID: cluster.ID, Name: options.Name, FS: options.FS,
+		ClusterID: cluster.ID, Name: options.Name, FS: options.FS, GetWallTime: s.GetWallTime,
 		Listener: raftListener, Restored: options.Restored, Logger: options.Logger, CountClients: s.contacts.getCount,
 		Dial: func(ctx context.Context, name string) (net.Conn, error) {
 			return endpoint.Dial(ctx, name, addresses[name], transport.ChannelRaft)
@@ -118,6 +118,9 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	})
 	go s.loop.runTicks(running, reachCheckInterval, func() { s.contacts.updateCount(s.Now()) })
 	go s.watchReach(running)
+	for _, member := range cluster.Metas {
+		go s.pollMemberClock(running, member.Name)
+	}
 	go s.loop.runTicks(running, routingKeepaliveInterval, func() {
 		s.PublishRoutes(&wire.RoutingReply{PartitionCount: len(s.service.GetState().Partitions)})
 	})

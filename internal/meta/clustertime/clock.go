@@ -68,6 +68,15 @@ func GetMedians(offsets []Offset) (lower, upper Offset) {
 	return offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
 }
 
+// IsDecisive sorts votes, and reports whether they determine the time even if one of them is wrong.
+func IsDecisive(votes []Offset) bool {
+	if len(votes) < 2 {
+		return false
+	}
+	lower, upper := GetMedians(votes)
+	return upper-lower <= Tolerance
+}
+
 // ListVotes returns the lower median of each of groups, or its upper median if only that agrees with another group.
 func ListVotes(groups [][]Offset) (votes []Offset) {
 	var lowers, uppers []Offset
@@ -100,7 +109,7 @@ func (c *Clock) Update(votes []Offset, own Offset) {
 	}
 	switch {
 	case !c.isAgreed:
-		isConfirmed := upper-lower <= Tolerance
+		isConfirmed := IsDecisive(votes)
 		c.offset, c.isAgreed = lower, isConfirmed && (lower-c.offset).Abs() <= maxFirstStep
 	case c.offset < lower:
 		c.offset = lower

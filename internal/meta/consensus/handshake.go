@@ -10,6 +10,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 )
 
 const protocolVersion = 2
@@ -31,7 +33,7 @@ type greeting struct {
 	RecordedRun run
 	// GroupID must be equal on both sides, unless one is 0.
 	GroupID uint64
-	// IsCallback marks a stream that only checks which run answers at the receiver's address.
+	// IsCallback marks a stream that only checks which run answers at the receiver's address, or reads its wall clock.
 	IsCallback bool
 }
 
@@ -59,6 +61,8 @@ type peerStatus struct {
 	HasOtherHistory bool
 	// ClientCount is the result of Config.CountClients.
 	ClientCount int
+	// WallTime is the result of Config.GetWallTime in the answer to a callback, and otherwise 0.
+	WallTime int64
 }
 
 // sharesGroupWith reports whether both members have joined the same group.
@@ -71,6 +75,8 @@ type handshake struct {
 	peerStatus
 	recordedRun   run
 	haveAllJoined bool
+	// requestedAt is the result of clock.Now before the second message was sent.
+	requestedAt time.Duration
 }
 
 // sendGreeting runs the handshake of a stream that was dialed to peer.
@@ -89,6 +95,7 @@ func (m *Member) sendGreeting(stream net.Conn, peer string, isCallback bool) (ha
 		return handshake{}, err
 	}
 	var status peerStatus
+	requestedAt := clock.Now()
 	if err := exchangeMessages(stream, own, &status); err != nil {
 		return handshake{}, err
 	}
@@ -100,7 +107,7 @@ func (m *Member) sendGreeting(stream net.Conn, peer string, isCallback bool) (ha
 	if err := m.recordRun(peer, sent.RecordedRun, status); err != nil {
 		return handshake{}, err
 	}
-	return handshake{status, received.RecordedRun, m.checkHistory(peer, status) && own.sharesGroupWith(status)}, nil
+	return handshake{status, received.RecordedRun, m.checkHistory(peer, status) && own.sharesGroupWith(status), requestedAt}, nil
 }
 
 // answerGreeting runs the handshake of an accepted stream, and reports whether Raft RPCs may follow.
@@ -122,6 +129,7 @@ func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
 		return false, err
 	}
 	if received.IsCallback {
+		own.WallTime = m.config.GetWallTime()
 		return false, writeMessage(stream, own)
 	}
 	if err := m.confirmRun(received.Name, status); err != nil {

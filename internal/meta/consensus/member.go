@@ -38,6 +38,8 @@ type Config struct {
 	Restored bool
 	// CountClients, if not nil, returns the number of the state machine's clients that reach this member. It must not block.
 	CountClients func() int
+	// GetWallTime, if not nil, returns the Unix nanoseconds for a peer's ReadPeerClock.
+	GetWallTime func() int64
 	// Logger defaults to slog.Default. The Raft library's messages have level debug.
 	Logger *slog.Logger
 }
@@ -88,6 +90,9 @@ func Start(config Config, machine StateMachine) (*Member, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.CountClients == nil {
 		config.CountClients = func() int { return 0 }
+	}
+	if config.GetWallTime == nil {
+		config.GetWallTime = func() int64 { return 0 }
 	}
 	m := &Member{
 		config:       config,

@@ -16,6 +16,9 @@ type wallClockState struct {
 	// lastShifted is the last process whose own clock has jumped, or nil.
 	lastShifted *process
 	worst       history.Clocks
+	// followers is the argument of SetFollowerClocks.
+	followers          []FollowerClock
+	isPollingFollowers bool
 }
 
 func (p *process) shiftWallClock(offset time.Duration) {

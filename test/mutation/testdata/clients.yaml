@@ -36,8 +36,8 @@
   test: TestLateHeartbeatsAtANewLeaderShortenNoTTL
 - name: leader_clock_breaks_no_tie
   file: meta/clustertime/clock.go
-  text: 'upper-lower <= Tolerance'
-  replacement: 'upper-lower <= Tolerance || (own-lower).Abs() <= Tolerance'
+  text: ':= IsDecisive(votes)'
+  replacement: ':= IsDecisive(votes) || (own-lower).Abs() <= Tolerance'
   package: testing/incident
   test: TestSlowMachineOfTheLeaderAndANodeDeletesNothing
 - name: restarted_node_awaits_agreed_time
@@ -82,6 +82,48 @@
   replacement: 'false'
   package: network/resp
   test: TestAdvancingPipelineHidesNoHalfClose
+- name: members_outvote_the_only_rack
+  file: meta/member_clocks.go
+  text: 'isOnlyRack && len(members) >= 2'
+  replacement: 'isOnlyRack && false'
+  package: testing/incident
+  test: TestMembersOutvoteTheClockOfTheOnlyRackAndTheLeader
+- name: members_decide_between_racks
+  file: meta/member_clocks.go
+  text: 'len(rackVotes) >= 2 &&'
+  replacement: 'false &&'
+  package: testing/incident
+  test: TestMembersDecideBetweenTwoRacks
+- name: members_vote_only_if_they_agree
+  file: meta/member_clocks.go
+  text: 'clustertime.IsDecisive(members)'
+  replacement: 'len(members) > 0'
+  package: testing/incident
+  test: TestMembersThatDisagreeDecideNothingBetweenTwoRacks
+- name: late_member_reading_has_no_vote
+  file: meta/member_clocks.go
+  text: 'l.listMemberClocks(maxReadingDelay)'
+  replacement: 'l.listMemberClocks(time.Hour)'
+  package: testing/incident
+  test: TestLateMemberReadingsBoundTheTimeButDoNotVote
+- name: member_reading_expires
+  file: meta/member_clocks.go
+  text: ' && l.now-reading.receivedAt <= memberReadingLifetime'
+  replacement: ''
+  package: testing/incident
+  test: TestSilentMemberDoesNotVoteWithItsFormerClock
+- name: key_is_present_only_by_member_clocks
+  file: meta/cluster_time.go
+  text: 'state.latest = max(state.latest, upper)'
+  replacement: '_ = upper'
+  package: testing/incident
+  test: TestLateMemberReadingsBoundTheTimeButDoNotVote
+- name: later_clock_outlasts_its_silence
+  file: node/cluster_time.go
+  text: 'max(s.latestOffset, assigned'
+  replacement: 'max(0, assigned'
+  package: testing/incident
+  test: TestExpiredKeyStaysHiddenWhenTheLaterClockFallsSilent
 - name: key_is_present_only_by_both_clocks
   file: meta/cluster_time.go
   text: 'assignment.Latest = '
