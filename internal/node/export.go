@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
@@ -56,11 +57,13 @@ type Exporter struct {
 	omissions error
 	// listed holds the files of the manifests that have been exported.
 	listed map[table.FileKey]bool
+	// erased describes each checkpoint that may lack a delete.
+	erased []string
 }
 
 // exportNode exports n, whose log has lost files or records if hasLogLoss is set.
 func (e *Exporter) exportNode(n *Node, hasLogLoss bool) error {
-	e.omissions, e.listed = nil, make(map[table.FileKey]bool)
+	e.omissions, e.listed, e.erased = nil, make(map[table.FileKey]bool), nil
 	names, err := listQuarantineNames(n.options.FS, n.quarantine.queue)
 	e.omit(err)
 	for _, name := range names {
@@ -94,6 +97,10 @@ func (e *Exporter) exportNode(n *Node, hasLogLoss bool) error {
 	if len(unlisted) > 0 {
 		e.omit(fmt.Errorf("the log has no manifest for %d tables, such as %s. Each was exported whole with the source %q; "+
 			"their order, and the writes that only the log held, are unknown", len(unlisted), unlisted[0].GetPath(true), SourceUnlistedTable))
+	}
+	if len(e.erased) > 0 {
+		e.omit(fmt.Errorf("merges may have erased deletes from the tables of %s. "+
+			"Such a delete is a lost write only if a loss report includes its decree", strings.Join(e.erased, ", ")))
 	}
 	return e.omissions
 }
@@ -137,6 +144,7 @@ func (e *Exporter) exportCopy(n *Node, manifest *model.Manifest, entries ExportP
 		for index := range manifest.Files {
 			e.listed[table.GetKey(entries.Partition, &manifest.Files[index])] = true
 		}
+		e.noteErasedDeletes(manifest, &entries)
 		keys := entries
 		keys.Source = SourceTable
 		if entries.Item != "" {
@@ -152,6 +160,18 @@ func (e *Exporter) exportCopy(n *Node, manifest *model.Manifest, entries ExportP
 			entries.Partition, len(damaged), entries.Source, damaged[0], damaged[len(damaged)-1]))
 	}
 	return e.Visit(&entries)
+}
+
+// noteErasedDeletes records that manifest may lack deletes. A disk cannot tell from which decree an approval has continued or
+// will continue, so any of them may be a lost write.
+func (e *Exporter) noteErasedDeletes(manifest *model.Manifest, page *ExportPage) {
+	name := fmt.Sprint("partition ", page.Partition)
+	if page.Item != "" {
+		name = "quarantine item " + page.Item
+	}
+	if decree := table.NewAbsentVersion(manifest).Decree; decree > 0 {
+		e.erased = append(e.erased, fmt.Sprintf("%s through decree %d", name, decree))
+	}
 }
 
 // exportTables omits the keys of each bad block, and never gives an older value in their place.

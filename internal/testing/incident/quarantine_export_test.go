@@ -10,7 +10,9 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/server"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
@@ -118,6 +120,40 @@ func TestFlushOfClusterVersion2ErasesALostDelete(t *testing.T) {
 		keys := s.exportKeys(s.listQuarantine()[0])
 		require.NotEmpty(s.t, keys)
 		knownbug.ExpectSymptom(s.t, 116, !slices.Contains(keys, key), "the export lacks a lost delete that a merge has erased")
+	})
+}
+
+// exportDisk returns the error of an offline export of stopped.
+func (s *scenario) exportDisk(stopped *sim.Node) error {
+	_, err := node.Inspect(stopped.Disk.FS(), node.InspectOptions{
+		OpenMark: func(model.Identity) (node.Mark, error) { return server.OpenMark(s.t.TempDir(), true) },
+		Exporter: &node.Exporter{Visit: func(*node.ExportPage) error { return nil }},
+	})
+	return err
+}
+
+func TestOfflineExportFailsOnceAMergeHasErasedADelete(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		key := s.writeTable(2)[0].Key
+		s.dropReplica(s.c)
+		s.deleteKey(key)
+		s.writeTable(20)
+		s.stopNodes(s.b)
+		require.NoError(s.t, s.exportDisk(s.b), "the tables keep the delete")
+		s.startNodes(s.b, s.c)
+		s.waitUntilHealthy()
+		s.writeTable(40)
+		s.waitUntil("B has the merged table", func() bool { return s.b.GetReplica(0).GetManifest().ErasedBelow > 1 })
+		s.stopNodes(s.b)
+		require.ErrorContains(s.t, s.exportDisk(s.b), "erased deletes from the tables of partition 0 through decree")
+	})
+}
+
+func TestOfflineExportOfClusterVersion2NamesErasedDeletes(t *testing.T) {
+	runScript(t, sim.Options{Version: 2}, func(s *scenario) {
+		s.quarantineFlushedDelete()
+		s.stopNodes(s.a)
+		require.ErrorContains(s.t, s.exportDisk(s.a), "erased deletes from the tables of quarantine item")
 	})
 }
 

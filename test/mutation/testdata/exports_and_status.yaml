@@ -100,3 +100,9 @@
   replacement: '!r.env.Tables.IsSpaceLow(request.Base)'
   package: testing/incident
   test: TestDeletesAreNotKeptWhileABackupLacksSpace
+- name: offline_export_names_erased_deletes
+  file: node/export.go
+  text: 'e.noteErasedDeletes(manifest, &entries)'
+  replacement: ''
+  package: testing/incident
+  test: TestOfflineExportFailsOnceAMergeHasErasedADelete
