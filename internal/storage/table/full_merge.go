@@ -18,22 +18,49 @@ const (
 // twice. A step replaces some files of the oldest run by their merge with the same keys of the newer runs. Those runs
 // stay until the last step, so each manifest in between is valid without this state. It is immutable.
 type FullMerge struct {
-	// newer, merged and remaining are the last files of the manifest, in that order. The last two are its oldest run.
-	newer, merged, remaining []model.TableFile
+	// files are the last files of the manifest. They include merged and remaining, which are in key order and overlap no older file.
+	files, merged, remaining []model.TableFile
+	// gaps holds the sorted blocks of the manifest's gaps, which stay until the last step too.
+	gaps []model.LostBlock
+	// through becomes the Through of each step's output.
+	through model.Position
 	// lower is the first key of the next step.
 	lower string
 	// fileSize is the usual size of a step, and stepSize that of the next one.
 	fileSize, stepSize int64
 }
 
-// StartFullMerge returns nil if the files of manifest can only be merged at once.
+// StartFullMerge returns nil if manifest has no file.
 func (s *Store) StartFullMerge(manifest *model.Manifest) *FullMerge {
-	runs := groupRuns(manifest.Files, nil)
-	if len(runs) == 0 || len(manifest.Gaps) > 0 {
+	if len(manifest.Files) == 0 {
 		return nil
 	}
-	start, size := joinRuns(runs[:len(runs)-1]).end, min(max(runs[len(runs)-1].size/stepCount, s.minStepSize), maxStepSize)
-	return &FullMerge{newer: manifest.Files[:start], remaining: manifest.Files[start:], fileSize: size, stepSize: size}
+	oldest := listOldestFiles(manifest.Files)
+	size := min(max(joinRuns(groupRuns(oldest, nil)).size/stepCount, s.minStepSize), maxStepSize)
+	full := &FullMerge{files: manifest.Files, remaining: oldest, through: manifest.Files[0].Through, fileSize: size, stepSize: size}
+	for _, gap := range manifest.Gaps {
+		full.gaps = append(full.gaps, gap.Lost)
+	}
+	slices.SortFunc(full.gaps, model.LostBlock.Compare)
+	return full
+}
+
+// listOldestFiles returns the oldest run, and before it the files whose keys precede those of every older file. An approval or
+// a salvage splits the run that had the lost block, and one step would otherwise rewrite its whole first part.
+func listOldestFiles(files []model.TableFile) []model.TableFile {
+	last := files[len(files)-1]
+	oldest, smallestKey := []model.TableFile{last}, last.SmallestKey
+	for _, file := range slices.Backward(files[:len(files)-1]) {
+		if file.SmallestKey > last.LargestKey {
+			break // The last step rewrites this file, and EstimateStepSize would spread its size over all steps.
+		}
+		if file.LargestKey < smallestKey {
+			oldest = append(oldest, file)
+		}
+		smallestKey = min(smallestKey, file.SmallestKey)
+	}
+	slices.Reverse(oldest)
+	return oldest
 }
 
 // AdaptStepSize returns the merge with a next step half as large as the flushes of manifest since its start. Each step
@@ -49,21 +76,21 @@ func (f *FullMerge) ListFiles() []model.TableFile {
 	if f == nil {
 		return nil
 	}
-	return slices.Concat(f.newer, f.merged, f.remaining)
+	return slices.Clip(f.files)
 }
 
-// AppliesTo reports whether the merge's files are the last layers of manifest. The receiver may be nil.
+// AppliesTo reports whether the merge's files are the last of manifest, and have no further gap. The receiver may be nil.
 func (f *FullMerge) AppliesTo(manifest *model.Manifest) bool {
 	files := f.ListFiles()
 	start := len(manifest.Files) - len(files)
 	return f != nil && start >= 0 && slices.Equal(manifest.Files[start:], files) &&
-		!slices.ContainsFunc(manifest.Gaps, func(gap model.Gap) bool { return gap.Depth > start })
+		!slices.ContainsFunc(manifest.Gaps, func(gap model.Gap) bool { return gap.Depth > start && !gap.Lost.IsIn(f.gaps) })
 }
 
-// countStepInputs returns the number of remaining files that the next step replaces.
+// countStepInputs returns the number of remaining files that the next step replaces. They are consecutive in files.
 func (f *FullMerge) countStepInputs() int {
-	count, size := 1, f.remaining[0].Size
-	for ; count < len(f.remaining) && size+f.remaining[count].Size <= f.stepSize*5/4; count++ {
+	count, size, following := 1, f.remaining[0].Size, f.files[slices.Index(f.files, f.remaining[0]):]
+	for ; count < len(f.remaining) && following[count] == f.remaining[count] && size+f.remaining[count].Size <= f.stepSize*5/4; count++ {
 		size += f.remaining[count].Size
 	}
 	return count
@@ -81,7 +108,7 @@ func (s *Store) NewStep(partition model.PartitionID, manifest *model.Manifest, f
 		id.Part = 1 // The output continues their run.
 	}
 	merge, count := s.NewMerge(partition, manifest, full.ListFiles(), id), full.countStepInputs()
-	merge.layers, merge.result.full = newFileLayers(slices.Concat(full.newer, full.remaining[:count])), full
+	merge.through, merge.result.full = full.through, full
 	// An output that is slightly larger than its input stays one file.
 	merge.keys.lower, merge.fileSize = full.lower, min(merge.fileSize, uint64(full.fileSize*3/2))
 	if count < len(full.remaining) {
@@ -96,19 +123,21 @@ func (c Compaction) GetUnfinishedMerge() *FullMerge {
 		return nil
 	}
 	next, count := *c.full, c.full.countStepInputs()
+	start := slices.Index(next.files, next.remaining[0])
+	next.files = slices.Concat(next.files[:start], c.Output, next.files[start+count:])
 	next.merged, next.remaining = slices.Concat(next.merged, c.Output), next.remaining[count:]
 	next.lower = getSuccessor(c.full.remaining[count-1].LargestKey)
 	return &next
 }
 
-// listReplacement returns the files that replace the compaction's inputs.
-func (c Compaction) listReplacement() []model.TableFile {
-	if next := c.GetUnfinishedMerge(); next != nil {
-		return next.ListFiles()
+// listReplacement returns the inputs that the compaction removes, and the files that replace them.
+func (c Compaction) listReplacement() (removed, added []model.TableFile) {
+	if c.GetUnfinishedMerge() != nil {
+		return c.full.remaining[:c.full.countStepInputs()], c.Output
 	} else if c.full != nil {
-		return slices.Concat(c.full.merged, c.Output)
+		return c.inputs, slices.Concat(c.full.merged, c.Output)
 	}
-	return c.Output
+	return c.inputs, c.Output
 }
 
 func sumSizes(files []model.TableFile) int64 { return (&model.Manifest{Files: files}).GetSize() }

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -59,6 +60,58 @@ func TestStepDoesNotApplyAcrossAGap(t *testing.T) {
 	file := &manifest.Files[1]
 	_, applies := merge.GetResult().Apply(HideLostBlocks(manifest, []model.LostBlock{{File: file.ID, Keys: GetFileKeys(file)}}, GapRangeDeleted))
 	require.False(t, applies)
+}
+
+// loseRandomBlock makes a gap of a data block of manifest, and salvages some of the gaps that it does not accept.
+func loseRandomBlock(t *testing.T, store *Store, manifest *model.Manifest, random *rand.Rand, sequence uint64) *model.Manifest {
+	index := random.IntN(len(manifest.Files))
+	file := &manifest.Files[index]
+	lost := model.LostBlock{File: file.ID, Block: random.Int64N(file.DataSize) / file.BlockSize}
+	ranges, err := store.FindKeyRanges(testPartition, file, []int64{lost.Block})
+	require.NoError(t, err)
+	lost.Keys = ranges[0]
+	merge, kind := store.NewMerge(testPartition, manifest, manifest.Files[index:index+1], model.FileID{Ballot: 2, Sequence: sequence}), GapKind(random.IntN(3))
+	merge.GapID = model.FileID{Ballot: 3, Sequence: sequence}
+	merge.AddGap(lost, kind)
+	result := runMerge(t, merge, manifest)
+	if kind == GapDamaged && random.IntN(2) == 0 {
+		merge = store.NewExtraction(testPartition, manifest, nil, &model.Gap{Lost: lost}, model.Position{}, model.FileID{Ballot: 4, Sequence: sequence})
+		if finished, _ := merge.Advance(); finished {
+			return FillGap(result, lost, merge.GetResult().Output)
+		}
+	}
+	return result
+}
+
+func TestStepsOfAFullMergeWithGapsChangeNoAnswer(t *testing.T) {
+	const keyCount = 1200
+	for seed := range uint64(40) {
+		random, store := rand.New(rand.NewPCG(seed, 0)), openStore(t, vfs.NewMemory(), Options{MinStepSize: 64 << 10})
+		store.targetFileSize = 32 << 10
+		manifest, _ := buildOverwrittenRuns(t, store, keyCount)
+		readKeys := func() (answers []string) {
+			for index := range keyCount {
+				value, _, err := store.Get(testPartition, manifest, formatKey(index))
+				if err != nil {
+					require.ErrorIs(t, err, ErrDamaged)
+					value = []byte("damaged")
+				}
+				answers = append(answers, string(value))
+			}
+			return answers
+		}
+		id := model.FileID{Ballot: 1}
+		for round := range uint64(4) { // Only the last merge is certain to finish.
+			manifest = loseRandomBlock(t, store, manifest, random, round)
+			expected := readKeys()
+			for full := store.StartFullMerge(manifest); full != nil && (round == 3 || random.IntN(3) > 0); id.Sequence++ {
+				merge := store.NewStep(testPartition, manifest, full, id)
+				manifest, full = runMerge(t, merge, manifest), merge.GetResult().GetUnfinishedMerge()
+				require.True(t, slices.Equal(expected, readKeys()), "seed %d, round %d", seed, round)
+			}
+		}
+		require.Equal(t, 1, CountRuns(manifest), "seed %d", seed)
+	}
 }
 
 func TestGarbageEstimateIsCloseToWhatAFullMergeFrees(t *testing.T) {

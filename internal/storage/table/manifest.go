@@ -179,12 +179,14 @@ func (c Compaction) findInputs(layers []layer) (start, end int, ok bool) {
 // Apply returns manifest with the compaction's inputs replaced by its output. If any input is gone, it
 // returns manifest and false.
 func (c Compaction) Apply(manifest *model.Manifest) (*model.Manifest, bool) {
+	var added []model.TableFile
+	c.inputs, added = c.listReplacement()
 	layers := slices.Collect(iterateLayers(manifest))
 	start, end, ok := c.findInputs(layers)
 	if !ok || c.full != nil && !c.full.AppliesTo(manifest) {
 		return manifest, false
 	}
-	replacement := newFileLayers(c.listReplacement())
+	replacement := newFileLayers(added)
 	for index := range c.unreadable {
 		replacement = append(replacement, layer{gap: &c.unreadable[index]})
 	}

@@ -18,8 +18,8 @@
   test: TestPageOfDeletedKeysReadsABoundedPartOfTheTables
 - name: step_keeps_newer_runs
   file: storage/table/full_merge.go
-  text: 'return next.ListFiles()'
-  replacement: 'return slices.Concat(next.merged, next.remaining)'
+  text: 'return c.full.remaining[:c.full.countStepInputs()], c.Output'
+  replacement: 'return c.inputs, slices.Concat(c.GetUnfinishedMerge().merged, c.GetUnfinishedMerge().remaining)'
   package: storage/table
   test: TestEveryStepOfAFullMergeLeavesAValidManifest
 - name: step_refuses_a_gap
@@ -88,3 +88,9 @@
   replacement: 'p.runningFetchCount >= maxRunningFetchCount'
   package: storage/transfer
   test: TestFetchOfDeletedFilesBlocksNoOtherFetch
+- name: steps_span_a_split_run
+  file: storage/table/full_merge.go
+  text: 'if file.SmallestKey > last.LargestKey {'
+  replacement: 'if oldest[len(oldest)-1].ID.Part == 0 {'
+  package: testing/incident
+  test: TestDeletesFreeSpaceInAPartitionWithAGap
