@@ -165,6 +165,7 @@ func (n *Node) handleFence(fence *wire.Fence) {
 				n.repeatEvidence(item)
 			}
 		}
+		limitEvidenceSize(reply.Evidence)
 		n.driver.SendMeta(reply)
 	}
 	// Evidence covers what is durable, so it waits for the entries in flight, unless the log cannot store them.

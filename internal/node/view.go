@@ -29,5 +29,6 @@ func (n *Node) GetView(partition *model.PartitionID) *wire.NodeView {
 			view.Evidence = append(view.Evidence, r.GetEvidence(0, member))
 		}
 	}
+	limitEvidenceSize(view.Evidence)
 	return view
 }
