@@ -10,3 +10,9 @@
   replacement: ''
   package: testing/incident
   test: TestOneFullDiskRefusesNoValue
+- name: output_yields_to_a_lower_id
+  file: node/replica/full_disk.go
+  text: 'member.Node < r.env.Node'
+  replacement: 'member.Node != r.env.Node'
+  package: node/replica
+  test: TestPrimaryGivesUpAnOutputThatMayBlockAnotherMerge
