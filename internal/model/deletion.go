@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-//msgp:vartuple Deletion FilterSegment
+//msgp:vartuple Deletion FilterSegment DeletedKeySet
 
 // Deletion makes the keys of approved lost blocks absent. It is part of the record, so it binds every copy, however
 // stale, until the copy's checkpoint includes it.
@@ -29,6 +29,18 @@ type Deletion struct {
 	// AppliesByFile is set if no gap of that manifest lies above one of Blocks. No newer table then has a copy of the
 	// block's records, so an older checkpoint with the block's file deletes the same keys.
 	AppliesByFile bool
+	// KeySets tells any other checkpoint which keys are deleted. It lacks the files whose set was unreadable or too large.
+	KeySets []DeletedKeySet
+}
+
+// DeletedKeySet describes the keys that a deletion makes absent within the ranges of its blocks of File: those that Filter may
+// contain, except for SparedHashes. Every other key of those ranges keeps its record.
+type DeletedKeySet struct {
+	File FileID
+	// Filter holds all segments of a Bloom filter. If it is empty, it excludes no key.
+	Filter []byte
+	// SparedHashes holds the sorted XXH3 hashes of keys.
+	SparedHashes []uint64
 }
 
 // FilterSegment is one segment of a table's Bloom filter.

@@ -8,9 +8,12 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// maxEarlierDeletionSize bounds the encoded deletions before the newest. With that one and the most accepted blocks, a record
-// still fits in one record of a node's log.
-const maxEarlierDeletionSize = 1 << 20
+// maxEarlierDeletionSize bounds the encoded deletions before the newest, and maxEarlierKeySetSize separately their key sets. With
+// the newest and the most accepted blocks, a record still fits in one record of a node's log.
+const (
+	maxEarlierDeletionSize = 1 << 20
+	maxEarlierKeySetSize   = 256 << 10
+)
 
 // maxReportedKeySize bounds the keys that a retroactive deletion takes from the history.
 const maxReportedKeySize = 256 << 10
@@ -67,14 +70,21 @@ func (p *Planner) planApprovalEnd(record *model.Record) {
 // summarizeDeletions returns a copy of deletions in which one summary replaces the oldest, if they are too large. Only a copy
 // that has missed one of those reads the summary, and for it the whole range of the summary is a lost block.
 func summarizeDeletions(deletions []model.Deletion) []model.Deletion {
+	deletions = slices.Clone(deletions)
 	count := len(deletions)
-	for size := 0; count > 0; count-- {
-		if size += len(model.Append(nil, &deletions[count-1])); size > maxEarlierDeletionSize {
+	for size, keySetSize := 0, 0; count > 0; count-- {
+		reduced := deletions[count-1]
+		reduced.KeySets = nil
+		reducedSize := len(model.Append(nil, &reduced))
+		if size += reducedSize; size > maxEarlierDeletionSize {
 			break
+		}
+		if keySetSize += len(model.Append(nil, &deletions[count-1])) - reducedSize; keySetSize > maxEarlierKeySetSize {
+			deletions[count-1] = reduced
 		}
 	}
 	if count == 0 {
-		return slices.Clone(deletions)
+		return deletions
 	}
 	last := deletions[count-1]
 	summary, covering := model.Deletion{Sequence: last.Sequence}, last.Blocks[0]

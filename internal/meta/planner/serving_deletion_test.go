@@ -30,3 +30,15 @@ func TestDeletionsAreBoundedAndCoverEveryRange(t *testing.T) {
 		require.True(t, summary.Blocks[0].Keys.Contains(key), "key %s", key)
 	}
 }
+
+func TestKeySetsAreBoundedAndCauseNoSummary(t *testing.T) {
+	var record model.Record
+	for range 20 {
+		record.Deletions = append(summarizeDeletions(record.Deletions), model.Deletion{
+			Checkpoint: model.Digest{1}, Blocks: []model.LostBlock{{}}, KeySets: []model.DeletedKeySet{{Filter: make([]byte, 100<<10)}},
+		})
+	}
+	require.Len(t, record.Deletions, 20)
+	require.Empty(t, record.Deletions[16].KeySets)
+	require.NotEmpty(t, record.Deletions[17].KeySets)
+}

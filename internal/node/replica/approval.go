@@ -1,15 +1,17 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
 )
 
-// maxDeletionSize bounds the encoded blocks of one deletion, which stay in the record.
-const maxDeletionSize = 256 << 10
+// maxDeletionSize bounds the encoding of one deletion, which stays in the record, and maxKeySetSize that of its key sets.
+const maxDeletionSize, maxKeySetSize = 256 << 10, 128 << 10
 
 // approvalPhase is a primary's progress toward the deletion of the approved blocks.
 type approvalPhase uint8
@@ -20,7 +22,7 @@ const (
 	approvalRepairing
 	// approvalRepaired awaits a last round of salvage attempts.
 	approvalRepaired
-	// approvalReadingFilters finds the filter segments that the deletion carries.
+	// approvalReadingFilters finds the filter segments and the key sets that the deletion carries.
 	approvalReadingFilters
 	// approvalRequested lasts until the record has the deletion. The checkpoint that it names must not change meanwhile.
 	approvalRequested
@@ -84,18 +86,44 @@ func (r *Replica) advanceApproval() bool {
 func (r *Replica) requestDeletion(approved []model.LostBlock) {
 	primary, state, manifest := r.primary, &r.primary.checkpoints.approval, r.log.manifest
 	state.phase = approvalReadingFilters
-	r.env.Tables.ReadLostFilterSegments(r.partition, manifest, approved, func(segments []model.FilterSegment, err error) {
+	r.prepareDeletion(approved, func(deletion *model.Deletion, err error) {
 		if state.phase = approvalIdle; r.primary != primary {
 			return
 		}
-		blocks := slices.DeleteFunc(r.listApprovedBlocks(), func(block model.LostBlock) bool { return !block.IsIn(approved) })
+		current := r.listApprovedBlocks()
+		isObsolete := func(block model.LostBlock) bool {
+			index, found := slices.BinarySearchFunc(current, block, model.LostBlock.Compare)
+			return !found || !bytes.Equal(current[index].Keys.Start, block.Keys.Start) || !bytes.Equal(current[index].Keys.End, block.Keys.End)
+		}
 		if err != nil {
 			r.env.ReportError(r.partition, fmt.Errorf("read the filters of approved blocks: %w", err))
 			primary.checkpoints.retryAt = r.env.Now() + jobRetryInterval
-		} else if r.log.manifest == manifest && len(blocks) > 0 {
-			state.phase, state.request = approvalRequested, r.newDeletion(blocks, segments)
+		} else if deletion != nil && r.log.manifest == manifest && !slices.ContainsFunc(deletion.Blocks, isObsolete) {
+			state.phase, state.request = approvalRequested, deletion
 			r.env.ScheduleChanges(r)
 		}
+	})
+}
+
+// prepareDeletion calls done with a deletion of blocks from the present checkpoint. It may be nil if that checkpoint changes meanwhile.
+func (r *Replica) prepareDeletion(blocks []model.LostBlock, done func(*model.Deletion, error)) {
+	manifest := r.log.manifest
+	r.env.Tables.ReadLostFilterSegments(r.partition, manifest, blocks, func(segments []model.FilterSegment, err error) {
+		if err != nil || r.log.manifest != manifest {
+			done(nil, err)
+			return
+		}
+		deletion := r.newDeletion(blocks, segments)
+		if !deletion.UsesFilter { // KeySets needs the same cluster version.
+			done(deletion, nil)
+			return
+		}
+		readable := table.HideLostBlocks(manifest, deletion.Blocks, getGapKind(deletion), deletion.FilterSegments...)
+		maxSize := min(maxKeySetSize, maxDeletionSize-len(model.Append(nil, deletion)))
+		r.env.Tables.DescribeDeletedKeys(r.partition, readable, deletion.Blocks, maxSize, func(sets []model.DeletedKeySet) {
+			deletion.KeySets = sets
+			done(deletion, nil)
+		})
 	})
 }
 

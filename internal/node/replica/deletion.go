@@ -13,9 +13,9 @@ import (
 // An approved lost block takes effect as a model.Deletion in the record. A replica with the checkpoint that the deletion
 // names reads the block's keys as absent at once, and its next flush removes them.
 //
-// A replica whose checkpoint lacks the block's file cannot tell which keys of the range those are. It refuses that range while it
-// fetches the tables of its pending install. If it has none, or no copy supplies them, its flush makes the range a new
-// lost block.
+// A replica whose checkpoint lacks the block's file refuses the keys of the deletion's key set while it fetches the tables of its
+// pending install. If it has none, or no copy supplies them, its flush deletes those keys. Without a key set it refuses the
+// block's whole range, and its flush makes that a new lost block.
 
 // deletion is a deletion that the replica's checkpoint does not include.
 type deletion struct {
@@ -28,6 +28,7 @@ type deletion struct {
 	// bounds, if it has an End, contains the keys of the blocks that lack their Keys.
 	bounds   model.KeyRange
 	segments []model.FilterSegment
+	keySets  []model.DeletedKeySet
 }
 
 func getGapKind(stored *model.Deletion) table.GapKind {
@@ -69,6 +70,7 @@ func (r *Replica) appendDeletion(deletions []deletion, stored *model.Deletion) [
 		stored.AppliesByFile && !slices.ContainsFunc(stored.Blocks, func(block model.LostBlock) bool { return !r.holdsOnlyInFile(block) })
 	return append(deletions, deletion{
 		blocks: stored.Blocks, through: stored.Through, isApplicable: isApplicable, kind: getGapKind(stored), segments: stored.FilterSegments,
+		keySets: stored.KeySets,
 	})
 }
 
@@ -106,7 +108,7 @@ func (r *Replica) appendUnrecordedDeletions(deletions []deletion, blocks []model
 		default:
 			block.Keys = bounds.AddUpperBound()
 		}
-		deletions = append(deletions, deletion{[]model.LostBlock{block}, through, isApplicable, table.GapRangeDeleted, bounds, nil})
+		deletions = append(deletions, deletion{[]model.LostBlock{block}, through, isApplicable, table.GapRangeDeleted, bounds, nil, nil})
 	}
 	return deletions
 }
@@ -175,7 +177,8 @@ func (r *Replica) needsDeletedRange(request *wire.Request) bool {
 			} else if pending.isApplicable {
 				continue
 			}
-			if keys.Contains(request.Key) || request.Operation == wire.OperationScan && bytes.Compare(request.Key, keys.End) <= 0 {
+			if keys.Contains(request.Key) && !pending.sparesKey(block.File, request.Key) ||
+				request.Operation == wire.OperationScan && bytes.Compare(request.Key, keys.End) <= 0 {
 				return true
 			}
 		}
@@ -183,8 +186,13 @@ func (r *Replica) needsDeletedRange(request *wire.Request) bool {
 	return false
 }
 
-// applyDeletions makes the flush of request include the deletions. The range of one that is not applicable becomes a
-// gap above every write that it may cover, unless the replica has no such write.
+// sparesKey reports whether the deletion has a key set for file, and that lacks key.
+func (d deletion) sparesKey(file model.FileID, key []byte) bool {
+	return slices.ContainsFunc(d.keySets, func(set model.DeletedKeySet) bool { return set.File == file && !table.IsKeyDeleted(&set, key) })
+}
+
+// applyDeletions makes the flush of request include the deletions. The range of a block whose keys the replica cannot tell
+// becomes a gap above every write that it may cover, unless the replica has no such write.
 func (r *Replica) applyDeletions(request *engine.BuildRequest) {
 	request.Base = new(*request.Base)
 	request.Base.DeletionSequence = max(request.Base.DeletionSequence, r.record.GetNextDeletionSequence()-1)
@@ -197,10 +205,22 @@ func (r *Replica) applyDeletions(request *engine.BuildRequest) {
 			}
 			continue
 		}
-		request.Base = table.LoseRanges(request.Base, pending.blocks, request.GetUnusedID())
-		request.Entries = slices.DeleteFunc(slices.Clone(request.Entries), func(entry model.Entry) bool {
-			return entry.Decree <= pending.through &&
-				slices.ContainsFunc(pending.blocks, func(block model.LostBlock) bool { return block.Keys.Contains(entry.Key) })
-		})
+		r.addMissedDeletion(request, pending)
+	}
+}
+
+func (r *Replica) addMissedDeletion(request *engine.BuildRequest, pending deletion) {
+	undescribed := slices.Clone(pending.blocks)
+	for _, set := range pending.keySets {
+		blocks := slices.DeleteFunc(slices.Clone(pending.blocks), func(block model.LostBlock) bool { return block.File != set.File })
+		undescribed = slices.DeleteFunc(undescribed, func(block model.LostBlock) bool { return block.File == set.File })
+		if request.Readable == nil {
+			request.Readable = r.getReadManifest()
+		}
+		request.Readable = table.AcceptGaps(request.Readable, blocks)
+		request.Missed = append(request.Missed, engine.MissedDeletion{Blocks: blocks, Keys: &set, Through: pending.through})
+	}
+	if len(undescribed) > 0 {
+		request.LoseRanges(engine.MissedDeletion{Blocks: undescribed, Through: pending.through})
 	}
 }

@@ -27,6 +27,12 @@ type BuildRequest struct {
 	WholeRanges []model.LostBlock
 	// FilterSegments is as in model.Deletion.
 	FilterSegments []model.FilterSegment
+	// Missed lists the deletions whose blocks do not tell their keys in Base. The build looks for those keys in Readable, which is
+	// Base with the blocks of all deletions hidden.
+	Missed   []MissedDeletion
+	Readable *model.Manifest
+	// lost holds the arguments of LoseRanges.
+	lost []MissedDeletion
 	// Protected is as in CompactionRequest.
 	Protected map[model.FileID]bool
 	// ClusterTime is a committed time. The records that have expired by then are not written.
@@ -52,7 +58,11 @@ type build struct {
 	// mustNotMerge is set once an input of the flush has proved unreadable.
 	mustNotMerge bool
 	joinsGaps    bool
-	done         func(error)
+	// deletes removes the keys of deletedBlocks, which are those of request.Missed, from the base. deleteSize estimates its memory.
+	deletes       []model.Entry
+	deleteSize    int
+	deletedBlocks []model.LostBlock
+	done          func(error)
 }
 
 // Build writes the request's entries on top of its base, and returns the next manifest with its files
@@ -63,8 +73,13 @@ func (e *Engine) Build(partition model.PartitionID, request BuildRequest, done f
 		e.getPartition(partition).flushInputs = nil
 		done(manifest, err)
 	})
+	b.applyMissedDeletions(request.Missed, b.writeTables)
+}
+
+func (b *build) writeTables() {
+	e, request := b.engine, &b.request
 	b.joinsGaps = b.getUnacceptedKeySize() > maxGapKeySize
-	b.manifest = table.AcceptGaps(b.request.Base, request.Accepted)
+	b.manifest = table.AcceptGaps(b.request.Base, slices.Concat(request.Accepted, b.deletedBlocks))
 	e.Store.TrackDeletes(b.manifest, request.KeepsDeletes)
 	if b.manifest.ErasedBelow != 0 { // The cluster version tracks deletes.
 		b.manifest.KeptDeleteSize = request.KeptDeleteSize
@@ -187,6 +202,7 @@ func (b *build) flushEntries() {
 	}
 	merge := e.Store.NewFlush(p.id, b.manifest, b.request.Entries, p.flushInputs, b.request.ID)
 	merge.Time = b.request.ClusterTime
+	merge.AddDeletes(b.deletes)
 	e.runMerge(&mergeJob{
 		merge: merge, pool: &e.buildPool, gapPolicy: allowNoGaps,
 		done: func(result table.Compaction, err error) {

@@ -32,12 +32,14 @@ func TestCopyBehindASummaryOfDeletionsAnswersNothingWrong(t *testing.T) {
 		s.approveLostBlocks()
 		s.Run(20 * time.Second)
 		require.True(s.t, s.GetRecord(0).Deletions[0].IsSummary())
-		s.requireNoWrongAnswerFromC(writes)
+		damagedCount := s.requireNoWrongAnswerFromC(writes)
+		knownbug.ExpectSymptom(s.t, 154, damagedCount > 0, "intact keys in the range of a summary of deletions answer DAMAGED")
 	})
 }
 
-// requireNoWrongAnswerFromC destroys A and B, and approves C, which cannot apply their deletions exactly.
-func (s *scenario) requireNoWrongAnswerFromC(writes []*sim.Call) {
+// requireNoWrongAnswerFromC destroys A and B, and approves C, which has missed their deletions. It counts the intact keys
+// that answer DAMAGED.
+func (s *scenario) requireNoWrongAnswerFromC(writes []*sim.Call) (damagedCount int) {
 	s.t.Helper()
 	present, absent := s.splitByPresence(writes)
 
@@ -58,7 +60,7 @@ func (s *scenario) requireNoWrongAnswerFromC(writes []*sim.Call) {
 	})
 	s.requireValues(readable...)
 	require.NotEmpty(s.t, s.listQuarantine())
-	knownbug.ExpectSymptom(s.t, 154, len(readable) < len(present), "intact keys in the range of a missed deletion answer DAMAGED")
+	return len(present) - len(readable)
 }
 
 // C has the writes of the damaged table only in its log, so it lacks the filter that tells the deleted keys.
@@ -74,6 +76,35 @@ func TestCopyWithoutTheTableOfADeletionAnswersNothingWrong(t *testing.T) {
 		s.damageBlock(s.getManifest().Files[0], 1)
 		require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
 		s.approveLostBlocks()
-		s.requireNoWrongAnswerFromC(writes)
+		require.Zero(s.t, s.requireNoWrongAnswerFromC(writes))
+	})
+}
+
+// C has missed the writes of the damaged table, whose block spans many keys of C's own table.
+func TestCopyThatPredatesTheTableOfADeletionLosesOnlyItsKeys(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		writes := s.writeTable(400)
+		s.waitUntil("C has the table", func() bool { return !s.c.GetReplica(0).GetManifest().IsEmpty() })
+		s.dropReplica(s.c)
+		for index := 0; index < len(writes); index += 20 {
+			s.putKey(writes[index].Key)
+		}
+		s.writeTable(0)
+		s.damageBlock(s.getManifest().Files[0], 1)
+		require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
+		s.approveLostBlocks()
+		require.NotEmpty(s.t, s.GetRecord(0).Deletions[0].KeySets[0].Filter)
+		present, absent := s.splitByPresence(writes)
+		require.NotEmpty(s.t, absent)
+
+		s.continueFromC()
+		s.requireValues(present...)
+		s.requireNoValue(absent[0], false)
+		s.startNodes(s.a, s.b)
+		s.waitUntilHealthy()
+		s.waitUntil("the deletion is applied", func() bool { return s.getManifest().DeletionSequence == 1 })
+		s.requireValues(present...)
+		s.requireAbsent(absent...)
+		require.Nil(s.t, s.diagnosePartition(0).Loss)
 	})
 }

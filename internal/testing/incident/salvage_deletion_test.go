@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -73,6 +74,18 @@ func (s *scenario) requireNoValue(write *sim.Call, isKnownAbsent bool) {
 
 var missedApprovalVariants = map[string]bool{"copy has the table": true, "copy has the entries": false}
 
+// runMissedApprovals runs script for each of missedApprovalVariants, with and without the key sets of cluster version 3.
+func runMissedApprovals(t *testing.T, script func(s *scenario, hasTable, hasKeySet bool)) {
+	t.Parallel()
+	for _, version := range []model.ClusterVersion{2, 3} {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
+			runVariants(t, sim.Options{Version: version, Configure: keepEntriesInLog}, missedApprovalVariants, func(s *scenario, hasTable bool) {
+				script(s, hasTable, version >= 3)
+			})
+		})
+	}
+}
+
 func TestPendingInstallDoesNotUndoAnApproval(t *testing.T) {
 	runVariants(t, sim.Options{Configure: keepEntriesInLog}, missedApprovalVariants, func(s *scenario, hasTable bool) {
 		lost, kept := s.missApproval(hasTable)
@@ -102,7 +115,7 @@ func TestPendingInstallDoesNotUndoAnApproval(t *testing.T) {
 
 // The only copies that have the approval in their tables are destroyed, so the partition goes on with what C has.
 func TestApprovedKeyStaysAbsentWithoutTheApprovedTables(t *testing.T) {
-	runVariants(t, sim.Options{Configure: keepEntriesInLog}, missedApprovalVariants, func(s *scenario, hasTable bool) {
+	runMissedApprovals(t, func(s *scenario, hasTable, hasKeySet bool) {
 		lost, kept := s.missApproval(hasTable)
 		s.a.Wipe()
 		s.b.Wipe()
@@ -112,7 +125,7 @@ func TestApprovedKeyStaysAbsentWithoutTheApprovedTables(t *testing.T) {
 		s.waitUntilHealthy()
 		s.requireValues(kept)
 		require.True(s.t, slices.ContainsFunc(s.listQuarantine(), func(item admin.QuarantineItem) bool { return item.Node == getName(s.c) }))
-		if !hasTable {
+		if !hasTable && !hasKeySet {
 			require.Equal(s.t, wire.StatusDamaged, s.Get(lost.Key).Response.Status)
 			s.approveLoss(0, s.diagnosePartition(0).Loss)
 			s.Run(time.Second)
@@ -159,7 +172,7 @@ func TestApprovalDeletesOnlyTheReportedKeys(t *testing.T) {
 
 // Every copy that has heard of the approval is destroyed, and the operator accepts the stale copy C.
 func TestApprovedKeyStaysAbsentAfterALossOfDecrees(t *testing.T) {
-	runVariants(t, sim.Options{Configure: keepEntriesInLog}, missedApprovalVariants, func(s *scenario, hasTable bool) {
+	runMissedApprovals(t, func(s *scenario, hasTable, hasKeySet bool) {
 		writes := s.approveWithoutC(hasTable)
 		s.a.Wipe()
 		s.b.Wipe()
@@ -173,7 +186,7 @@ func TestApprovedKeyStaysAbsentAfterALossOfDecrees(t *testing.T) {
 		s.startNodes(s.a, s.b)
 		s.waitUntilHealthy()
 		s.Run(2 * observationPeriod)
-		if !hasTable {
+		if !hasTable && !hasKeySet {
 			require.Equal(s.t, wire.StatusDamaged, s.Get(writes[0].Key).Response.Status)
 			s.approveLoss(0, s.diagnosePartition(0).Loss)
 			s.Run(time.Second)

@@ -94,3 +94,39 @@
   replacement: 'true'
   package: node/replica
   test: TestDeletionAppliesByFileOnlyIfNoNewerTableHasItsRecords
+- name: deletion_carries_key_sets
+  file: node/replica/approval.go
+  text: 'deletion.KeySets = sets'
+  replacement: ''
+  package: testing/incident
+  test: TestCopyWithoutTheTableOfADeletionAnswersNothingWrong
+- name: key_set_deletes_flushed_keys
+  file: storage/engine/build.go
+  text: 'merge.AddDeletes(b.deletes)'
+  replacement: ''
+  package: testing/incident
+  test: TestCopyThatPredatesTheTableOfADeletionLosesOnlyItsKeys
+- name: key_set_is_complete
+  file: storage/engine/deleted_keys.go
+  text: 'done(isComplete)'
+  replacement: 'done(true)'
+  package: storage/engine
+  test: TestKeySetIsOmittedUnlessItIsComplete
+- name: unreadable_missed_deletion_is_lost
+  file: storage/engine/deleted_keys.go
+  text: 'request.LoseRanges(deletion)'
+  replacement: ''
+  package: storage/engine
+  test: TestMissedDeletionLosesItsRangeIfTheCopyCannotReadIt
+- name: no_delete_above_a_lost_range
+  file: storage/engine/deleted_keys.go
+  text: 'lost.coversWrite(entry.Key, 0)'
+  replacement: 'false'
+  package: storage/engine
+  test: TestMissedDeletionDoesNotHideALaterLostRange
+- name: evidence_fits_in_a_message
+  file: node/heartbeat.go
+  text: 'limitEvidenceSize(reply.Evidence)'
+  replacement: ''
+  package: testing/incident
+  test: TestEvidenceOfManyLostBlocksFitsInAMessage

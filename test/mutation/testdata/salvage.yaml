@@ -197,8 +197,8 @@
   package: testing/incident
   test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables
 - name: flush_hides_an_inapplicable_deletion
-  file: node/replica/deletion.go
-  text: 'return entry.Decree <= pending.through &&'
+  file: storage/engine/deleted_keys.go
+  text: 'return decree <= d.Through &&'
   replacement: 'return false &&'
   package: testing/incident
   test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables

@@ -1,0 +1,109 @@
+package engine_test
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/engine"
+	"github.com/pinecrest-freight/salvor/internal/storage/engine/enginetest"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+)
+
+// describeLostBlocks returns the deletion of the lost blocks of manifest, which are in one file.
+func describeLostBlocks(n *enginetest.Node, manifest *model.Manifest, maxSize int) engine.MissedDeletion {
+	n.ScrubManifest(manifest, false)
+	missed := engine.MissedDeletion{Blocks: n.GetLostBlocks(enginetest.Partition, manifest), Through: 2000}
+	n.Cluster.RunCall(func(finish func()) {
+		readable := table.HideLostBlocks(manifest, missed.Blocks, table.GapDeleted)
+		n.DescribeDeletedKeys(enginetest.Partition, readable, missed.Blocks, maxSize, func(sets []model.DeletedKeySet) {
+			if len(sets) > 0 {
+				missed.Keys = &sets[0]
+			}
+			finish()
+		})
+	})
+	return missed
+}
+
+func buildWithMissedDeletion(t *testing.T, n *enginetest.Node, request engine.BuildRequest, missed engine.MissedDeletion) (built *model.Manifest) {
+	request.Missed, request.Readable, request.ID = []engine.MissedDeletion{missed}, cmp.Or(request.Readable, request.Base), n.Cluster.AllocateID()
+	n.Cluster.RunCall(func(finish func()) {
+		n.Build(enginetest.Partition, request, func(manifest *model.Manifest, err error) {
+			require.NoError(t, err)
+			built = manifest
+			finish()
+		})
+	})
+	return built
+}
+
+func TestKeySetDeletesTheSameKeysFromOtherTables(t *testing.T) {
+	n := newSalvageNode(t)
+	for seed := range uint64(24) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		older, updates := generateSparseRuns()
+		manifest, entries := n.BuildRuns(older, updates), slices.Concat(older, updates)
+		file := manifest.Files[seed%2]
+		n.DamageBlock(file, 0)
+		for range random.IntN(6) { // These may hold the index or the filter.
+			n.DamageBlock(file, 1+random.Int64N(enginetest.GetLayout(file).BlockCount-1))
+		}
+		missed := describeLostBlocks(n, manifest, 128<<10)
+		require.NotNil(t, missed.Keys, "seed %d", seed)
+		expected, err := n.ScanPairs(n.BuildManifest(manifest, nil, missed.Blocks...), "", len(entries))
+		require.NoError(t, err)
+
+		flushedCount := len(entries) - random.IntN(2*len(updates))
+		stale := buildWithMissedDeletion(t, n, engine.BuildRequest{Base: n.BuildRuns(entries[:flushedCount]), Entries: entries[flushedCount:]}, missed)
+		actual, err := n.ScanPairs(stale, "", len(entries))
+		require.NoError(t, err)
+		require.Equal(t, len(expected), len(actual), "seed %d", seed)
+		require.Equal(t, expected, actual, "seed %d", seed)
+	}
+}
+
+func TestKeySetIsOmittedUnlessItIsComplete(t *testing.T) {
+	n := newSalvageNode(t)
+	manifest := n.BuildRuns(generateSparseRuns())
+	n.DamageBlock(manifest.Files[0], 0)
+	require.Nil(t, describeLostBlocks(n, manifest, 200).Keys)
+
+	lost := n.GetLostBlocks(enginetest.Partition, manifest)
+	n.DamageBlock(manifest.Files[1], 5)
+	n = n.Restart()
+	n.Cluster.RunCall(func(finish func()) {
+		n.DescribeDeletedKeys(enginetest.Partition, table.HideLostBlocks(manifest, lost, table.GapDeleted), lost, 128<<10, func(sets []model.DeletedKeySet) {
+			require.Empty(t, sets)
+			finish()
+		})
+	})
+}
+
+func TestMissedDeletionLosesItsRangeIfTheCopyCannotReadIt(t *testing.T) {
+	n := newSalvageNode(t)
+	older, updates := generateSparseRuns()
+	manifest, stale := n.BuildRuns(older, updates), n.BuildRuns(older)
+	n.DamageBlock(manifest.Files[0], 0)
+	n.DamageBlock(stale.Files[0], 0)
+	stale = buildWithMissedDeletion(t, n, engine.BuildRequest{Base: stale}, describeLostBlocks(n, manifest, 128<<10))
+	_, _, err := n.GetValue(stale, string(updates[5].Key))
+	require.ErrorIs(t, err, table.ErrDamaged)
+}
+
+// The key was written again after the first deletion, and the second has no key set.
+func TestMissedDeletionDoesNotHideALaterLostRange(t *testing.T) {
+	n := newSalvageNode(t)
+	older, updates := generateSparseRuns()
+	manifest, stale := n.BuildRuns(older, updates), n.BuildRuns(older)
+	n.DamageBlock(manifest.Files[0], 0)
+	missed := describeLostBlocks(n, manifest, 128<<10)
+	request := engine.BuildRequest{Base: stale, Readable: stale, Entries: numberEntries(3000, slices.Clone(updates[:1]))}
+	request.LoseRanges(engine.MissedDeletion{Blocks: missed.Blocks, Through: 4000})
+	_, _, err := n.GetValue(buildWithMissedDeletion(t, n, request, missed), string(updates[0].Key))
+	require.ErrorIs(t, err, table.ErrDamaged)
+}

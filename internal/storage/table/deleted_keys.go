@@ -1,0 +1,74 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// HashKey returns the hash of key in filters, and in a model.DeletedKeySet.
+func HashKey(key []byte) uint64 { return xxh3.Hash(key) }
+
+// PassesFilter reports whether filter, which is that of a model.DeletedKeySet, may contain the key with keyHash.
+func PassesFilter(filter []byte, keyHash uint64) bool {
+	segmentCount := int64(len(filter) / filterSegmentSize)
+	return segmentCount == 0 || testSegment(filter[getSegmentIndex(keyHash, segmentCount)*filterSegmentSize:], keyHash)
+}
+
+// IsKeyDeleted reports whether set has key, which is in one of its ranges.
+func IsKeyDeleted(set *model.DeletedKeySet, key []byte) bool {
+	keyHash := HashKey(key)
+	_, isSpared := slices.BinarySearch(set.SparedHashes, keyHash)
+	return !isSpared && PassesFilter(set.Filter, keyHash)
+}
+
+// ReadGapFilter returns a filter that passes each key that a gap of the file id hides in manifest, which is a result of
+// HideLostBlocks. It is empty if there is none of at most maxSize bytes.
+func (s *Store) ReadGapFilter(partition model.PartitionID, manifest *model.Manifest, id model.FileID, maxSize int) (filter []byte, err error) {
+	gapIndex := slices.IndexFunc(manifest.Gaps, func(gap model.Gap) bool { return gap.Lost.File == id })
+	if gapIndex < 0 || hidesWholeRange(&manifest.Gaps[gapIndex]) {
+		return nil, nil
+	}
+	source := manifest.Gaps[gapIndex].Filter
+	_, segmentCount := getFilterExtent(&source.File)
+	if source.File.Format < formatWithHeaders || segmentCount*filterSegmentSize > int64(maxSize) {
+		return nil, nil
+	}
+	for index := range segmentCount {
+		segment := source.Segments[index]
+		if !isSegmentLost(source, index) {
+			if segment, err = s.getFilterSegment(&source.File, index, s.newSegmentReader(partition, &source.File)); err != nil {
+				return nil, err
+			}
+		} else if segment == nil {
+			segment = bytes.Repeat([]byte{0xff}, filterSegmentSize)
+		}
+		filter = append(filter, segment...)
+	}
+	return filter, nil
+}
+
+// VisitKeys calls visit for one page of those of keys that have a record in manifest, and returns the start of the next page or
+// nil. Its arguments are the key, which is valid only during the call, and the record's decree or 0. It fails like Scan.
+func (s *Store) VisitKeys(
+	partition model.PartitionID, manifest *model.Manifest, keys model.KeyRange, visit func([]byte, model.Decree),
+) (next []byte, err error) {
+	bounds := interval{string(keys.Start), getSuccessor(string(keys.AddUpperBound().End))}
+	err = s.visitRecords(partition, manifest, nil, bounds, func(newest *record, it *mergingIterator) bool {
+		if visit(newest.key, newest.decree); it.readSize >= mergeStepSize {
+			next = []byte(getSuccessor(string(newest.key)))
+		}
+		return next == nil
+	})
+	return next, err
+}
+
+// AddDeletes adds deletes to a flush before its first Advance. They are older than its entries, and do not change its Through.
+func (m *Merge) AddDeletes(deletes []model.Entry) {
+	if len(deletes) > 0 {
+		m.unsorted = slices.Concat(deletes, m.unsorted)
+	}
+}
