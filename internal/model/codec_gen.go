@@ -908,10 +908,92 @@ func (z *Definition) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DeletedKeySet) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.File.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "File")
+		return
+	}
+	o = msgp.AppendBytes(o, z.Filter)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SparedHashes)))
+	for za0001 := range z.SparedHashes {
+		o = msgp.AppendUint64(o, z.SparedHashes[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DeletedKeySet) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.File.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "File")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Filter, bts, err = msgp.ReadBytesBytes(bts, z.Filter)
+		if err != nil {
+			err = msgp.WrapError(err, "Filter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SparedHashes")
+			return
+		}
+		if cap(z.SparedHashes) >= int(zb0002) {
+			z.SparedHashes = (z.SparedHashes)[:zb0002]
+		} else {
+			z.SparedHashes = make([]uint64, zb0002)
+		}
+		for za0001 := range z.SparedHashes {
+			z.SparedHashes[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SparedHashes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DeletedKeySet) Msgsize() (s int) {
+	s = 1 + z.File.Msgsize() + msgp.BytesPrefixSize + len(z.Filter) + msgp.ArrayHeaderSize + (len(z.SparedHashes) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
 	for za0001 := range z.Blocks {
@@ -938,6 +1020,14 @@ func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.FilterSegments[za0003].Data)
 	}
 	o = msgp.AppendBool(o, z.AppliesByFile)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeySets)))
+	for za0004 := range z.KeySets {
+		o, err = z.KeySets[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeySets", za0004)
+			return
+		}
+	}
 	return
 }
 
@@ -1078,6 +1168,27 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeySets")
+			return
+		}
+		if cap(z.KeySets) >= int(zb0006) {
+			z.KeySets = (z.KeySets)[:zb0006]
+		} else {
+			z.KeySets = make([]DeletedKeySet, zb0006)
+		}
+		for za0004 := range z.KeySets {
+			bts, err = z.KeySets[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeySets", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -1100,7 +1211,10 @@ func (z *Deletion) Msgsize() (s int) {
 	for za0003 := range z.FilterSegments {
 		s += 1 + z.FilterSegments[za0003].File.Msgsize() + msgp.Int64Size + msgp.BytesPrefixSize + len(z.FilterSegments[za0003].Data)
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0004 := range z.KeySets {
+		s += z.KeySets[za0004].Msgsize()
+	}
 	return
 }
 
@@ -5266,8 +5380,8 @@ func (z RemoteMark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Promised))
 	if z.Manifest == nil {
@@ -5298,6 +5412,7 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsUnfinishedCopy)
 	return
 }
 
@@ -5413,6 +5528,14 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnfinishedCopy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnfinishedCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -5442,6 +5565,7 @@ func (z *ReplicaState) Msgsize() (s int) {
 	} else {
 		s += z.Replaced.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -50,6 +50,8 @@ type ReplicaState struct {
 	// Replaced is the earlier checkpoint, which stays with its entries until Manifest has been read back. It needs
 	// cluster version 3.
 	Replaced *Manifest
+	// IsUnfinishedCopy is set for a copy that began empty, and has not joined the write set since. It needs cluster version 3.
+	IsUnfinishedCopy bool
 }
 
 // Truncation moves a replica's entries beyond Keep to quarantine.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// measureInterval is the period at which the node measures its free space and its partitions' sizes.
+	// measureInterval is the period at which the node measures its partitions' sizes.
 	measureInterval = time.Second
 	// A partition's size is reported again once it has changed by 1/sizeChangeDivisor.
 	sizeChangeDivisor = 32
@@ -100,8 +100,9 @@ func (n *Node) newRebuildReport(now time.Duration) *wire.RebuildReport {
 	isMeasuring := now >= state.measureAt
 	if isMeasuring {
 		state.measureAt, report.Sizes = now+measureInterval, n.collectSizes()
-		state.freeBytes, _ = n.options.FS.GetFreeBytes() // A disk that fails has no free space.
 	}
+	// The leader admits copies by this figure, so it is never older than its heartbeat.
+	state.freeBytes, _ = n.options.FS.GetFreeBytes() // A disk that fails has no free space.
 	report.FreeBytes = state.freeBytes
 	if n.identity.current.Definition.HasVersion(3) {
 		n.describeCopies(report, now, isMeasuring)

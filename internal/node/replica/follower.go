@@ -60,6 +60,9 @@ func (r *Replica) sendAck() {
 	ack := follower.next
 	ack.Partition, ack.Ballot, ack.Prepared, ack.Received = r.partition, r.grantBallot, r.prepared, r.log.getIntactEnd()
 	ack.Since, ack.DamagedThrough = r.grant.Since, r.log.getDamagedThrough()
+	if r.lacksSpaceForMerge() {
+		ack.Prepared = 0
+	}
 	for _, offer := range r.tables.offers {
 		if offer.done && r.addsLostBlocks(r.getJobOutput(offer)) {
 			ack.Damaged = append(ack.Damaged, offer.id)
@@ -103,7 +106,13 @@ func (r *Replica) HandlePrepare(from model.NodeID, run model.RunID, prepare *wir
 	if r.grant.Role == model.RoleBackup {
 		r.learnCommitted(prepare.Committed) // The entries store the committed point. A learner's log may still prove to diverge.
 	}
-	result := r.acceptEntries(prepare.Entries)
+	entries := prepare.Entries
+	if r.lacksSpaceForMerge() {
+		entries = nil
+	} else if prepare.Probe && r.grant.Role == model.RoleLearner {
+		r.applyInstalls()
+	}
+	result := r.acceptEntries(entries)
 	if r.grant.Role == model.RoleLearner {
 		r.countAccepted(r.record.FindServer().Node, result)
 	}

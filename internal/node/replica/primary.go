@@ -225,9 +225,10 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 	}
 }
 
-// isNearlyCurrent reports whether follower lags so little that commits can wait for it.
+// isNearlyCurrent reports whether follower lags so little that commits can wait for it. It must have seen each merge, since
+// only then does it know whether it has the space for the tables.
 func (r *Replica) isNearlyCurrent(follower *progress) bool {
-	return follower.streaming && follower.prepared >= r.log.getBase() &&
+	return follower.streaming && follower.prepared >= r.log.getBase() && follower.prepared >= r.tables.mergeDecree &&
 		(follower.catchUp.hasConverged || r.log.getSize(follower.prepared, r.committed) < r.limitWindow(nearlyCurrentSize))
 }
 

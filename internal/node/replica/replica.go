@@ -134,6 +134,7 @@ func (r *Replica) ApplyRecord(record *model.Record) {
 	if !sameGrant && grant.Role != model.RoleNone {
 		r.takeRole(wasAssembled)
 	}
+	r.maybeFinishCopy()
 	r.updateVerification()
 	if r.primary != nil {
 		r.updateProtections()

@@ -25,7 +25,7 @@ func (r *Replica) appendRecord(header *model.LogHeader, payload []byte) wal.LSN 
 func (r *Replica) getState() *model.ReplicaState {
 	return &model.ReplicaState{
 		Partition: r.partition, Promised: r.promised, Manifest: r.log.manifest, Committed: r.committed, TailEpoch: r.tailEpoch,
-		DamagedFiles: r.tables.damage.files, Replaced: r.getReplacedManifest(),
+		DamagedFiles: r.tables.damage.files, Replaced: r.getReplacedManifest(), IsUnfinishedCopy: r.tables.isUnfinishedCopy,
 	}
 }
 
@@ -172,6 +172,7 @@ func (r *Replica) Replay(record wal.Record, header *model.LogHeader) {
 	case header.State != nil && record.LSN >= r.stateLSN:
 		r.stateLSN, r.promised, r.tailEpoch = record.LSN, header.State.Promised, header.State.TailEpoch
 		r.committed, r.tables.damage.files = header.State.Committed, header.State.DamagedFiles
+		r.tables.isUnfinishedCopy = header.State.IsUnfinishedCopy
 		r.replayReplacedManifest(header.State.Replaced)
 		r.log.setManifest(header.State.Manifest)
 	case header.Truncation != nil:

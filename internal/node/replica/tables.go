@@ -47,6 +47,10 @@ type tableState struct {
 	checkpoint *tableFetch
 	// isNewCopy is set once the replica has been empty in a fetch under its present role.
 	isNewCopy bool
+	// isUnfinishedCopy is as in model.ReplicaState. It outlasts a role and a run.
+	isUnfinishedCopy bool
+	// mergeDecree is that of the last install entry that covers no further entries, or 0.
+	mergeDecree model.Decree
 	// replaced is nil unless the checkpoint has yet to be read back.
 	replaced   *replacedData
 	displaced  []displacedItem
@@ -112,7 +116,8 @@ func isSameManifest(a, b *model.Manifest) bool {
 // wait for the rebuild budget, unless it is far behind and the partition is writable without it.
 func (r *Replica) getUrgency(manifest *model.Manifest) transfer.Urgency {
 	isNew, catchUpSize := r.GetLastDecree() == 0, int64(maxCatchUpSize)
-	if r.tables.isNewCopy {
+	wasNew := r.tables.isNewCopy || r.tables.isUnfinishedCopy
+	if wasNew {
 		catchUpSize = min(catchUpSize, manifest.GetSize()/newCopyCatchUpDivisor)
 	}
 	switch {
@@ -122,16 +127,25 @@ func (r *Replica) getUrgency(manifest *model.Manifest) transfer.Urgency {
 		return transfer.SecondCopy
 	case !isNew && (r.grant.Role != model.RoleLearner || r.env.Tables.CountMissingBytes(r.partition, manifest) <= catchUpSize):
 		return transfer.CatchUp
-	case isNew || r.tables.isNewCopy:
+	case isNew || wasNew:
 		return transfer.Rebuild
 	default:
 		return transfer.LongCatchUp
 	}
 }
 
+// maybeFinishCopy makes a new copy that has joined the write set count as a returning one in each later catch-up.
+func (r *Replica) maybeFinishCopy() {
+	if r.tables.isUnfinishedCopy && r.grant.Role.IsMember() {
+		r.tables.isUnfinishedCopy = false
+		r.saveState()
+	}
+}
+
 // fetchCheckpoint adopts another copy's committed checkpoint, and then calls resume.
 func (r *Replica) fetchCheckpoint(manifest *model.Manifest, source model.NodeID, resume func()) {
 	r.tables.isNewCopy = r.tables.isNewCopy || r.GetLastDecree() == 0
+	r.tables.isUnfinishedCopy = r.tables.isUnfinishedCopy || r.GetLastDecree() == 0 && r.env.Identity.Definition.HasVersion(3)
 	urgency := r.getUrgency(manifest)
 	if running := r.tables.checkpoint; running != nil {
 		if running.isAdopting || isSameManifest(running.manifest, manifest) && urgency <= running.urgency {
@@ -141,7 +155,7 @@ func (r *Replica) fetchCheckpoint(manifest *model.Manifest, source model.NodeID,
 			defer r.deleteAbandonedTables()
 		}
 		defer running.cancel() // The files of both manifests are copied without a restart.
-	} else if !r.log.manifest.IsEmpty() && !r.env.Tables.HasSpaceForCatchUp(r.env.Tables.CountMissingBytes(r.partition, manifest)) {
+	} else if !r.hasSpaceFor(manifest) {
 		return // The next probe or tick asks again, when other copies may have released their former tables.
 	}
 	r.tables.checkpoint = r.startFetch(manifest, source, urgency, func(fetch *tableFetch) {
@@ -152,6 +166,26 @@ func (r *Replica) fetchCheckpoint(manifest *model.Manifest, source model.NodeID,
 			}
 		})
 	})
+}
+
+// hasSpaceFor reports whether a copy outside the write set may start to fetch manifest. A fetch that filled the disk would take
+// the node out of its other write sets.
+func (r *Replica) hasSpaceFor(manifest *model.Manifest) bool {
+	if r.log.manifest.IsEmpty() {
+		return r.env.Tables.HasSpaceForNewCopy(r.partition, manifest)
+	}
+	return r.env.Tables.HasSpaceForCatchUp(r.env.Tables.CountMissingBytes(r.partition, manifest))
+}
+
+// lacksSpaceForMerge reports whether a learner has missed a merge whose output it cannot fetch. It then accepts no entry, since
+// it could release none, and reports none as prepared, so that no commit starts to wait for it.
+func (r *Replica) lacksSpaceForMerge() bool {
+	state, base := &r.tables, r.log.getBase()
+	if r.grant.Role != model.RoleLearner || state.mergeDecree <= base || len(state.installs) == 0 || state.installing != nil {
+		return false
+	}
+	newest := state.installs[len(state.installs)-1].manifest
+	return newest.Position.Decree >= base && !r.hasSpaceFor(newest)
 }
 
 // trackInstall remembers entry's manifest if it is an install entry.
@@ -165,6 +199,13 @@ func (r *Replica) trackInstall(entry *model.Entry) {
 		return
 	}
 	if !r.record.HasLostWrite(manifest) {
+		previous := r.log.manifest
+		if count := len(r.tables.installs); count > 0 {
+			previous = r.tables.installs[count-1].manifest
+		}
+		if manifest.Position == previous.Position {
+			r.tables.mergeDecree = entry.Decree
+		}
 		r.tables.installs = append(r.tables.installs, install{entry.Decree, manifest})
 	}
 }
@@ -189,6 +230,7 @@ func (r *Replica) findCommittedInstall() *model.Manifest {
 
 func (r *Replica) dropInstallsAfter(keep model.Decree) {
 	r.cancelInstallFetch()
+	r.tables.mergeDecree = min(r.tables.mergeDecree, keep)
 	r.tables.installs = slices.DeleteFunc(r.tables.installs, func(candidate install) bool { return candidate.decree > keep })
 }
 
@@ -206,6 +248,9 @@ func (r *Replica) applyInstalls() {
 	manifest := state.installs[0].manifest
 	if state.installing != nil && state.installing.manifest == manifest {
 		return
+	}
+	if r.lacksSpaceForMerge() {
+		return // The next probe tries again.
 	}
 	r.cancelInstallFetch()
 	switch {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
@@ -53,6 +54,18 @@ func (e *Engine) HasSpaceForCatchUp(size int64) bool {
 		margin = stats.TableBytes / catchUpMarginDivisor
 	}
 	return size == 0 || size+reserved+margin <= e.getFreeSize()-e.space.mergeSize
+}
+
+// HasSpaceForNewCopy reports whether the disk can take the tables of manifest that it has not begun to fetch. The margin was
+// part of the copy's admission, but the free space may have shrunk since the report that the admission used.
+func (e *Engine) HasSpaceForNewCopy(partition model.PartitionID, manifest *model.Manifest) bool {
+	var size int64
+	for index := range manifest.Files {
+		if file := &manifest.Files[index]; e.Store.GetPresence(table.GetKey(partition, file)) == wire.FileAbsent {
+			size += file.Size
+		}
+	}
+	return size == 0 || size+e.GetStats().BytesRemaining <= e.getFreeSize()-e.space.mergeSize
 }
 
 // IsSpaceLow reports whether no merge of manifest that is due should be delayed.

@@ -187,3 +187,30 @@ func TestCopyOfAGrowingPartitionAsksForNoMerge(t *testing.T) {
 		s.waitUntilHealthy()
 	})
 }
+
+func TestPauseStopsANewCopyAfterItsRestart(t *testing.T) {
+	variants := map[string]bool{"unfinished": false, "it has been a member": true}
+	runVariants(t, sim.Options{Configure: keepEntriesInLog}, variants, func(s *scenario, hasJoined bool) {
+		s.fillTables(rebuildKeyCount)
+		s.dropReplica(s.c)
+		s.c.Wipe()
+		interceptMessages(s, s.a.Address(), s.c.Address(), sim.Drop, func(*wire.Replication) bool {
+			return !hasJoined && !s.GetState().Policy.Paused && s.c.GetReplica(0) != nil && s.c.GetReplica(0).GetLastDecree() > 0
+		})
+		s.startNodes(s.c)
+		s.waitUntil("C has fetched a checkpoint", func() bool { return s.c.GetReplica(0) != nil && s.c.GetReplica(0).GetLastDecree() > 0 })
+		s.waitForIdleDisks()
+		require.Equal(s.t, hasJoined, getRole(s.c).IsMember())
+		s.stopNodes(s.c)
+		s.waitForWriteSet(s.a, s.b)
+		s.setRebuild(admin.RebuildChange{Paused: new(true)})
+		s.fillTables(rebuildKeyCount)
+		traffic := s.measureBlocks(anyAddress, s.c.Address())
+		s.startNodes(s.c)
+		s.Run(2 * observationPeriod)
+		require.Equal(s.t, hasJoined, traffic.total > 0)
+		s.restoreNetwork()
+		s.setRebuild(admin.RebuildChange{Paused: new(false)})
+		s.verifyLosslessRecovery()
+	})
+}

@@ -11,3 +11,39 @@
   replacement: 'return false &&'
   package: testing/incident
   test: TestPauseOutlivesTheLeaderAndSparesAReturningCopy
+- name: new_copy_checks_its_space
+  file: node/replica/tables.go
+  text: 'r.env.Tables.HasSpaceForNewCopy(r.partition, manifest)'
+  replacement: 'true'
+  package: testing/incident
+  test: TestNewCopyDoesNotFillADiskThatShrankAfterItsAdmission
+- name: missed_merge_needs_space
+  file: node/replica/tables.go
+  text: '>= base && !r.hasSpaceFor(newest)'
+  replacement: '>= base && false'
+  package: testing/incident
+  test: TestLearnerDoesNotFillItsDiskForAMissedMerge
+- name: learner_without_space_is_not_awaited
+  file: node/replica/follower.go
+  text: 'ack.Prepared = 0'
+  replacement: ''
+  package: testing/incident
+  test: TestLearnerDoesNotFillItsDiskForAMissedMerge
+- name: awaited_learner_has_seen_each_merge
+  file: node/replica/primary.go
+  text: ' && follower.prepared >= r.tables.mergeDecree'
+  replacement: ''
+  package: testing/incident
+  test: TestLearnerDoesNotFillItsDiskForAMissedMerge
+- name: copy_stays_new_after_a_restart
+  file: node/replica/storage.go
+  text: 'r.tables.isUnfinishedCopy = header.State.IsUnfinishedCopy'
+  replacement: ''
+  package: testing/incident
+  test: TestPauseStopsANewCopyAfterItsRestart
+- name: member_is_no_new_copy
+  file: node/replica/replica.go
+  text: 'r.maybeFinishCopy()'
+  replacement: ''
+  package: testing/incident
+  test: TestPauseStopsANewCopyAfterItsRestart
