@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -53,12 +52,7 @@ func (c *cluster) decodeExportedValue(write exportedWrite) string {
 // exportDirectory returns the JSON Lines of "salvor inspect --export" for a stopped node.
 func (c *cluster) exportDirectory(node string) (writes []exportedWrite) {
 	output, err := c.newPlainCommand("inspect", "--export", c.getDataPath(node)).Output()
-	if exit := (*exec.ExitError)(nil); errors.As(err, &exit) && exit.ExitCode() == 1 {
-		// The load deletes keys, and a checkpoint erases those deletes. Nothing else may be missing.
-		require.Regexp(c.t, `^.* exported\.\n.*: the export is incomplete: merges may have erased deletes .*\n$`, string(exit.Stderr))
-	} else {
-		require.NoError(c.t, err, "salvor inspect --export of %s", node)
-	}
+	require.NoError(c.t, err, "salvor inspect --export of %s", node)
 	for decoder := json.NewDecoder(strings.NewReader(string(output))); ; {
 		var write exportedWrite
 		err := decoder.Decode(&write)

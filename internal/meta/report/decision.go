@@ -107,7 +107,7 @@ func (r Reporter) ExplainDecision(record *model.Record, decision *recovery.Decis
 		reason += "; the decrees at risk may include the deletion of approved lost blocks, " +
 			"whose keys would then RETURN with their values in the best copy"
 	} else if len(record.Deletions) > 0 && !slices.ContainsFunc(decision.Survivors, hasEveryApproval) {
-		reason += "; the best copy may have missed the deletion of approved blocks; unless it has their tables, " +
+		reason += "; the best copy may have missed the deletion of approved blocks; if it cannot tell their keys, " +
 			"all keys in their reported ranges would answer DAMAGED, with their values in quarantine"
 	}
 	return reason

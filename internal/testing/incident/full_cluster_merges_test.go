@@ -62,7 +62,8 @@ func TestDeletesFreeAFullClusterThatHasNoRoomForAMerge(t *testing.T) {
 		}
 		require.Equal(s.t, wire.StatusOK, expireKey(writes[0]))
 		runWithFullDisks()
-		knownbug.ExpectSymptom(s.t, 180, expireKey(writes[1]) == wire.StatusTryAgain, "EXPIRE waits for a merge that has no room")
+		status := expireKey(writes[1]) // The outcome is unknown if the client's timeout ends an attempt.
+		knownbug.ExpectSymptom(s.t, 180, status == wire.StatusTryAgain || status == wire.StatusUnknown, "EXPIRE waits for a merge that has no room")
 		s.runWithFreeBytes(1<<20, 8*time.Second)
 		require.True(s.t, s.Request(s.a.ID, wire.OperationDelete, "parcel-00001").IsOK(), "the delete of a small value waits forever")
 
