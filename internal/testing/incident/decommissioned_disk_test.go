@@ -48,7 +48,10 @@ func (s *scenario) returnDecommissionedNodes() (lost []*sim.Node, keys []string)
 
 	s.startNodes(lost...)
 	s.waitUntil("each node has discarded its copy", func() bool {
-		return !slices.ContainsFunc(lost, func(node *sim.Node) bool { return node.GetReplica(0).GetLastDecree() > 0 })
+		return !slices.ContainsFunc(lost, func(node *sim.Node) bool {
+			r := node.GetReplica(0)
+			return !node.IsRunning() || r != nil && r.GetLastDecree() > 0
+		})
 	})
 	return lost, keys
 }

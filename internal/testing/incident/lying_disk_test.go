@@ -121,7 +121,7 @@ func TestIncident25SealVoidsEntriesOfLostTruncation(t *testing.T) {
 		s.Isolate(s.a.Address())
 		voidWrites := []*sim.Call{s.sendWrite(s.a), s.sendWrite(s.a), s.sendWrite(s.a)}
 		beforeTruncation := s.waitForIdleDisks()
-		voidEnd := s.a.GetReplica(0).GetPrepared()
+		voidEnd := s.a.GetReplica(0).GetLastDecree()
 		require.EqualValues(s.t, initialWriteCount+len(voidWrites), voidEnd)
 		s.waitForWriteSet(s.b, s.c)
 		s.Heal()

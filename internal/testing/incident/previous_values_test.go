@@ -15,6 +15,7 @@ import (
 func TestPreviousValuesInManifestsDoNotFillTheMemoryTable(t *testing.T) {
 	const partitionCount = 8
 	runScript(t, sim.Options{Partitions: partitionCount}, func(s *scenario) {
+		s.Run(quietPeriod) // A tick divides the memory table among the new replicas.
 		limit := int64(s.Config.Settings.MemoryTableSize)
 		s.SetValueSize(int(limit / (partitionCount - 1)))
 		for partition := range model.PartitionID(partitionCount) {

@@ -37,7 +37,7 @@ func (s *scenario) leaveVoidEntriesAndFailOver() (voidWrites, laterWrites []*sim
 }
 
 func TestIncident58CopyThatMissedPrunedSealsRejoinsWithoutItsVoidEntries(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
 		voidWrites, laterWrites := s.leaveVoidEntriesAndFailOver()
 		s.startNodes(s.a)
 		s.waitUntilHealthy()
@@ -49,7 +49,7 @@ func TestIncident58CopyThatMissedPrunedSealsRejoinsWithoutItsVoidEntries(t *test
 }
 
 func TestIncident58ApprovalKeepsNoEntryThatAPrunedSealVoided(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
 		voidWrites, laterWrites := s.leaveVoidEntriesAndFailOver()
 		s.cutPower(s.b, s.c)
 		s.startNodes(s.a)
@@ -64,7 +64,7 @@ func TestIncident58ApprovalKeepsNoEntryThatAPrunedSealVoided(t *testing.T) {
 }
 
 func TestIncident58NewCopyIsAssembledFromEntriesOfPrunedSeals(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
 		voidWrites, laterWrites := s.leaveVoidEntriesAndFailOver()
 		s.killNodes(s.b, s.c)
 		s.c.Wipe()

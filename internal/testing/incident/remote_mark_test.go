@@ -314,9 +314,7 @@ func TestCopyOfARunningNodeEndsTheServiceOfItsWriteSet(t *testing.T) {
 
 		marks.fate = sim.Deliver
 		late := s.sendWrite(s.a)
-		for s.Request(s.a.ID, wire.OperationGet, committed.Key).IsOK() {
-			s.requireNever(quietPeriod, "an opening while the old primary confirms reads", func() bool { return !s.GetRecord(0).Sealed })
-		}
+		s.requireOpeningAfterLastRead(committed.Key)
 		require.False(s.t, late.IsOK())
 	})
 }

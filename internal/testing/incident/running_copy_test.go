@@ -104,8 +104,13 @@ func TestCopyWithMemoryWaitsForTheOldPrimarysIsolation(t *testing.T) {
 		defer duplicate.Kill()
 		s.waitForReader(duplicate)
 		require.Equal(s.t, string(recovery.RuleVerifiedTail), s.getLastSeal().Rule)
-		for s.Request(s.a.ID, wire.OperationGet, key).IsOK() {
-			s.requireNever(quietPeriod, "an opening while the old primary confirms reads", func() bool { return !s.GetRecord(0).Sealed })
-		}
+		s.requireOpeningAfterLastRead(key)
 	})
+}
+
+// requireOpeningAfterLastRead waits until the partition opens, and requires that the old primary a then confirms no read of key.
+func (s *scenario) requireOpeningAfterLastRead(key string) {
+	s.t.Helper()
+	s.waitUntil("the partition opens", func() bool { return !s.GetRecord(0).Sealed })
+	require.False(s.t, s.Request(s.a.ID, wire.OperationGet, key).IsOK(), "an opening while the old primary confirms reads")
 }

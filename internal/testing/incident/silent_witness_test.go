@@ -28,7 +28,7 @@ func TestIncident76TwoWitnessesDecideWithoutASilentThird(t *testing.T) {
 }
 
 func TestIncident76LoneRestartedWitnessWaitsWithAnAlarm(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
 		s.killNodes(s.a, s.b, s.c)
 		interceptMessages(s, s.c.Address(), sim.Meta, sim.Drop, isRecoveryEvidence)
 		s.startNodes(s.a, s.c)
