@@ -126,6 +126,7 @@ func TestPromotionNeedsARequestForThePresentGrant(t *testing.T) {
 func TestRenewalNeedsAConfirmedLeadership(t *testing.T) {
 	for isConfirmed, expectedCount := range map[bool]int{false: 0, true: 1} {
 		l, driver := newTestLeader()
+		receiveHeartbeats(l, nil, 0, 1, 2)
 		l.HandleNodeMessage(getTestConnection(0), &wire.Heartbeat{Run: testRun, Sequence: 1})
 		l.Flush()
 		require.Zero(t, driver.renewalCount)

@@ -32,6 +32,9 @@ func (l *Leader) startRenewals() {
 	if state.confirming || len(state.waiting) == 0 && !state.isConfirmationDue || l.now < state.nextAt {
 		return
 	}
+	if l.awaitsContradiction() {
+		return // A rolled-back record would give its former primary a lease.
+	}
 	type renewal struct {
 		session  *session
 		run      model.RunID

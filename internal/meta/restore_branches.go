@@ -24,6 +24,8 @@ type heldCopy struct {
 	settled model.Position
 	// isLost is set if the log of the halted service lacks record.
 	isLost bool
+	// runs lists the runs that the disk's identity names.
+	runs []model.RunID
 }
 
 // listHeldCopies returns the copies in node's dump that belong to a cluster of partitionCount partitions.
@@ -32,7 +34,7 @@ func (l *Leader) listHeldCopies(node model.NodeID, dump *wire.RecordDump, partit
 		if !isValidRecord(record, partitionCount) {
 			continue
 		}
-		held := &heldCopy{node: node, record: record, isLost: !l.state.Contains(record.Revision)}
+		held := &heldCopy{node: node, record: record, isLost: !l.state.Contains(record.Revision), runs: dump.Runs}
 		if index < len(dump.Evidence) {
 			held.log = new(recovery.NewSurvivor(record, dump.Evidence[index]))
 			if held.settled = held.log.Committed; held.log.Tail == model.TailUnbounded {
@@ -120,6 +122,16 @@ func (h *heldCopy) isUnsucceeded(copies []*heldCopy, definition *model.Definitio
 	})
 }
 
+// isKnownTo reports whether later has the settled entries of h, and a new grant for a run on a disk with the record of h. That
+// run would have contradicted a service without that record. It acts on the grant before its disk has later.
+func (h *heldCopy) isKnownTo(later *model.Record, copies []*heldCopy) bool {
+	return metastate.CoversEntry(later, h.record, h.settled, false) && slices.ContainsFunc(later.Copies, func(grant model.Copy) bool {
+		held := findHeldCopy(copies, grant.Node)
+		return held != nil && metastate.MayPrecede(h.record, held.record) && held.record.Ballot == h.record.Ballot &&
+			grant.Run != 0 && grant.Since > held.record.Epoch && slices.Contains(held.runs, grant.Run)
+	})
+}
+
 // isSucceeded reports whether a member of the write set, other than the nodes in gone, holds a later record or none.
 func (h *heldCopy) isSucceeded(copies []*heldCopy, gone []model.NodeID) bool {
 	return slices.ContainsFunc(h.record.WriteSet, func(member model.Member) bool {
@@ -162,7 +174,8 @@ func chooseBranch(copies []*heldCopy, definition *model.Definition, gone ...mode
 		if !metastate.MayFollowSeal(later.record, held.record.LastSeal()) && !held.isSucceeded(copies, gone) {
 			return false // Wall times count only where the write set cannot tell.
 		}
-		return held.mayPrecede(later) && (held.record.Ballot == later.record.Ballot || !held.isUnsucceeded(copies, definition))
+		return held.mayPrecede(later) &&
+			(held.record.Ballot == later.record.Ballot || !held.isUnsucceeded(copies, definition) || held.isKnownTo(later.record, copies))
 	}
 	for _, head := range copies {
 		if slices.ContainsFunc(copies, func(other *heldCopy) bool {

@@ -22,9 +22,9 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 		}
 		node := model.NodeID(index)
 		knownRuns[node] = collectRuns(node, dump, definition.Partitions)
-		// A disk that has seen no lost entry has had no later registration than the halted service knows.
+		// A disk that has seen no lost entry must have the registered run, or an entry since, after which later runs may have replaced it.
 		if id, isKnown := l.nodeIDs[definition.NodeNames[node]]; isKnown && l.state.Contains(dump.Newest) && !knownRuns[node][l.getRun(id)] {
-			images[node] = true
+			images[node] = dump.Newest.Term <= l.state.TermOffset || dump.Newest.Index < l.state.GetNode(id).Index
 		}
 		images[node] = images[node] || mayFollowRestore && l.mayReplaceLostDisk(node, dump, definition.Partitions)
 	}

@@ -23,7 +23,10 @@ const (
 // RestoreMetadata is `salvor meta rebuild`. It replaces a rolled-back state with the newest records that the nodes hold.
 // It needs every node that a cluster file or a disk names, except those in request.Gone, which are decommissioned.
 func (l *Leader) RestoreMetadata(request admin.MetaRebuildRequest, done func(admin.MetaRebuild, error)) {
-	if l.state.Rollback == "" {
+	if l.state.Rollback == "" && request.WasHalted {
+		done(l.describeStoredRebuild(), nil)
+		return
+	} else if l.state.Rollback == "" {
 		done(admin.MetaRebuild{}, errors.New("no node contradicts the metadata service, so there is nothing to rebuild"))
 		return
 	} else if l.dumps != nil {
@@ -65,6 +68,24 @@ func (l *Leader) RestoreMetadata(request admin.MetaRebuildRequest, done func(adm
 		// Applying the rebuild replaces this Leader, which ends the operation.
 		l.waitForState(func() bool { return l.state.Rollback == "" }, func(err error) { done(result, err) })
 	}})
+}
+
+// describeStoredRebuild returns the present result of the last rebuild.
+func (l *Leader) describeStoredRebuild() (result admin.MetaRebuild) {
+	for _, partition := range l.state.Partitions {
+		if needsApproval(partition.Record) {
+			result.Unproven = append(result.Unproven, partition.Record.Partition)
+		}
+	}
+	for _, node := range l.state.Unheard.Nodes {
+		result.Unheard, result.MaxUnheardCount = append(result.Unheard, l.GetNodeName(node)), l.state.Unheard.Quorum-1
+	}
+	result.Complete, result.Incomplete = len(l.state.Partitions)-len(result.Unproven), len(result.Unproven)
+	return result
+}
+
+func needsApproval(rebuilt *model.Record) bool {
+	return metastate.IsSuspended(rebuilt) || rebuilt.IsStopped()
 }
 
 func newDumpTask() *wire.Task {
@@ -141,6 +162,7 @@ func (l *Leader) mergeDefinitions(dumps map[string]*wire.RecordDump, otherNames 
 // checkDumps refuses the disks whose use in a rebuild could not be undone. dumps is indexed as in mergeDumps.
 func checkDumps(definition *model.Definition, dumps []*wire.RecordDump) error {
 	hasCopy, nodeOfRun := make(map[model.NodeID]bool), make(map[model.RunID]model.NodeID)
+	originOfRun := make(map[model.RunID]uint64)
 	for _, dump := range dumps {
 		if dump == nil {
 			continue
@@ -148,6 +170,9 @@ func checkDumps(definition *model.Definition, dumps []*wire.RecordDump) error {
 		for _, record := range dump.Records {
 			for _, holder := range record.Copies {
 				hasCopy[holder.Node], nodeOfRun[holder.Run] = true, holder.Node
+				if holder.Run != 0 {
+					originOfRun[holder.Run] = cmp.Or(dump.Definition.GetOrigin(), originOfRun[holder.Run])
+				}
 			}
 		}
 	}
@@ -158,7 +183,11 @@ func checkDumps(definition *model.Definition, dumps []*wire.RecordDump) error {
 		switch {
 		case dump == nil:
 		case len(dump.Records) > 0:
-			origin := cmp.Or(dump.Definition.GetOrigin(), unrecordedOrigin) // Only a disk of format version 1 has none.
+			origin := dump.Definition.GetOrigin()
+			for _, run := range dump.Runs {
+				origin = cmp.Or(origin, originOfRun[run]) // A new disk can store its first records before its definition.
+			}
+			origin = cmp.Or(origin, unrecordedOrigin)
 			namesByOrigin[origin] = append(namesByOrigin[origin], name)
 			if held := dump.Definition; held != nil && held.Origin == definition.Origin && !hasNamePrefix(definition, held.NodeNames) {
 				return fmt.Errorf("the records of %s use other node IDs than those of the newest definition; "+
@@ -292,7 +321,7 @@ func restorePartitions(state *metastate.State, branches []*branch, unheard *meta
 		} else if partition.Record = chosen.restoreRecord(unheard, state.Definition); metastate.IsSuspended(partition.Record) {
 			partition.Committed = chosen.getCommittedDecree() // The record of a returning disk must not void it.
 		}
-		if metastate.IsSuspended(partition.Record) || partition.Record.IsStopped() {
+		if needsApproval(partition.Record) {
 			unproven = append(unproven, partition.Record.Partition)
 		}
 	}

@@ -31,11 +31,14 @@ func (s *Service) markAllRoutes() {
 }
 
 // withholdsRoutes reports whether the records may have been rolled back, so that the routes which clients have cached may be
-// newer. A running node contradicts a new leader within settleTimeout.
+// newer.
 func (s *Service) withholdsRoutes() bool {
 	l := s.leader
-	return s.state.Rollback != "" || l != nil && (l.halted || !l.settled && l.now-l.startedAt < settleTimeout)
+	return s.state.Rollback != "" || l != nil && (l.halted || l.awaitsContradiction())
 }
+
+// awaitsContradiction reports whether a running node may yet reveal a rollback, which it does within settleTimeout.
+func (l *Leader) awaitsContradiction() bool { return !l.settled && l.now-l.startedAt < settleTimeout }
 
 // GetRoutes returns the whole published routing, which later PublishRoutes calls update.
 func (s *Service) GetRoutes() *wire.RoutingReply {

@@ -122,6 +122,9 @@ func (l *Leader) markNodeDirty(session *session) {
 // HandleNodeMessage handles a message from a process of a node.
 func (l *Leader) HandleNodeMessage(connection Connection, message wire.Message) {
 	l.now = l.driver.Now()
+	if l.dumps != nil && connection.ID > l.connections[connection.Name] {
+		l.driver.SendNode(connection.ID, newDumpTask()) // The running rebuild has asked only the earlier connections.
+	}
 	l.connections[connection.Name] = max(l.connections[connection.Name], connection.ID)
 	session := l.findSession(connection.Name)
 	isRegistered := session != nil && session.connection == connection.ID
@@ -163,6 +166,9 @@ func (l *Leader) findSession(name string) *session {
 
 // HandleDisconnect reports that connection has closed.
 func (l *Leader) HandleDisconnect(connection Connection) {
+	if l.connections[connection.Name] == connection.ID {
+		l.connections[connection.Name] = 0 // An earlier connection may still be open. The name stays known to a rebuild.
+	}
 	if session := l.findSession(connection.Name); session != nil && session.connection == connection.ID && session.isLive() {
 		session.expiresAt = min(session.expiresAt, l.driver.Now()+disconnectTimeout)
 		l.updateHealth(session, eventConnectionClosed)

@@ -120,7 +120,9 @@ func (s *metaServer) newAdminHandler() http.Handler {
 		})
 	for path, isDryRun := range map[string]bool{admin.PathRebuildMeta: false, admin.PathPreviewMetaRebuild: true} {
 		handleAdmin(mux, s, path, func(leader *meta.Leader, request *admin.Request, done func(admin.MetaRebuild, error)) {
-			leader.RestoreMetadata(admin.MetaRebuildRequest{Gone: request.Nodes, Listed: request.ListedNodes, DryRun: isDryRun}, done)
+			leader.RestoreMetadata(admin.MetaRebuildRequest{
+				Gone: request.Nodes, Listed: request.ListedNodes, DryRun: isDryRun, WasHalted: request.WasHalted,
+			}, done)
 		})
 	}
 	// A web page must not be able to make the operator's browser send a command.

@@ -73,12 +73,12 @@ func (a approval) coversKey(key string) bool {
 
 func (a approval) coversWrite(write operation) bool {
 	return write.Receipt != nil && write.Call < a.Return &&
-		a.Loss.FirstDecree <= write.Receipt.Decree && write.Receipt.Decree <= a.Loss.LastDecree && !a.Loss.isKept(write.Receipt.Decree)
+		a.Loss.FirstDecree <= write.Receipt.Decree && write.Receipt.Decree <= a.Loss.LastDecree && !a.Loss.isKept(write.Receipt.Ballot, write.Receipt.Decree)
 }
 
-// isKept reports whether decree is an intact entry between damaged ones.
-func (l lossReport) isKept(decree uint64) bool {
-	return len(l.DamagedDecrees) > 0 && decree <= l.BestCopy.Decree &&
+// isKept reports whether the write with that receipt is an intact entry of the best copy.
+func (l lossReport) isKept(ballot, decree uint64) bool {
+	return ballot <= l.BestCopy.Ballot && decree <= l.BestCopy.Decree &&
 		!slices.ContainsFunc(l.DamagedDecrees, func(damaged decreeRange) bool { return damaged.First <= decree && decree <= damaged.Last })
 }
 

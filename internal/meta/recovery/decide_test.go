@@ -159,7 +159,7 @@ func TestUnprovenDecisions(t *testing.T) {
 			newReopenedRecord(9), 0, []testLog{newLog(0, 7), newLog(1, 8)}, expectLimit(RuleTwoWitnesses, ProblemBelowFloor, 8, 2),
 		},
 		"copy absent after a rebuild": {
-			newRebuiltRecord(), 0, []testLog{newLog(0, 7).withTail(verified), newLog(1, 8), newLog(2, 8)},
+			newRebuiltRecord(), 0, []testLog{newLog(0, 7).withTail(verified), newLog(1, 8).withCommitted(8), newLog(2, 8)},
 			expectLimit(RuleNone, ProblemMissingCopy, 8, 3),
 		},
 		"seal not reached": {

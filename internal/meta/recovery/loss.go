@@ -90,12 +90,26 @@ func (l *Loss) reportDecrees(record *model.Record, decision *Decision, end bound
 			decision.Point = end.longest
 		}
 	}
+	if record.Rebuilt && l.Source == SourceDecreeLimit {
+		l.coverLostSeals(decision)
+	}
 	if l.LikelyLast = l.Last; l.Source == SourceDecreeLimit {
 		l.LikelyLast = findHighestKnownDecree(decision)
 	} else if l.ToTime == 0 {
 		l.ToTime = findTimeAtOrAfter(decision.Survivors, l.Last)
 	}
 	l.reportKnownKeys(record, decision)
+}
+
+// coverLostSeals extends the report of a rebuilt record to every decree that is not known to be committed. A seal that only
+// an unheard node has may have voided those entries of the best copy, and a later ballot may have reused their decrees.
+func (l *Loss) coverLostSeals(decision *Decision) {
+	if decision.Floor+1 < l.First {
+		l.First, l.FromTime = decision.Floor+1, 0
+		for index := range decision.Survivors {
+			l.FromTime = max(l.FromTime, decision.Survivors[index].getTimeAtOrBefore(decision.Floor))
+		}
+	}
 }
 
 // findHighestKnownDecree returns the highest decree that is committed or that a survivor has prepared.

@@ -59,6 +59,8 @@ type Request struct {
 	Assignments    []string        `json:"assignments,omitempty"`
 	// ListedNodes names the nodes of the caller's cluster file.
 	ListedNodes []string `json:"listed_nodes,omitempty"`
+	// WasHalted is as in MetaRebuildRequest.
+	WasHalted bool `json:"was_halted,omitempty"`
 
 	Revocation wire.Revocation `json:"revocation,omitzero"`
 	Restore    *RestoreRequest `json:"restore,omitempty"`

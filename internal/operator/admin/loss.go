@@ -30,7 +30,12 @@ func (l *Loss) CountDecrees(through model.Decree) (count int64) {
 
 // HasReceipt reports whether an approval gives up the write with that receipt.
 func (l *Loss) HasReceipt(ballot model.Ballot, decree model.Decree) bool {
-	isKept := len(l.DamagedDecrees) > 0 && decree <= l.BestCopy.Decree && !model.ContainsDecree(l.DamagedDecrees, decree)
+	hasKeptDecrees := len(l.DamagedDecrees) > 0
+	if l.LastDecreeSource == "decree_limit" && l.LastBallot == 0 && decree > l.CommittedThrough {
+		// After a rebuild of the metadata, a higher ballot may have reused the last decrees of the best copy.
+		hasKeptDecrees = ballot <= l.BestCopy.Ballot
+	}
+	isKept := hasKeptDecrees && decree <= l.BestCopy.Decree && !model.ContainsDecree(l.DamagedDecrees, decree)
 	return max(1, l.FirstDecree) <= decree && decree <= l.LastDecree && !isKept && (l.LastBallot == 0 || ballot <= l.LastBallot)
 }
 

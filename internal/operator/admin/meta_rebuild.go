@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
@@ -15,6 +16,8 @@ type MetaRebuildRequest struct {
 	// Gone names the nodes that are permanently lost, and Listed those of the caller's cluster file.
 	Gone, Listed []string
 	DryRun       bool
+	// WasHalted is set if the caller has seen the service halted. Only a rebuild ends that, possibly one whose answer was lost.
+	WasHalted bool
 }
 
 // MetaRebuild is the result of a rebuild of the metadata service.
@@ -35,6 +38,12 @@ func (c *Client) RebuildMeta(ctx context.Context, goneNodes []string, isDryRun b
 	path, request := PathRebuildMeta, Request{Nodes: goneNodes}
 	if isDryRun {
 		path = PathPreviewMetaRebuild
+	} else {
+		status, err := c.GetStatus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		request.WasHalted = slices.ContainsFunc(status.Conditions, func(condition Condition) bool { return condition.Kind == ConditionMetadataLost })
 	}
 	for _, node := range c.cluster.Nodes {
 		request.ListedNodes = append(request.ListedNodes, node.Name)

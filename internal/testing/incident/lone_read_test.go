@@ -46,7 +46,8 @@ func TestValueThatALoneReaderHasShownIsKeptOrNeedsAnApproval(t *testing.T) {
 		injectFault(s, beforeWrite)
 		s.Run(waitTimeout)
 		if loss := s.diagnosePartition(0).Loss; loss != nil {
-			require.EqualValues(s.t, initialWriteCount+1, loss.FirstDecree)
+			require.True(s.t, loss.HasReceipt(loss.BestCopy.Ballot, initialWriteCount+1))
+			require.False(s.t, loss.HasReceipt(loss.BestCopy.Ballot, initialWriteCount))
 			s.requireStaysDead()
 		} else {
 			s.requireValues(write)

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -58,6 +61,60 @@ var operatorCommands = map[string]func(s *scenario, token string) any{
 		s.decommissionNode(s.b)
 		return s.GetState().GetNode(s.b.ID).Decommissioned
 	},
+	"recommission": func(s *scenario, _ string) any {
+		err := s.runChange(func(leader *meta.Leader, done func(error)) { leader.Recommission(getNames(s.b), done) })
+		return []any{err, s.GetState().GetNode(s.b.ID).Decommissioned}
+	},
+	"drain --cancel": func(s *scenario, _ string) any {
+		return s.runChange(func(leader *meta.Leader, done func(error)) { leader.CancelDrain(getName(s.c), done) })
+	},
+	"settings set": func(s *scenario, _ string) any {
+		return []any{s.SetSettings("replace_after=20m"), s.GetState().Definition.Settings}
+	},
+	"rebuild pause": func(s *scenario, _ string) any {
+		status, err := s.SetRebuild(admin.RebuildChange{Paused: new(true)})
+		return []any{status.Paused, err, s.GetState().Policy.Paused}
+	},
+	"bootstrap": func(s *scenario, _ string) any { return fmt.Sprint(s.Bootstrap()) },
+	"quarantine export": func(s *scenario, _ string) any {
+		return fmt.Sprint(sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
+			leader.ExportQuarantine(getName(s.c), "missing", nil, done)
+		}))
+	},
+	"quarantine purge": func(s *scenario, _ string) any {
+		_, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.TaskState, error)) {
+			leader.PollPurge(1, getName(s.c), nil, done)
+		})
+		return err
+	},
+	"archive sync": func(s *scenario, _ string) any { return fmt.Sprint(s.SyncArchive()) },
+	"restore": func(s *scenario, _ string) any {
+		return fmt.Sprint(s.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)))
+	},
+	"meta rebuild --dry-run": func(s *scenario, _ string) any {
+		return fmt.Sprint(s.RunMetaRebuild(admin.MetaRebuildRequest{Gone: getNames(s.a, s.b), DryRun: true}))
+	},
+	"meta rebuild": func(s *scenario, _ string) any {
+		result, err := s.RunMetaRebuild(admin.MetaRebuildRequest{Gone: getNames(s.a, s.b), WasHalted: true})
+		require.NoError(s.t, err)
+		return result
+	},
+}
+
+// commandPreparations gives a command of operatorCommands something to do.
+var commandPreparations = map[string]func(*scenario){
+	"recommission":           func(s *scenario) { s.decommissionNode(s.b) },
+	"drain --cancel":         func(s *scenario) { s.pollDrain(s.c) },
+	"meta rebuild --dry-run": func(s *scenario) { s.haltMetadata(restoreVariant{isWiped: true}, s.a, s.b) },
+	"meta rebuild":           func(s *scenario) { s.haltMetadata(restoreVariant{isWiped: true}, s.a, s.b) },
+}
+
+// runChange runs a command that has no result.
+func (s *scenario) runChange(start func(*meta.Leader, func(error))) error {
+	_, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(struct{}, error)) {
+		start(leader, func(err error) { done(struct{}{}, err) })
+	})
+	return err
 }
 
 // Only the stale c is alive. A new leader presumes that a and b still serve the partition.
@@ -76,16 +133,24 @@ func TestLeaderCrashChangesNoAnswerAndNoRecord(t *testing.T) {
 			for seed := range *seedCount {
 				getOutcome := func(crash func(*scenario)) (outcome []any) {
 					runScenario(t, sim.Options{Seed: seed, Nodes: 4, Configure: disableMarks}, func(s *scenario) {
+						if name == "archive sync" || name == "restore" {
+							require.NoError(t, s.SetSettings("archive="+string(sim.ArchiveURL)))
+							require.NoError(t, s.SyncArchive())
+						}
 						s.dropReplica(s.c)
 						s.writeKey()
 						s.cutPower(s.a, s.b)
 						s.Run(observationPeriod)
 						s.startNodes(s.c)
 						token := s.diagnosePartition(0).Loss.Token
+						if prepare := commandPreparations[name]; prepare != nil {
+							prepare(s)
+						}
 						crash(s)
 						answer := command(s, token)
 						s.Run(observationPeriod)
-						outcome = []any{answer, s.GetRecord(0).Epoch, s.GetRecord(0).Copies}
+						record := cmp.Or(s.GetRecord(0), &model.Record{})
+						outcome = []any{answer, record.Epoch, record.Copies}
 					})
 					return outcome
 				}

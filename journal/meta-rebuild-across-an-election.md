@@ -1,0 +1,16 @@
+# `meta rebuild` failed if the leader crashed
+
+**Found by** `TestLeaderCrashChangesNoAnswerAndNoRecord`, once it covered this command, and by a review.
+
+| Crash | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| Before the rebuild is stored | Running nodes "did not answer", with the advice to name them as gone | The new leader asked only the nodes that had connected by then | It also asks each new connection |
+| After it is stored | "Nothing to rebuild", exit code 1 | The resent request found no halted service | The tool first reads the status. If that was halted, the request gets the stored result, since only a rebuild ends a halt |
+
+The rollback schedules found a sibling of the first. The leader asked each node's newest connection, also after it had closed. A node whose duplicate had
+connected and ended was therefore never asked. A closed connection is now forgotten.
+
+They also found a refusal with "different bootstraps". A replaced disk had stored records, and crashed before it stored the cluster's definition, so it passed
+for one of format version 1. It now belongs to the bootstrap of a disk whose records name its run (`TestDiskWithoutADefinitionHasTheOriginOfItsGrant`).
+
+**Tests.** That test, `TestRebuildAsksANodeWhoseDuplicateHasEnded` and `TestMetaRebuildTellsWhetherTheServiceWasHalted`. **Cost.** One more request.

@@ -1,0 +1,37 @@
+# Guards of a restored metadata service and of its rebuild.
+- name: renewal_awaits_contradictions
+  file: meta/lease.go
+  text: 'if l.awaitsContradiction() {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestRestoredLeaderRenewsNoLeaseBeforeTheNodesCanContradictIt
+- name: rebuilt_report_covers_lost_seals
+  file: meta/recovery/loss.go
+  text: 'l.coverLostSeals(decision)'
+  replacement: ''
+  package: testing/incident
+  test: TestReportAfterARebuildCoversTheDecreesThatALostSealHasReused
+- name: granted_run_joins_two_records
+  file: meta/restore_branches.go
+  text: ' || held.isKnownTo(later.record, copies)'
+  replacement: ''
+  package: testing/incident
+  test: TestRebuildFindsNoSecondBranchInAMemberThatLacksItsNewRecord
+- name: rebuild_asks_later_connections
+  file: meta/session.go
+  text: 'l.dumps != nil && connection.ID >'
+  replacement: 'false && connection.ID >'
+  package: testing/incident
+  test: TestLeaderCrashChangesNoAnswerAndNoRecord
+- name: resent_rebuild_gets_its_result
+  file: meta/restore_metadata.go
+  text: ' && request.WasHalted'
+  replacement: ' && false'
+  package: testing/incident
+  test: TestLeaderCrashChangesNoAnswerAndNoRecord
+- name: later_entry_excuses_a_forgotten_run
+  file: meta/restore_images.go
+  text: 'dump.Newest.Term <= l.state.TermOffset || '
+  replacement: 'true || '
+  package: testing/incident
+  test: TestRebuildHearsADiskWhoseLaterRegistrationsWereLost
