@@ -11,6 +11,17 @@
 | The holding-back mutant | It had been made coarser | Holding back is [gone](one-salvage.md) |
 | `rolling_upgrade` | One binary had both roles | `rolling_upgrade_from_previous_binary` starts on `-previous-binary`, and CI runs `TestRollingUpgrade` against 877d2b1 |
 
-The random schedules still do not tell whether a lost block was intact on some copy. The damage sweeps do, for the cases that they build.
+A second pass tightened these:
+
+| Check | Excused | Now |
+| --- | --- | --- |
+| A lost block | Any, after damage to a table of its partition | That block, or two of its file's metadata blocks, must be intact on no copy. No undamaged copy may have had every write of the file |
+| An approval during the faults | Any | None if the members that answered are two witnesses, or one with a verifiable tail. That found [a loss](verified-tail-beside-damaged-entry.md) |
+| An unverified tail | Any power cut in the schedule | One that ended the run with the role, without `--trust-fsync`, or an earlier one if that run prepared nothing under the ballot |
+| A lost write | Its decree was in the report | Also its time, and its key if the list is complete. A write is also lost if the history keeps another entry at its decree |
+| A leader crash during a command | 15 commands | 26. That found [two failures of `meta rebuild`](meta-rebuild-across-an-election.md). `revoke` and `credentials` use no leader |
+
+The block check still accepts a gap in a file that had any damage, a gap over approved keys, and any block of a partition with a corrupt table in the archive. It does
+not run for a block that is approved during the faults. The promise check already compared each report's times with the clients' record.
 
 The first version of the third row was wrong: with a verified witness it refused the approval even of an entry that no log had intact. That failed 6 of 25,000 schedules from seed 1,000,000.

@@ -103,3 +103,25 @@ leader took them for slow wall clocks, and stepped its time back. A restarted pr
 readings stepped it forward again. A step back of over 25 ms now needs the leader's own wall clock too. With that, the seed passes, and so do
 80,000 random and 40,000 mass recovery schedules from seed 7,000,000. A new leader's first agreement has no such check, so delayed readings
 might set it too low; no schedule has shown that.
+
+## Schedules for the faults behind the known bugs
+
+The random schedules had none of these in a useful form: a disk was restored once per image, tables had at most 32 keys, a stop met a registration only by chance,
+and the metadata was rolled back once, at the end of one test. Four families now have them. They are separate, so the seeds of the others did not move.
+
+| Family | Faults | Guard removed | Schedules that fail |
+| --- | --- | --- | --- |
+| Compaction | Blocks lost on every copy, then merges and approvals. Only keys that the damage made unreadable may be lost | `gap_keeps_proven_records` | 18 of 40 |
+| | | `compaction_makes_no_gap` | 1 of 40 |
+| Restore | Repeated restores of a disk, its log or its identity | `known_end_is_never_lowered` | 1 of 300 |
+| | | `former_disk_must_reach_its_end` | 1 of 300 |
+| | Stops before the registration | `unregistered_run_appends_nothing` | 13 of 300 |
+| Duplicate | A copy starts beside its original, which its peers and clients still reach | `lease_of_copied_primary` | 19 of 300 |
+| Rollback | The loss of the last few entries that a node has seen | `history_leadership_ends_with_its_last_command` | 8 of 300 |
+| | Up to four rebuilds amid faults, with gone nodes that return | `rebuild_skips_unheard_terms` | 14 of 300 |
+
+The rollback schedules found [a stale read](restored-leader-renews-early.md), [a report that missed lost writes](report-misses-reused-decrees.md),
+[two needless approvals](rebuild-sees-a-false-branch.md) and [two refused rebuilds](meta-rebuild-across-an-election.md).
+
+Rollbacks of entries that no node has stored were tried too, and removed, because nothing can detect them. They are outside the fault model, and lost no write.
+Three left a partition dead; in one of them a node had lost its registration, and so its generation.

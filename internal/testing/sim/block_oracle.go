@@ -78,6 +78,9 @@ func (s *schedule) isBlockLost(record *model.Record, block admin.KeyRange) bool 
 	if file == nil && slices.ContainsFunc(s.checker.partitions[record.Partition].approvedRanges, keys.Overlaps) {
 		return true // The range of a missed deletion becomes a gap with a new name.
 	}
+	if s.hasRestoredLog && (file == nil || s.readCopies(record, table.GetKey(record.Partition, file), block.Block*tableBlockSize) == nil) {
+		return true
+	}
 	// A data block also needs the index and its digest pages, which every file has twice.
 	isLost, lostMetadataCount := false, 0
 	for _, bad := range s.badSectors {
@@ -105,10 +108,18 @@ func (s *schedule) findTable(partition model.PartitionID, name string) *model.Ta
 }
 
 func (s *schedule) isIntactOnAnyCopy(record *model.Record, bad badSector) bool {
-	return slices.ContainsFunc(record.Copies, func(holder model.Copy) bool {
-		content := readSector(mountImage(s.Nodes[holder.Node].Disk.Snapshot()), fault.Sector{File: bad.file.GetPath(true), Offset: bad.offset})
-		return len(content) > 0 && bytes.Equal(content, bad.content)
-	})
+	return slices.ContainsFunc(s.readCopies(record, bad.file, bad.offset), func(content []byte) bool { return bytes.Equal(content, bad.content) })
+}
+
+// readCopies returns the sector of file at offset from each copy of record that has data there.
+func (s *schedule) readCopies(record *model.Record, file table.FileKey, offset int64) (contents [][]byte) {
+	for _, holder := range record.Copies {
+		content := readSector(mountImage(s.Nodes[holder.Node].Disk.Snapshot()), fault.Sector{File: file.GetPath(true), Offset: offset})
+		if !vfs.IsZero(content) {
+			contents = append(contents, content)
+		}
+	}
+	return contents
 }
 
 // canSalvage reports whether a copy had every write of file before the partition's first damage, on a disk that has lost

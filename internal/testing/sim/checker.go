@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/meta/report"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/history"
 )
 
@@ -22,6 +24,8 @@ type LossSample struct {
 type decision struct {
 	fence model.Ballot
 	point model.Decree
+	// pointBallot is the ballot of the entry at point. The history has no entry of a higher one below fence.
+	pointBallot model.Ballot
 	// loss and sample are nil for a proven seal.
 	loss     *metastate.StoredLoss
 	sample   *LossSample
@@ -46,6 +50,8 @@ type partitionTruth struct {
 	committedByNode map[model.NodeID]model.Decree
 	// hasDamagedTable ends the rise of committedByNode, which therefore describes copies without a lost block.
 	hasDamagedTable bool
+	// reports holds every approved report, also one that a rebuild of the metadata has erased.
+	reports []admin.Loss
 	// approvedRanges holds the keys of the approved blocks.
 	approvedRanges []model.KeyRange
 }
@@ -90,7 +96,7 @@ func (c *Cluster) checkError(err error) {
 func (c *Cluster) isLostBy(partition model.PartitionID, stored decision, write *Call) bool {
 	receipt := write.Response
 	isDamaged := stored.loss != nil && model.ContainsDecree(stored.loss.Entries, receipt.Decree)
-	if receipt.Ballot >= stored.fence || receipt.Decree <= stored.point && !isDamaged {
+	if receipt.Ballot >= stored.fence || receipt.Decree <= stored.point && receipt.Ballot <= stored.pointBallot && !isDamaged {
 		return false
 	}
 	if stored.loss == nil {
@@ -110,7 +116,8 @@ func (c *Cluster) isLostBy(partition model.PartitionID, stored decision, write *
 // checkLossDetails requires that the time window of loss has the lost write, and its key list too if that is complete.
 func (c *Cluster) checkLossDetails(loss *metastate.StoredLoss, write *Call) {
 	from, to := time.Duration(loss.FromTime-wallClockOrigin), time.Duration(loss.ToTime-wallClockOrigin)
-	if c.wallClocks.worst < history.OneClockWrong && (write.answeredAt < from || write.sentAt > to) {
+	to += max(0, c.now-to) * model.MaxClockDriftPercent / 100 // Unlike Linux's, a simulated monotonic clock drifts from its own wall clock.
+	if c.wallClocks.worst == history.ClocksCorrect && (write.answeredAt < from || write.sentAt > to) {
 		c.failf("P1: partition %d lost decree %d, which was written from %v to %v, outside the reported window %v to %v",
 			write.Partition, write.Response.Decree, write.sentAt, write.answeredAt, from, to)
 	}
@@ -168,7 +175,7 @@ func (c *Cluster) checkEvent(record *model.Record, event *metastate.Event) {
 		c.Coverage[event.Kind.String()+" with the archive"]++
 	}
 	truth := &c.checker.partitions[record.Partition]
-	stored := decision{fence: event.Ballot, point: event.Point.Decree, loss: event.Loss, storedAt: c.now}
+	stored := decision{fence: event.Ballot, point: event.Point.Decree, pointBallot: event.Point.Ballot, loss: event.Loss, storedAt: c.now}
 	switch event.Kind {
 	case metastate.EventSeal:
 		c.Coverage["rule "+event.Rule]++
@@ -181,6 +188,7 @@ func (c *Cluster) checkEvent(record *model.Record, event *metastate.Event) {
 		}
 	case metastate.EventApproval:
 		c.Coverage["approval "+event.Loss.Source]++
+		truth.reports = append(truth.reports, *report.DescribeLoss(event.Loss, event.Point))
 		for _, block := range event.Loss.Blocks {
 			truth.approvedRanges = append(truth.approvedRanges, block.Keys)
 		}
@@ -215,7 +223,7 @@ func (c *Cluster) checkReplicas() {
 	for index, partition := range c.GetState().Partitions {
 		record, truth := partition.Record, &c.checker.partitions[index]
 		server := record.FindServer()
-		for _, node := range c.Nodes {
+		for _, node := range c.listMachines() {
 			r := node.GetReplica(record.Partition)
 			if truth.observeCopy(record, node.ID, r); r == nil {
 				continue

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -84,7 +85,11 @@ func (c *Cluster) newCall(operation wire.Operation, key string) *Call {
 
 // Send sends one attempt of a request to node, under the ballot of the node's role, and does not wait for it.
 func (c *Cluster) Send(node model.NodeID, operation wire.Operation, key string) *Call {
-	call, run := c.newCall(operation, key), c.Nodes[node].run
+	return c.sendToMachine(c.Nodes[node], operation, key)
+}
+
+func (c *Cluster) sendToMachine(machine *Node, operation wire.Operation, key string) *Call {
+	call, run := c.newCall(operation, key), machine.run
 	if run == nil {
 		c.answerCall(call, wire.Response{Status: wire.StatusWrongNode, Detail: "connection refused"})
 		return call
@@ -182,6 +187,17 @@ func (c *Cluster) listOperations() []history.Operation {
 
 // VerifyHistory reads every key that was written, and checks the whole history. Only approved losses are tolerated.
 func (c *Cluster) VerifyHistory() (*history.Result, error) {
+	return c.verifyHistoryWithReports(c.listStoredReports)
+}
+
+func (c *Cluster) listStoredReports(partition model.PartitionID) (reports []admin.Loss) {
+	for _, approval := range c.GetLeader().GetHistory(partition).Approvals {
+		reports = append(reports, *approval.Loss)
+	}
+	return reports
+}
+
+func (c *Cluster) verifyHistoryWithReports(listReports func(model.PartitionID) []admin.Loss) (*history.Result, error) {
 	read := make(map[string]bool)
 	for _, written := range c.clients.calls {
 		if written.Operation.IsWrite() && !read[written.Key] {
@@ -200,8 +216,8 @@ func (c *Cluster) VerifyHistory() (*history.Result, error) {
 	}
 	options := history.Options{PartitionCount: c.Config.Partitions, Clocks: c.wallClocks.worst, ExpiryTolerance: expiryTolerance}
 	for partition := range model.PartitionID(c.Config.Partitions) {
-		for _, approval := range c.GetLeader().GetHistory(partition).Approvals {
-			options.Losses = append(options.Losses, history.Loss{Partition: partition, Report: *approval.Loss})
+		for _, report := range listReports(partition) {
+			options.Losses = append(options.Losses, history.Loss{Partition: partition, Report: report})
 		}
 	}
 	result := history.Check(c.listOperations(), options)

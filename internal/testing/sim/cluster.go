@@ -67,6 +67,8 @@ type Cluster struct {
 	meta    metaGroup
 	clients clientState
 	checker checker
+	// duplicates lists the machines that share an ID with an element of Nodes, which has that ID's registered run.
+	duplicates []*Node
 	// runs keeps ended runs too.
 	runs map[model.RunID]*nodeRun
 	// monitor is nil except in a random schedule.
@@ -115,7 +117,7 @@ func NewCluster(options Options) *Cluster {
 
 // Close releases the memory of the running nodes' block caches.
 func (c *Cluster) Close() {
-	for _, node := range c.Nodes {
+	for _, node := range c.listMachines() {
 		node.endRun(false)
 	}
 }

@@ -23,9 +23,12 @@ type machineTruth struct {
 	// losesPowerOnExit is set while a power cut is to interrupt the next I/O.
 	losesPowerOnExit bool
 	needsRestart     bool
+	wasUnheard       bool
 	// image is a copy of the disk, taken in the run imageRun.
 	image    *fault.Image
 	imageRun model.RunID
+	// backups lists the images that can be restored repeatedly, oldest first.
+	backups []*backup
 }
 
 // faultKinds is the fault model. Each element injects one fault, about node if it concerns one.
@@ -144,6 +147,9 @@ func (s *schedule) loseSyncedWrites(*Node) {
 }
 
 func (s *schedule) wipeNode(node *Node) {
+	if node == s.retainedNode {
+		return
+	}
 	s.machines[node.ID].hasReplacedDisk = true
 	node.Wipe()
 	s.restartLater(node)

@@ -15,9 +15,8 @@ import (
 // settleRoundCount bounds the rounds of one second in which a cluster without faults must become healthy.
 const settleRoundCount = 30
 
-// checkLiveness ends the faults. Every partition must then become healthy and writable, and without an
-// approval if its surviving data holds a proof.
-func (s *schedule) checkLiveness() error {
+// endFaults repairs the network and the machines. It calls wait in between.
+func (s *schedule) endFaults(wait func()) {
 	s.tracef("the faults end")
 	if s.wallClocks.worst == history.ManyClocksWrong {
 		s.synchronizeWallClocks()
@@ -27,10 +26,7 @@ func (s *schedule) checkLiveness() error {
 	for _, node := range s.Nodes {
 		node.EndSlowness()
 	}
-	s.Run(time.Second) // Operator requests that are in flight end.
-	if s.meta.leader == nil {
-		s.ElectLeader()
-	}
+	wait()
 	for _, node := range s.Nodes {
 		node.Disk.SetFreeBytes(nil)
 		node.Resume()
@@ -39,15 +35,22 @@ func (s *schedule) checkLiveness() error {
 			node.Disk.Crash() // An error that was injected into a stopped node would hit that start.
 		}
 	}
+}
+
+// checkLiveness ends the faults. Every partition must then become healthy and writable, and without an
+// approval if its surviving data holds a proof.
+func (s *schedule) checkLiveness() error {
+	s.endFaults(func() {
+		s.Run(time.Second) // Operator requests that are in flight end.
+		if s.meta.leader == nil {
+			s.ElectLeader()
+		}
+	})
 	var err error
 	for round := range settleRoundCount {
 		// A node may still be finishing a clean shutdown.
 		for _, node := range s.Nodes {
-			node.Start()
-			needsOperator := !node.IsRunning() || node.run.node.IsReadOnly()
-			if needsOperator && s.machines[node.ID].hasDamagedLog && s.machines[node.ID].hasReplacedDisk {
-				node.acceptLostFiles() // The sectors do not return.
-			}
+			s.startOrAcceptLostFiles(node)
 		}
 		if s.GetState().Policy.Paused {
 			_, _ = s.SetRebuild(admin.RebuildChange{Paused: new(false)})
@@ -62,6 +65,15 @@ func (s *schedule) checkLiveness() error {
 		s.Run(200 * time.Millisecond)
 	}
 	return cmp.Or(s.Err(), err)
+}
+
+// startOrAcceptLostFiles starts node. If damage to its log prevents a normal run, it prepares the next start instead.
+func (s *schedule) startOrAcceptLostFiles(node *Node) {
+	node.Start()
+	needsOperator := !node.IsRunning() || node.run.node.IsReadOnly()
+	if needsOperator && s.machines[node.ID].hasDamagedLog && s.machines[node.ID].hasReplacedDisk {
+		node.acceptLostFiles() // The sectors do not return.
+	}
 }
 
 // verifyService returns nil if every partition is healthy, writable and readable. It approves the losses that

@@ -35,6 +35,10 @@ type metaGroup struct {
 	ignoredErr error
 	// massRecoveryCount, if not 0, replaces meta.Service.MassRecoveryCount.
 	massRecoveryCount int
+	// electionEntryCount is the number of indexes that each election takes without a command, as in Raft.
+	electionEntryCount uint64
+	// onCommit, if not nil, runs after each commit.
+	onCommit func()
 }
 
 // metaLeader implements meta.Driver for one leadership.
@@ -44,8 +48,8 @@ type metaLeader struct {
 	term    uint64
 	// proposals holds the commands that have not been committed.
 	proposals [][]byte
-	// appliedCount is the number of log entries that service has applied.
-	appliedCount int
+	// unapplied holds the committed entries that service has not applied.
+	unapplied []logEntry
 	// conns lists the runs that have connected, in the order of their connection IDs.
 	conns []*nodeRun
 }
@@ -111,9 +115,7 @@ func (c *Cluster) DeposeLeader(lingerFor time.Duration) {
 func (c *Cluster) ElectLeader() {
 	c.DeposeLeader(0)
 	c.meta.term++
-	leader := &metaLeader{
-		process: c.newProcess(Meta), term: c.meta.term, appliedCount: len(c.meta.log),
-	}
+	leader := &metaLeader{process: c.newProcess(Meta), term: c.meta.term}
 	c.tracef("elect the leader of term %d", leader.term)
 	leader.service = meta.NewService(leader, cmp.Or(c.meta.file, c.Config), c.logger)
 	leader.service.MassRecoveryCount = cmp.Or(c.meta.massRecoveryCount, leader.service.MassRecoveryCount)
@@ -155,7 +157,7 @@ func (c *Cluster) CountProposals() int { return len(c.meta.leader.proposals) }
 func (c *Cluster) GetProposedRecord(partition model.PartitionID) *model.Record {
 	follower, leader := c.newArchive(), c.meta.leader
 	for index, command := range leader.proposals {
-		c.checkError(follower.Apply(model.Revision{Term: leader.term, Index: uint64(len(c.meta.log) + index + 1)}, command))
+		c.checkError(follower.Apply(model.Revision{Term: leader.term, Index: c.meta.getNextRevision().Index + uint64(index)}, command))
 	}
 	return follower.GetState().Partitions[partition].Record
 }
@@ -172,20 +174,33 @@ func (c *Cluster) RollBack(length int) {
 	c.meta.term, c.checker.minTermOffset = c.GetState().Applied.Term-c.GetState().TermOffset, c.GetState().TermOffset+1
 }
 
+func (g *metaGroup) getNextRevision() model.Revision {
+	var last model.Revision
+	if len(g.log) > 0 {
+		last = g.log[len(g.log)-1].revision
+	}
+	return model.Revision{Term: g.leader.term, Index: last.Index + 1 + (g.leader.term-last.Term)*g.electionEntryCount}
+}
+
 func (c *Cluster) commitProposals(count int) {
 	leader := c.meta.leader
 	for _, command := range leader.proposals[:count] {
-		entry := logEntry{model.Revision{Term: leader.term, Index: uint64(len(c.meta.log) + 1)}, command}
+		entry := logEntry{c.meta.getNextRevision(), command}
 		c.meta.log = append(c.meta.log, entry)
 		c.checkError(c.meta.archive.Apply(entry.revision, entry.command))
 		c.meta.archive.Flush()
+		c.followRegistrations()
 		c.checkRecords()
 		if c.monitor != nil {
 			c.monitor.observeCommit()
 		}
+		if c.meta.onCommit != nil {
+			c.meta.onCommit()
+		}
+		leader.unapplied = append(leader.unapplied, entry)
 		leader.runAfter(c.drawLatency(commitLatency/10), func() {
-			next := c.meta.log[leader.appliedCount]
-			leader.appliedCount++
+			next := leader.unapplied[0]
+			leader.unapplied = leader.unapplied[1:]
 			c.checkError(leader.service.Apply(next.revision, next.command))
 		})
 	}
@@ -225,7 +240,7 @@ func (l *metaLeader) SendNode(connection uint64, message wire.Message) {
 		return
 	}
 	l.cluster.send(l.getLink(run.process, false, func() { run.runAfter(0, run.reconnect) }), message, func(received wire.Message) {
-		if run.leader == l {
+		if run.leader == l && l.cluster.now >= run.machine.metaCutEnd {
 			run.node.HandleMetaMessage(received)
 		}
 	})

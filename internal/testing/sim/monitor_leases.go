@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -89,7 +90,12 @@ func (m *monitor) checkLeaseHolders(previous, record *model.Record) {
 		run, stored := m.runsByID[holder.Run], m.GetState().GetNode(holder.Member.Node)
 		hasRestarted := run.hasRestarted || stored.Address.Run != holder.Run && stored.Generation == holder.Member.Generation
 		r := run.node.GetReplica(record.Partition)
-		if !hasRestarted && r != nil && r.GetRole() == model.RolePrimary && !run.node.IsIsolated() {
+		// A copy of the directory looks like a restart. Its original ends only once a member on another node has a new role.
+		isFenced := slices.ContainsFunc(previous.WriteSet, func(member model.Member) bool {
+			grant := record.FindCopy(member.Node)
+			return member.Node != holder.Member.Node && grant != nil && grant.Role != model.RoleNone
+		})
+		if (!hasRestarted || !run.ended && !isFenced) && r != nil && r.GetRole() == model.RolePrimary && !run.node.IsIsolated() {
 			m.failf("P3: n%d serves partition %d before the isolation timeout of the unfenced primary %v", server.Node, record.Partition, run.address)
 		}
 	}

@@ -99,7 +99,7 @@ func (m *monitor) checkGrants(previous, record *model.Record) {
 
 // checkRuns checks every running replica after a step.
 func (m *monitor) checkRuns() {
-	for _, node := range m.Nodes {
+	for _, node := range m.listMachines() {
 		if node.run == nil {
 			continue
 		}

@@ -38,7 +38,11 @@ type Node struct {
 	poweredOff bool
 	// powerCutAt is the time of the last power cut, or 0.
 	powerCutAt time.Duration
-	slowness   slowness
+	// metaCutEnd is the time until which this machine alone loses its messages to and from the metadata service.
+	metaCutEnd time.Duration
+	// lastDump is the machine's last answer to a rebuild of the metadata, or nil.
+	lastDump *wire.RecordDump
+	slowness slowness
 }
 
 // nodeRun implements node.Driver.
@@ -54,6 +58,10 @@ type nodeRun struct {
 	stalledUntil           time.Duration
 	storeDelay             time.Duration
 	trustsFsync            bool
+	// peerRuns holds the runs of the peers that the metadata service has announced.
+	peerRuns map[model.NodeID]model.RunID
+	// reportedRevision is the revision in the run's last heartbeat.
+	reportedRevision model.Revision
 	// highestMark is the highest remote mark that the run has sent.
 	highestMark uint64
 }
@@ -80,6 +88,7 @@ func (n *Node) Start() {
 	c := n.cluster
 	c.tracef("start n%d", n.ID)
 	run := &nodeRun{process: c.newProcess(n.Address()), machine: n, id: model.RunID(c.random.Uint64() | 1), trustsFsync: n.TrustFsync}
+	run.peerRuns = make(map[model.NodeID]model.RunID)
 	self := c.Config.Nodes[n.ID]
 	run.node, n.ExitErr = node.Start(run, node.Options{
 		ClusterID: c.Config.ID, PartitionCount: c.Config.Partitions, Settings: c.Config.Settings, FS: n.Disk.FS(), Mark: &n.mark,
@@ -114,7 +123,7 @@ func (n *Node) endRun(closesConnections bool) {
 	if !closesConnections {
 		return
 	}
-	for _, peer := range n.cluster.Nodes {
+	for _, peer := range n.cluster.listMachines() {
 		if peer.run != nil {
 			if index := slices.IndexFunc(peer.run.links, func(l *link) bool { return l.to == run.process && !l.isBulk }); index >= 0 {
 				peer.run.links[index].onBreak()
@@ -243,7 +252,7 @@ func (r *nodeRun) RequestSync() {
 	})
 }
 
-func (r *nodeRun) SetPeer(wire.NodeAddress) {}
+func (r *nodeRun) SetPeer(address wire.NodeAddress) { r.peerRuns[address.Node] = address.Run }
 
 func (r *nodeRun) SendLive(to model.NodeID, message wire.Message) { r.sendPeer(to, false, message) }
 func (r *nodeRun) SendBulk(to model.NodeID, message wire.Message) { r.sendPeer(to, true, message) }
@@ -257,7 +266,7 @@ func (r *nodeRun) sendPeer(to model.NodeID, isBulk bool, message wire.Message) {
 			r.runAfter(r.cluster.drawLatency(networkLatency), func() { r.node.HandlePeerFailure(to) })
 		}
 	}
-	if machine := r.cluster.Nodes[to]; machine.run != nil {
+	if machine := r.findPeer(to); machine.run != nil {
 		target := machine.run
 		r.cluster.send(r.getLink(target.process, isBulk, reportFailure), message, func(received wire.Message) {
 			target.node.HandlePeerMessage(r.machine.ID, received)
@@ -270,7 +279,17 @@ func (r *nodeRun) sendPeer(to model.NodeID, isBulk bool, message wire.Message) {
 func (r *nodeRun) getMetaLink() *link { return r.getLink(r.leader.process, false, r.reconnect) }
 
 func (r *nodeRun) SendMeta(message wire.Message) {
-	if leader := r.leader; leader != nil {
+	switch message := message.(type) {
+	case *wire.Heartbeat:
+		r.reportedRevision = message.Applied
+	case *wire.TaskReply:
+		if dump := message.Dump; dump != nil {
+			r.cluster.tracef("%v dumps generation %d, run %d of %d, revision %v; run %d is registered",
+				r.address, dump.Generation, dump.Address.Run, dump.Runs, dump.Newest, r.cluster.GetState().GetNode(r.machine.ID).Address.Run)
+			r.machine.lastDump = dump
+		}
+	}
+	if leader := r.leader; leader != nil && r.cluster.now >= r.machine.metaCutEnd {
 		r.cluster.send(r.getMetaLink(), message, func(received wire.Message) { leader.handleNodeMessage(r, received) })
 	}
 }

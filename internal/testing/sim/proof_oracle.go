@@ -17,6 +17,9 @@ func (s *schedule) isLossExplained(partition model.PartitionID, loss *admin.Loss
 	if loss.LastDecreeSource == recovery.SourceBlock {
 		return !slices.ContainsFunc(loss.KeyRanges, func(block admin.KeyRange) bool { return !s.isBlockLost(record, block) })
 	}
+	if record.Rebuilt && slices.ContainsFunc(s.machines, machineTruth.mayBeUnheard) {
+		return true
+	}
 	if record.Sealed {
 		// Any copy that holds the sealed position intact is a proof.
 		return !slices.ContainsFunc(record.Copies, func(holder model.Copy) bool {

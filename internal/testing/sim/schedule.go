@@ -8,6 +8,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -38,9 +39,15 @@ type schedule struct {
 	lossyNode         *Node
 	machines          []machineTruth
 	decommissionCount int
+	// retainedNode, if not nil, is never wiped or named as gone.
+	retainedNode *Node
 	// unroutedNode, if not nil, is named by no stale route.
 	unroutedNode *Node
 	triggers     []trigger
+	// listReports returns the losses that the history of a partition may have.
+	listReports func(model.PartitionID) []admin.Loss
+	// hasRestoredLog is set once a log may name tables that its disk has deleted.
+	hasRestoredLog bool
 	// badSectors lists the table sectors that have been damaged on any node.
 	badSectors []badSector
 }
@@ -51,7 +58,25 @@ func RunSchedule(seed uint64, trace func(string)) ScheduleResult {
 }
 
 // run calls checkEnd last, on a healthy cluster.
-func (s *schedule) run(checkEnd func() error) (result ScheduleResult) {
+func (s *schedule) run(checkEnd func() error) ScheduleResult {
+	return s.runWithFaults(func() {
+		s.After(0, s.sendBurst)
+		s.startMonitor(s.handleTransition, s.checkApprovalIsNeeded)
+		s.startFaults()
+		s.Run(s.faultsEnd)
+	}, checkEnd)
+}
+
+// runFaultPhase runs the workload and the independent faults for duration.
+func (s *schedule) runFaultPhase(duration time.Duration) {
+	s.faultsEnd = s.now + duration
+	s.After(0, s.sendBurst)
+	s.After(s.drawPause(), s.injectFault)
+	s.Run(duration)
+}
+
+// runWithFaults is run for a schedule whose faults and workload are those of runFaults.
+func (s *schedule) runWithFaults(runFaults func(), checkEnd func() error) (result ScheduleResult) {
 	defer s.Close()
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -60,16 +85,13 @@ func (s *schedule) run(checkEnd func() error) (result ScheduleResult) {
 		result.Coverage, result.LossSamples, result.Fingerprint = s.Coverage, s.GetLossSamples(), s.lastSequence^s.random.Uint64()
 	}()
 	s.SetClientFilter(s.drawClientFate)
-	s.After(0, s.sendBurst)
-	s.startMonitor(s.handleTransition, s.checkApprovalIsNeeded)
-	s.startFaults()
-	s.Run(s.faultsEnd)
+	runFaults()
 	result.Err = s.checkLiveness()
 	if result.Err == nil {
 		result.Err = errors.Join(s.checkMarkAlarms(), s.checkDevices())
 	}
 	if result.Err == nil {
-		_, result.Err = s.VerifyHistory()
+		_, result.Err = s.verifyHistoryWithReports(s.listReports)
 	}
 	if result.Err == nil {
 		result.Err = checkEnd()
@@ -99,6 +121,7 @@ func newSchedule(seed uint64, trace func(string)) *schedule {
 		},
 	})}
 	s.faultsEnd, s.keyCount = s.drawDuration(2*time.Second, 10*time.Second), 2<<s.random.IntN(5)
+	s.listReports = s.listStoredReports
 	s.burstInterval = s.drawDuration(50*time.Millisecond, 300*time.Millisecond)
 	s.lossyNode, s.machines = s.drawNode(), make([]machineTruth, nodeCount)
 	for sparsity := 3 << s.random.IntN(3); len(s.faults) < 2; {
@@ -143,10 +166,10 @@ func (s *schedule) sendToServers(operation wire.Operation, key string) {
 	} else {
 		s.Send(s.clients.routes[partition].Node, operation, key)
 	}
-	for _, node := range s.Nodes {
+	for _, node := range s.listMachines() {
 		if r := node.GetReplica(partition); r != nil && node != s.unroutedNode &&
-			node.ID != s.clients.routes[partition].Node && r.GetRole().IsServer() {
-			s.Send(node.ID, operation, key)
+			node != s.Nodes[s.clients.routes[partition].Node] && r.GetRole().IsServer() {
+			s.sendToMachine(node, operation, key)
 		}
 	}
 }

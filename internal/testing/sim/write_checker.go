@@ -74,7 +74,7 @@ func (c *Cluster) checkExactlyOnce() {
 		case call.Answered && !call.IsOK() && response.Status != wire.StatusUnknown:
 			c.failf("write %+v was refused with status %d, and has the entry %+v", id, response.Status, entry)
 		case call.IsOK() && call.Operation == wire.OperationDelete && !isExtended[call.Key] && response.Found != exists[call.Key] &&
-			len(c.GetLeader().GetHistory(call.Partition).Approvals) == 0:
+			len(c.checker.partitions[call.Partition].reports) == 0:
 			c.failf("delete %+v at %+v answered that its key existed: %v", id, entry, response.Found)
 		}
 		applied[call], exists[call.Key] = entry, call.Operation == wire.OperationSet
