@@ -24,12 +24,17 @@ const (
 	scriptTimeout = 2 * time.Minute
 	checkHistory  = `salvor check history.jsonl --cluster "$SALVOR_CLUSTER"` + "\n"
 	reportFailure = `trap 'echo "exit code $? from: $BASH_COMMAND" >&2' ERR` + "\n"
+	// printFirstOpening prints the epoch, ballot and time. The epoch is above 2 if one node was ready long before the others.
+	printFirstOpening = `salvor history --partition 0 | awk '$4 == "open" && !count++ {print $1, $2, $3}' | grep .`
+	saveFirstOpening  = printFirstOpening + " >first-opening\n"
 	// failureContextSize is the number of final output bytes that a failure prints first.
 	failureContextSize = 600
 )
 
 // expectation is what must hold after a section's commands.
 type expectation struct {
+	// preparation is commands that precede the first load.
+	preparation string
 	// verification is further commands that must succeed.
 	verification string
 	// patterns must match the output, in which each run of white space is one space.
@@ -57,15 +62,15 @@ var expectations = map[string]expectation{
 	}},
 	"Review many losses":        {patterns: []string{`partition,impact,certainly_lost.* \d+,loses seconds,`, `At risk: 20 of 20 keys`}},
 	"Put lost writes back":      {verification: checkHistory, patterns: []string{`Dry run: nothing was written`, `applied [1-9]`, `Purged [1-9]`}},
-	"Replace a metadata member": {verification: verifyHistoryWithout("m0") + checkHistory},
+	"Replace a metadata member": {preparation: saveFirstOpening, verification: verifyHistoryWithout("m0") + checkHistory},
 	"Grow to five metadata members": {
-		verification: verifyHistoryWithout("m0 m1") + checkHistory, patterns: []string{`n2 holds no role`}, hasLoad: true,
+		preparation: saveFirstOpening, verification: verifyHistoryWithout("m0 m1") + checkHistory, patterns: []string{`n2 holds no role`}, hasLoad: true,
 	},
 }
 
 // verifyHistoryWithout returns commands that need the new members for a quorum, and for the partition's first event.
 func verifyHistoryWithout(members string) string {
-	return "stop_processes " + members + "\nsalvor history --partition 0 | grep -E '^ +2 .* open '\n"
+	return "stop_processes " + members + "\n" + printFirstOpening + " | cmp - first-opening\n"
 }
 
 // runScript returns the output of a Bash script that must succeed. It ends the script's background jobs.
@@ -115,7 +120,8 @@ func TestInstalledBinary(t *testing.T) {
 			t.Parallel()
 			directory := t.TempDir()
 			t.Cleanup(func() { runScript(t, directory, "salvor local down --dir rehearsal") })
-			output := runScript(t, directory, setup+convertToScript(t, sections[title])+expected.verification)
+			script := strings.Replace(convertToScript(t, sections[title]), "salvor load ", expected.preparation+"salvor load ", 1)
+			output := runScript(t, directory, setup+script+expected.verification)
 			for _, pattern := range expected.patterns {
 				require.Regexp(t, pattern, output)
 			}

@@ -36,15 +36,30 @@ func (m *testMachine) Apply(revision model.Revision, command []byte) {
 
 func (m *testMachine) Snapshot() func(io.Writer) error {
 	commands := m.getCommands()
-	return func(writer io.Writer) error { return gob.NewEncoder(writer).Encode(commands) }
+	// One message for each command avoids a buffer that grows to the whole state, which takes the race detector seconds.
+	return func(writer io.Writer) error {
+		encoder := gob.NewEncoder(writer)
+		err := encoder.Encode(len(commands))
+		for _, command := range commands {
+			if err == nil {
+				err = encoder.Encode(command)
+			}
+		}
+		return err
+	}
 }
 
 func (m *testMachine) Restore(reader io.Reader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	assert.Zero(m.group.t, m.leaderTerm)
-	m.commands = nil
-	return gob.NewDecoder(reader).Decode(&m.commands)
+	decoder, count := gob.NewDecoder(reader), 0
+	err := decoder.Decode(&count)
+	m.commands = make([]string, count)
+	for index := 0; index < count && err == nil; index++ {
+		err = decoder.Decode(&m.commands[index])
+	}
+	return err
 }
 
 func (m *testMachine) BecomeLeader(term uint64) {
