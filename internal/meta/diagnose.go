@@ -136,7 +136,7 @@ func (l *Leader) DiagnoseBriefly(partition *model.PartitionID, done func(admin.D
 	l.surveyPartitions(l.listDiagnosedPartitions(partition), func(findings []finding, silent []model.NodeID, err error) {
 		diagnosis := admin.Diagnosis{
 			Partitions: make([]admin.PartitionDiagnosis, 0, len(findings)), LocalErrors: l.listLocalErrors(),
-			Unresponsive: l.GetNodeNames(silent), Provenance: admin.NewLeaderProvenance(), Conditions: l.GetStatus().Conditions,
+			Unresponsive: l.GetNodeNames(silent), Provenance: l.getProvenance(), Conditions: l.GetStatus().Conditions,
 		}
 		for index := range findings {
 			found := &findings[index]

@@ -15,12 +15,49 @@ import (
 // every 100 ms, and one that shows whether it is current every 500 ms.
 const memberSilenceTimeout = time.Second
 
+// memberLagTimeout is how long a member may answer without holding the committed entries, and still count toward the quorum.
+// An answer to a heartbeat needs no disk.
+const memberLagTimeout = 10 * time.Second
+
 // MemberContact tells, on the driver's clock, when a member last answered the leader, and last held every committed entry.
-type MemberContact struct{ HeardAt, CurrentAt time.Duration }
+type MemberContact struct {
+	HeardAt, CurrentAt time.Duration
+	// returnedAt is when the member last answered after a silence.
+	returnedAt time.Duration
+}
 
 // SetMemberContact records the last contact with the named member, which may be this one.
 func (s *Service) SetMemberContact(name string, contact MemberContact) {
+	previous := s.memberContacts[name]
+	if contact.returnedAt = previous.returnedAt; contact.HeardAt-previous.HeardAt > memberLagTimeout/2 {
+		contact.returnedAt = contact.HeardAt
+	}
 	s.memberContacts[name] = contact
+}
+
+func (l *Leader) isMemberLagging(name string) bool {
+	contact := l.memberContacts[name]
+	return contact.HeardAt-max(contact.CurrentAt, contact.returnedAt, l.startedAt) > memberLagTimeout
+}
+
+// getProvenance has no quorum if the leader owes its term to members that store no entries.
+func (l *Leader) getProvenance() admin.Provenance {
+	var down, lagging []string
+	for _, member := range l.listMembers() {
+		if !member.Alive {
+			down = append(down, member.Name)
+		} else if l.isMemberLagging(member.Name) {
+			lagging = append(lagging, member.Name)
+		}
+	}
+	if len(lagging) == 0 || len(l.file.Metas)-len(down)-len(lagging) >= l.file.GetQuorumSize() {
+		return admin.NewLeaderProvenance()
+	}
+	advice := "no metadata quorum: too few members store entries; check for a full or stalled disk on " + strings.Join(lagging, " and ")
+	if len(down) > 0 {
+		advice += ", or power on " + strings.Join(down, " and ")
+	}
+	return admin.Provenance{Metadata: admin.MetadataQuorum{WaitingFor: slices.Concat(down, lagging), Advice: advice}}
 }
 
 func (l *Leader) listMembers() []admin.MetaStatus {
@@ -35,14 +72,22 @@ func (l *Leader) listMembers() []admin.MetaStatus {
 	return members
 }
 
-// listMemberConditions reports the members that are down, and each zone or rack whose loss would end the quorum.
+// listMemberConditions reports the members that are down or lag, and each zone or rack whose loss would end the quorum.
 func (l *Leader) listMemberConditions() (conditions []admin.Condition) {
+	if provenance := l.getProvenance(); provenance.LacksQuorum() {
+		conditions = append(conditions, admin.NewCondition(admin.ConditionNoQuorum, admin.SubjectCluster, provenance.Metadata.Advice))
+	}
 	namesByDomain := make(map[string][]string)
 	for _, member := range l.listMembers() {
 		if !member.Alive {
 			conditions = append(conditions, admin.NewCondition(admin.ConditionMemberDown, member.Name, fmt.Sprintf(
 				"the metadata member (%s) is down or has not joined; %d of the %d members are needed",
 				member.FormatLocation(), l.file.GetQuorumSize(), len(l.file.Metas))))
+		} else if l.isMemberLagging(member.Name) {
+			condition := admin.NewCondition(admin.ConditionMemberDown, member.Name, fmt.Sprintf(
+				"the metadata member (%s) is running, but lacks committed entries: it is catching up, or its disk is full or stalled", member.FormatLocation()))
+			condition.Next = "journalctl -u salvor-meta@" + member.Name
+			conditions = append(conditions, condition)
 		}
 		conditions = append(conditions, l.listCertificateConditions(member.Name)...)
 		for kind, domain := range map[string]string{"zone": member.Zone, "rack": member.Rack} {

@@ -40,7 +40,7 @@ func (l *Leader) countState(partition model.PartitionID) {
 // GetStatus summarizes the cluster. It asks no node.
 func (l *Leader) GetStatus() admin.Status {
 	status := l.getStatusWithoutMembers()
-	status.Provenance, status.Metas = admin.NewLeaderProvenance(), l.listMembers()
+	status.Provenance, status.Metas = l.getProvenance(), l.listMembers()
 	status.AddConditions(l.listMemberConditions()...)
 	return status
 }

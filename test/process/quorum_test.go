@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -113,4 +114,29 @@ func TestDiagnosisWithoutAQuorum(t *testing.T) {
 	diagnosis = admin.Diagnosis{}
 	require.Zero(t, c.runCommand(&diagnosis, "diagnose"))
 	require.Equal(t, admin.NewLeaderProvenance(), diagnosis.Provenance)
+}
+
+func TestMemberThatCannotAppendDoesNotCountTowardTheQuorum(t *testing.T) {
+	t.Run("follower is killed", func(t *testing.T) { verifyQuorumWithFullMember(t, false) })
+	t.Run("leader is killed", func(t *testing.T) { verifyQuorumWithFullMember(t, true) })
+}
+
+func verifyQuorumWithFullMember(t *testing.T, isLeaderKilled bool) {
+	c := startThreeMembers(t)
+	leader := c.waitForStatus(hasHealthyPartition).Leader
+	followers := local.ExcludeNames([]string{"m0", "m1", "m2"}, []string{leader})
+	require.NoError(t, c.Limit(local.Limits{DiskFreeBytes: new(int64(0))}, followers[0]))
+	c.requireSuccess(new(any), "settings", "set", "replace_after=11m")
+	c.waitForStatus(func(status *admin.Status) bool {
+		return slices.ContainsFunc(status.Conditions, func(condition admin.Condition) bool { return condition.Subject == followers[0] })
+	})
+
+	require.NoError(t, c.Kill(map[bool]string{true: leader, false: followers[1]}[isLeaderKilled]))
+	c.waitForStatus(func(status *admin.Status) bool { return !status.Metadata.Quorum })
+	var diagnosis admin.Diagnosis
+	require.Equal(t, 3, c.runCommand(&diagnosis, "diagnose"))
+	require.Contains(t, diagnosis.Metadata.Advice, followers[0])
+
+	require.NoError(t, c.Limit(local.Limits{}, followers[0]))
+	c.waitForStatus(func(status *admin.Status) bool { return status.Metadata.Quorum })
 }

@@ -28,6 +28,8 @@ type logStore struct {
 	fail       func(error)
 	// failedAt is the time of the last failed write, or nil.
 	failedAt atomic.Pointer[time.Time]
+	// isFailing is set if the last write has failed.
+	isFailing atomic.Bool
 	// appendSequence rises at the start and at the end of StoreLogs, so it is odd during one.
 	appendSequence atomic.Uint64
 
@@ -314,6 +316,7 @@ func (s *logStore) write(change func() error) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	err := change()
+	s.isFailing.Store(err != nil)
 	if err != nil {
 		s.closeFile()
 		s.failedAt.Store(new(time.Now()))

@@ -24,6 +24,8 @@ const (
 	DiskRestored Disk = "restored"
 	// DiskIncomplete lacks entries that the member has acknowledged.
 	DiskIncomplete Disk = "incomplete"
+	// DiskUnwritable has refused the last write of the log, for lack of space, descriptors or memory.
+	DiskUnwritable Disk = "unwritable"
 )
 
 // IsLoaded reports whether the member has read its data directory.
@@ -40,6 +42,8 @@ func (m *Member) GetDisk() Disk {
 		return DiskRestored
 	case disk == diskIncomplete || m.isBelowFloor():
 		return DiskIncomplete
+	case m.log.isFailing.Load():
+		return DiskUnwritable
 	default:
 		return DiskCurrent
 	}

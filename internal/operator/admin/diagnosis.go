@@ -22,9 +22,9 @@ type Diagnosis struct {
 // IsComplete reports whether every live node that was asked could examine its copies.
 func (d *Diagnosis) IsComplete() bool { return len(d.LocalErrors) == 0 && len(d.Unresponsive) == 0 }
 
-// IsAllWell reports whether a diagnosis of the whole cluster is the leader's, is complete, and has neither a partition nor a split.
+// IsAllWell reports whether a diagnosis of the whole cluster has a quorum, is complete, and has neither a partition nor a split.
 func (d *Diagnosis) IsAllWell() bool {
-	return !d.Provisional && d.IsComplete() && len(d.Partitions) == 0 && !d.HasNetworkSplit()
+	return !d.LacksQuorum() && d.IsComplete() && len(d.Partitions) == 0 && !d.HasNetworkSplit()
 }
 
 // HasNetworkSplit reports whether partitions that are not dead may refuse requests, because live nodes cannot reach each other.

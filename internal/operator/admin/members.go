@@ -55,7 +55,7 @@ type MemberReport struct {
 	Leader string `json:"leader"`
 	// LeaderlessSeconds is the time since it knew a leader or finished reading its disk.
 	LeaderlessSeconds float64 `json:"leaderless_seconds"`
-	// Disk is "loading", "current", "empty", "restored" or "incomplete".
+	// Disk is "loading", "current", "empty", "restored", "incomplete" or "unwritable".
 	Disk string `json:"disk"`
 	Software
 }
@@ -67,10 +67,14 @@ type Provenance struct {
 	Metadata    MetadataQuorum `json:"metadata"`
 }
 
+// LacksQuorum reports whether the metadata service is known to be unable to decide. A leader whose program ends at cluster
+// version 2 sends a zero Provenance.
+func (p Provenance) LacksQuorum() bool { return p.Provisional || p.Metadata.Advice != "" }
+
 // MetadataQuorum tells whether the metadata service can decide, and otherwise what it needs.
 type MetadataQuorum struct {
 	Quorum bool `json:"quorum"`
-	// WaitingFor names the members to power on.
+	// WaitingFor names the members to power on or repair.
 	WaitingFor []string `json:"waiting_for"`
 	// Advice says why there is no quorum, and what to do.
 	Advice string `json:"advice,omitempty"`

@@ -62,5 +62,7 @@ func printProvenance(output io.Writer, provenance admin.Provenance) {
 	if provenance.Provisional {
 		fmt.Fprintf(output, "FIRST: %s.\nThe rest is PROVISIONAL. Without a quorum nothing fails over, recovers or can be approved, "+
 			"and every partition stops at the isolation timeout.\n\n", provenance.Metadata.Advice)
+	} else if provenance.LacksQuorum() {
+		fmt.Fprintf(output, "FIRST: %s.\nWithout a quorum nothing fails over, recovers or can be approved.\n\n", provenance.Metadata.Advice)
 	}
 }

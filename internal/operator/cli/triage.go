@@ -11,7 +11,7 @@ import (
 func printTriage(output io.Writer, summary *triage.Summary, suggest suggester) {
 	printUnresponsive(output, summary.Unresponsive)
 	switch {
-	case summary.Provisional && summary.BlockedCount == 0:
+	case summary.LacksQuorum && summary.BlockedCount == 0:
 		fmt.Fprintf(output, "Not serving: %s. The running nodes can prove every partition, so only the quorum is missing.\n",
 			formatCount(summary.ProvenCount, "partition"))
 		return

@@ -65,8 +65,16 @@ func (p memberProbe) countRunning() int {
 	return p.countReports(func(*admin.MemberReport) bool { return true })
 }
 
-// mayHaveLeader reports whether a member knows a leader, or an election may be about to end.
+func isUnwritable(report *admin.MemberReport) bool {
+	return report.Disk == string(consensus.DiskUnwritable)
+}
+
+// mayHaveLeader reports whether a member knows a leader, or an election may be about to end. A leader that needs
+// an unwritable member for its quorum cannot commit its first entry, and so never answers.
 func (p memberProbe) mayHaveLeader() bool {
+	if count := p.countReports(isUnwritable); count > 0 && p.countRunning()-count < p.cluster.GetQuorumSize() {
+		return false
+	}
 	knowsLeader := func(report *admin.MemberReport) bool { return report.Leader != "" }
 	isElecting := func(report *admin.MemberReport) bool { return report.LeaderlessSeconds < electionDuration.Seconds() }
 	return p.countReports(knowsLeader) > 0 || p.countRunning() >= p.cluster.GetQuorumSize() && p.countReports(isElecting) > 0
@@ -106,6 +114,8 @@ func (p memberProbe) describeQuorum() admin.MetadataQuorum {
 		quorum.Advice = fmt.Sprintf("power on at least %d of %s", missingCount, strings.Join(down, ", "))
 	case len(down) > 0:
 		quorum.Advice = "power on " + strings.Join(down, " and ")
+	case p.countReports(isUnwritable) >= missingCount:
+		quorum.Advice = "free disk space on the members that cannot write, and check their logs"
 	default:
 		quorum.Advice = fmt.Sprintf("every member is running, and fewer than %d have their current disk. Check their mounts. "+
 			"If those disks are lost, start every member on an empty data directory, and run `salvor meta rebuild`", quorumSize)

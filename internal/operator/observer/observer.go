@@ -103,7 +103,7 @@ func (o Observer) awaitQuorumLoss(ctx context.Context, partition *model.Partitio
 
 // completeStatus fills in what a leader whose program ends at cluster version 2 omits.
 func (o Observer) completeStatus(ctx context.Context, status *admin.Status) {
-	if status.Metadata.Quorum {
+	if status.Metadata.Quorum || status.LacksQuorum() {
 		return
 	}
 	status.Provenance = admin.NewLeaderProvenance()

@@ -28,6 +28,8 @@ type Summary struct {
 	Unresponsive []string `json:"unresponsive"`
 	// Provisional is that of the diagnosis.
 	Provisional bool `json:"provisional"`
+	// LacksQuorum is also set for the diagnosis of a leader that can commit nothing.
+	LacksQuorum bool `json:"-"`
 }
 
 // CauseCount counts the partitions of one cause.
@@ -43,7 +45,7 @@ func Summarize(diagnosis *admin.Diagnosis, nodes []admin.NodeStatus, isRecoveryM
 	for _, node := range nodes {
 		racks[node.Name], isAlive[node.Name] = node.Rack, node.Alive
 	}
-	summary := &Summary{Unresponsive: diagnosis.Unresponsive, Provisional: diagnosis.Provisional}
+	summary := &Summary{Unresponsive: diagnosis.Unresponsive, Provisional: diagnosis.Provisional, LacksQuorum: diagnosis.LacksQuorum()}
 	for _, cause := range causesBySeverity {
 		summary.Causes = append(summary.Causes, CauseCount{Cause: cause})
 	}
@@ -51,7 +53,7 @@ func Summarize(diagnosis *admin.Diagnosis, nodes []admin.NodeStatus, isRecoveryM
 	for index := range diagnosis.Partitions {
 		partition := &diagnosis.Partitions[index]
 		cause, requiredCount := classifyPartition(partition, isRecoveryManual)
-		if diagnosis.Provisional && requiredCount == 0 {
+		if summary.LacksQuorum && requiredCount == 0 {
 			cause = causeAwaitsQuorum
 		}
 		counted := &summary.Causes[slices.Index(causesBySeverity, cause)]
