@@ -14,3 +14,10 @@ are usually acknowledged. Dropping them was the other option: it would lose writ
 
 **Cost.** The range has a few more decrees, and `from_time` can be as early as the last checkpoint. `first_decree` can be at or below `best_copy`;
 there only the receipts with a higher ballot are at risk. A first version called the kept writes lost too, which the promise check refused. A kept entry may be one whose client was told that it failed.
+
+## It also ended below them
+
+An approval after a rebuild moves the decrees past 2^40. A second rebuild heard no copy that knew of it, and its report again ended at 2^40, below every write since.
+
+Each rebuild without a node skips 100,000 terms, and every node knows the term. A suspended record's limit is now at least 2^44 for each earlier such rebuild
+(`TestSecondRebuildReportsTheDecreesAboveTheFirstApproval`). If no heard node has seen the first rebuild, nothing can tell.

@@ -18,6 +18,8 @@ const (
 	// unknownTermLead and unknownGenerationLead raise terms and generations beyond any that an unheard disk could hold.
 	unknownTermLead       = 100_000
 	unknownGenerationLead = 1000
+	// rebuildDecreeLead bounds how far the approvals after one rebuild raise the decrees.
+	rebuildDecreeLead = 16 * metastate.UnknownDecreeLead
 )
 
 // RestoreMetadata is `salvor meta rebuild`. It replaces a rolled-back state with the newest records that the nodes hold.
@@ -310,6 +312,9 @@ func expelReplacedServers(state *metastate.State, dumps []*wire.RecordDump) {
 // partitions that need an approval.
 func restorePartitions(state *metastate.State, branches []*branch, unheard *metastate.UnheardDisks) (unproven []model.PartitionID) {
 	placements := placePartitions(state)
+	// Only the unheard copies may know of the approvals after earlier rebuilds. Each rebuild without a node has skipped terms.
+	earlierRebuildCount := max(state.TermOffset/unknownTermLead, 1) - 1
+	minLimit := model.Decree(earlierRebuildCount)*rebuildDecreeLead + metastate.UnknownDecreeLead
 	for index, chosen := range branches {
 		partition := &state.Partitions[index]
 		if chosen == nil {
@@ -320,6 +325,9 @@ func restorePartitions(state *metastate.State, branches []*branch, unheard *meta
 			partition.Record = metastate.SuspendRecord(record, unheard)
 		} else if partition.Record = chosen.restoreRecord(unheard, state.Definition); metastate.IsSuspended(partition.Record) {
 			partition.Committed = chosen.getCommittedDecree() // The record of a returning disk must not void it.
+		}
+		if metastate.IsSuspended(partition.Record) {
+			partition.Record.DecreeLimit = max(partition.Record.DecreeLimit, minLimit)
 		}
 		if needsApproval(partition.Record) {
 			unproven = append(unproven, partition.Record.Partition)

@@ -107,6 +107,7 @@ func ResumeRecord(record *model.Record) *model.Record {
 // their nodes receive the later seals.
 func AdoptLaterRecord(current, later *model.Record, unheard *UnheardDisks) *model.Record {
 	merged := *later
+	merged.DecreeLimit = max(later.DecreeLimit+UnknownDecreeLead, current.DecreeLimit) - UnknownDecreeLead // Other disks may still be unheard.
 	merged.Epoch, merged.LeaseHolders = max(GetSource(later).Epoch, current.Epoch), slices.Concat(current.LeaseHolders, later.LeaseHolders)
 	for _, holder := range current.Copies {
 		if merged.FindCopy(holder.Node) == nil {

@@ -123,3 +123,23 @@ func TestRebuildAsksANodeWhoseDuplicateHasEnded(t *testing.T) {
 		s.verifyLosslessRecovery()
 	})
 }
+
+// The first approval has moved the decrees beyond the lead of a rebuild. The second rebuild hears no copy that knows of it.
+func TestSecondRebuildReportsTheDecreesAboveTheFirstApproval(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
+		spare := s.listNodesExcept(s.a, s.b, s.c)[0]
+		s.a.Kill()
+		s.haltMetadata(restoreVariant{isWiped: true}, s.a)
+		s.requireNeedsApproval(s.rebuildMetadata(s.a))
+		s.stopNodes(spare)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.waitForWriteSet(s.b, s.c)
+		write := s.writeKey()
+
+		s.killNodes(s.b, s.c)
+		s.haltMetadata(restoreVariant{isWiped: true}, s.a, s.b, s.c)
+		s.requireNeedsApproval(s.rebuildMetadata(s.a, s.b, s.c))
+		loss := s.diagnosePartition(0).Loss
+		require.True(s.t, loss.HasReceipt(write.Response.Ballot, write.Response.Decree), "the report %+v lacks the write", loss)
+	})
+}

@@ -18,6 +18,8 @@ var losslessFaults = []func(*schedule, *Node){
 	(*schedule).isolateNode, (*schedule).cutOneWay, (*schedule).cutFromMeta, (*schedule).cutFromNodes, (*schedule).slowDisk,
 	(*schedule).stallDisk, (*schedule).fillDisk, (*schedule).dropMessages, (*schedule).drainNode, (*schedule).recommissionNode,
 	(*schedule).replaceLeader, (*schedule).pauseLeader, (*schedule).runOperatorCommand, (*schedule).changeSettings,
+	(*schedule).failIO, (*schedule).denyAccess, (*schedule).exhaustDescriptors, (*schedule).slowLink, (*schedule).replaceLogFiles,
+	(*schedule).decommissionNode, (*schedule).shiftWallClock, (*schedule).disturbMessageType, (*schedule).changeHolderCount,
 }
 
 // lossyFaults lists the faults that a third of the rollback schedules add.
@@ -60,6 +62,9 @@ func RunRollbackSchedule(seed uint64, trace func(string)) ScheduleResult {
 	return s.runWithFaults(func() {
 		s.RunUntil(operatorTimeout, s.IsHealthy)
 		s.disableRedundantEvidence()
+		if s.options.Version != 0 && s.random.IntN(2) == 0 {
+			s.After(s.drawDuration(0, 8*time.Second), s.finalizeUpgrade)
+		}
 		s.runFaultPhase(s.drawDuration(time.Second, 5*time.Second))
 		for range 1 + s.random.IntN(4) {
 			s.runRound(isLossy)

@@ -35,3 +35,9 @@
   replacement: 'true || '
   package: testing/incident
   test: TestRebuildHearsADiskWhoseLaterRegistrationsWereLost
+- name: rebuilt_limit_exceeds_earlier_rebuilds
+  file: meta/restore_metadata.go
+  text: 'model.Decree(earlierRebuildCount)*rebuildDecreeLead'
+  replacement: 'model.Decree(earlierRebuildCount)*0'
+  package: testing/incident
+  test: TestSecondRebuildReportsTheDecreesAboveTheFirstApproval
