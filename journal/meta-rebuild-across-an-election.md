@@ -10,6 +10,9 @@
 The rollback schedules found a sibling of the first. The leader asked each node's newest connection, also after it had closed. A node whose duplicate had
 connected and ended was therefore never asked. A closed connection is now forgotten.
 
+A second request that arrived while the first awaited its commit stored a second rebuild. That erased the first one's entry, which the nodes had seen, so the
+service halted again. It now waits for the first (`TestSecondRebuildRequestAwaitsTheCommitOfTheFirst`).
+
 They also found a refusal with "different bootstraps". A replaced disk had stored records, and crashed before it stored the cluster's definition, so it passed
 for one of format version 1. It now belongs to the bootstrap of a disk whose records name its run (`TestDiskWithoutADefinitionHasTheOriginOfItsGrant`).
 

@@ -120,8 +120,8 @@ and the metadata was rolled back once, at the end of one test. Four families now
 | Rollback | The loss of the last few entries that a node has seen | `history_leadership_ends_with_its_last_command` | 8 of 300 |
 | | Up to four rebuilds amid faults, with gone nodes that return | `rebuild_skips_unheard_terms` | 14 of 300 |
 
-The rollback schedules found [a stale read](restored-leader-renews-early.md), [a report that missed lost writes](report-misses-reused-decrees.md),
-[two needless approvals](rebuild-sees-a-false-branch.md) and [two refused rebuilds](meta-rebuild-across-an-election.md).
+The rollback schedules found [a stale read](restored-leader-renews-early.md), [two reports that missed lost writes](report-misses-reused-decrees.md),
+[two needless approvals](rebuild-sees-a-false-branch.md) and [three failed rebuilds](meta-rebuild-across-an-election.md).
 
 Rollbacks of entries that no node has stored were tried too, and removed, because nothing can detect them. They are outside the fault model, and lost no write.
 Three left a partition dead; in one of them a node had lost its registration, and so its generation.

@@ -31,7 +31,7 @@ func (l *Leader) RestoreMetadata(request admin.MetaRebuildRequest, done func(adm
 	} else if l.state.Rollback == "" {
 		done(admin.MetaRebuild{}, errors.New("no node contradicts the metadata service, so there is nothing to rebuild"))
 		return
-	} else if l.dumps != nil {
+	} else if l.dumps != nil || slices.ContainsFunc(l.listPendingCommands(), hasRebuild) {
 		done(admin.MetaRebuild{}, fmt.Errorf("another rebuild is running: %w", ErrNotLeader))
 		return
 	}
@@ -89,6 +89,8 @@ func (l *Leader) describeStoredRebuild() (result admin.MetaRebuild) {
 func needsApproval(rebuilt *model.Record) bool {
 	return metastate.IsSuspended(rebuilt) || rebuilt.IsStopped()
 }
+
+func hasRebuild(command *metastate.Command) bool { return command.Rebuild != nil }
 
 func newDumpTask() *wire.Task {
 	return &wire.Task{Kind: wire.TaskDumpRecords, Name: wire.DumpWithEvidence}

@@ -239,7 +239,9 @@ func (s *rollbackSchedule) forgetLostDecisions() {
 				fence = max(fence, entry.ballot) // That ballot has followed its seal, which an unheard disk may have had.
 			}
 		}
-		truth.decisions = slices.DeleteFunc(truth.decisions, func(stored decision) bool { return stored.fence > fence })
+		if isLost := func(stored decision) bool { return stored.fence > fence }; slices.ContainsFunc(truth.decisions, isLost) {
+			truth.decisions, truth.committed = slices.DeleteFunc(truth.decisions, isLost), nil // An assembler commits its seal.
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -141,5 +142,19 @@ func TestSecondRebuildReportsTheDecreesAboveTheFirstApproval(t *testing.T) {
 		s.requireNeedsApproval(s.rebuildMetadata(s.a, s.b, s.c))
 		loss := s.diagnosePartition(0).Loss
 		require.True(s.t, loss.HasReceipt(write.Response.Ballot, write.Response.Decree), "the report %+v lacks the write", loss)
+	})
+}
+
+func TestSecondRebuildRequestAwaitsTheCommitOfTheFirst(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.haltMetadata(restoreVariant{isWiped: true})
+		s.HoldCommits(true)
+		for range 2 {
+			s.GetLeader().RestoreMetadata(admin.MetaRebuildRequest{}, func(admin.MetaRebuild, error) {})
+			s.Run(quietPeriod)
+		}
+		require.Equal(s.t, 1, s.CountProposals())
+		s.HoldCommits(false)
+		s.verifyLosslessRecovery()
 	})
 }
