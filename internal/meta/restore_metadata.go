@@ -80,10 +80,14 @@ func (l *Leader) describeStoredRebuild() (result admin.MetaRebuild) {
 		}
 	}
 	for _, node := range l.state.Unheard.Nodes {
-		result.Unheard, result.MaxUnheardCount = append(result.Unheard, l.GetNodeName(node)), l.state.Unheard.Quorum-1
+		result.Unheard, result.MaxUnheardCount = append(result.Unheard, l.GetNodeName(node)), getMaxUnheardCount(&l.state.Unheard)
 	}
 	result.Complete, result.Incomplete = len(l.state.Partitions)-len(result.Unproven), len(result.Unproven)
 	return result
+}
+
+func getMaxUnheardCount(unheard *metastate.UnheardDisks) int {
+	return unheard.Quorum - 1 + len(unheard.Nodes) - unheard.CountQuorumNodes()
 }
 
 func needsApproval(rebuilt *model.Record) bool {
@@ -268,7 +272,9 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 		branches[partition] = chooseBranch(copies[partition], definition, gone...)
 	}
 	images := l.findImages(definition, dumps, branches)
-	unheard := metastate.UnheardDisks{Quorum: definition.GetRelocationQuorum(), DefinitionRevision: definition.Revision}
+	unheard := metastate.UnheardDisks{
+		Quorum: definition.GetRelocationQuorum(), DefinitionRevision: definition.Revision, UncountedNodes: definition.UncountedNodes,
+	}
 	var result admin.MetaRebuild
 	for index := range state.Nodes {
 		stored, isNamed := &state.Nodes[index], index < len(dumps) && definition.NodeNames[index] != ""
@@ -284,7 +290,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 	restoreRetainedState(state)
 	if len(unheard.Nodes) > 0 {
 		state.TermOffset += unknownTermLead
-		result.MaxUnheardCount = unheard.Quorum - 1
+		result.MaxUnheardCount = getMaxUnheardCount(&unheard)
 		unheard.HeardDisks = summarizeHeardDisks(dumps, copies, unheard.Nodes)
 		if definition.HasVersion(3) {
 			unheard.HaltedLog = &metastate.HaltedLog{Applied: l.state.Applied, Leaderships: l.state.Leaderships, TermOffset: l.state.TermOffset}

@@ -79,6 +79,8 @@ type UnheardDisks struct {
 	// HeardDisks, which is indexed by node, and HaltedLog let a returning disk expose an image that was heard.
 	HeardDisks []HeardDisk
 	HaltedLog  *HaltedLog
+	// UncountedNodes lists the nodes that do not count toward Quorum.
+	UncountedNodes []model.NodeID
 }
 
 // HeardDisk is what a disk knew when a rebuild heard it, or when it returned.
@@ -127,6 +129,8 @@ type ReturnedDisk struct {
 	// Heard and KnownRuns are added to UnheardDisks.
 	Heard     HeardDisk
 	KnownRuns []KnownRun
+	// UncountedNodes replaces that of UnheardDisks.
+	UncountedNodes []model.NodeID
 }
 
 // RebuildPolicy is the operator's settings for the rebuild. A zero field has its default.

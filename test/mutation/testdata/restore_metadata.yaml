@@ -1,6 +1,6 @@
 - name: rebuild_counts_unheard_nodes
   file: meta/state/restore_record.go
-  text: 'len(u.Nodes) >= u.Quorum || '
+  text: 'u.CountQuorumNodes() >= u.Quorum || '
   replacement: ''
   package: testing/incident
   test: TestIncident59GoneNodesMayHoldALaterHistory
@@ -76,3 +76,15 @@
   replacement: 'if false {'
   package: testing/incident
   test: TestIncident59ApprovalOfClusterVersion2IsKnownAfterTheUpgrade
+- name: relocation_quorum_has_no_removed_node
+  file: meta/relocation.go
+  text: 'slices.Contains(uncounted, session.node)'
+  replacement: 'len(uncounted) < 0'
+  package: testing/incident
+  test: TestRecommissionThatNoQuorumKnowsPermitsNoRelocation
+- name: returned_disk_supplies_known_runs
+  file: meta/state/restore_record.go
+  text: 'slices.Concat(u.KnownRuns, returned.KnownRuns)'
+  replacement: 'u.KnownRuns'
+  package: testing/incident
+  test: TestReturnedImageLacksTheRunThatAnEarlierReturnedDiskKnew
