@@ -13,13 +13,33 @@ mechanism that gives the same symptom in a deterministic test.
 
 A fixed bound on the timeout was rejected: it would blame a node whose links are as slow as all others (`TestSilenceOfTwoUsualRoundTripsBlamesNobody`).
 
-**Still open.** With 2 s for each disk operation on all three nodes, 307 of 600 simulated writes now succeed, against 30. After a restart of the primary
-it is 157 against 33, and the partition still reopens repeatedly in some seeds, without an alarm. It recovers when the disks do.
-`TestPartitionRecoversFromSyncsThatOutlastTheStallTimeout` marks that as an expected failure.
-
-On an overloaded shared disk, a wiped node of `TestRollingUpgrade` was found slow again and again (syncs of 1 to 11 s), and stayed out for 90 s. That is not fixed.
-
-`long_outage_during_merges` also failed once in another way, at a load average of 390: its lone survivor had no proof by a remote mark, and stayed unavailable.
-Presumably stalls had made it drop its holders, which it gets back only after 10 s. The scenario waits 3 s.
-
 **Cost.** In an overload, a node whose links are silent for 2.1 s loses its roles sooner. A stalled backup is dropped up to one of the primary's syncs later.
+
+## Repeated reopenings, and nodes that stayed out
+
+**Found by** the simulation with 2 s for each disk operation, and by `TestRollingUpgrade` on an overloaded shared disk, where a wiped node stayed out for 90 s.
+That run could not be repeated either. The last column is one run of four real nodes before and after the fix.
+
+| Cause | Fix | Test that fails without it | Real processes |
+| --- | --- | --- | --- |
+| A backup finishes its running group commit first, so with equal disks it is up to one commit behind. That exceeded the fixed 3 s | It gets three of the primary's own recent sync waits, and ten for the tables of a flush | `TestEquallySlowDisksDropNoBackup`, `TestPartitionRecoversFromSyncsThatOutlastTheStallTimeout` | About 2 s for each operation, for 70 s: 30 drops, and 0 |
+| A blame needs five slow seconds of eight, but one in a hold-down of up to 80 s prolonged it | A symptom needs three of eight, or a pause beyond the lease | `TestOnlyFrequentDelaysKeepASlowNodeImpaired` | A delay that moves among the nodes: still out after 60 s, and back after 22 s |
+| An impaired node times its disk all the time, but idle nodes did not. It was compared with their last sync, however old | A node times a sync when an impaired one probes it | `TestNodeReturnsToAnIdleClusterWhoseDisksAreAsSlow` | Back after 44 s, and 10 s |
+
+In 120 simulated seconds with 2 s for each operation and a restart of the primary, about 1,057 of 1,200 writes now succeed, against 587 to 615 (four seeds).
+
+**Wrong guess:** that a wiped node syncs slowly because its new log has unwritten extents. The log is filled with zeros first.
+
+`long_outage_during_merges` once found no remote mark, presumably because stalls had made its survivor drop its holders. The scenarios that need a holder now
+wait for one, which `status --json` lists as `mark_holders`.
+
+`TestGoldenDirectoriesOpenWhole` ran `bootstrap` once, which waits 10 s for a leader. It now repeats that while there is none. That this caused its failure is a guess:
+it passed on two cores beside six busy loops.
+
+`mass_recovery`, `single_node_faults`, `partial_cuts_of_one_node` and `expiry_after_approval` had each failed on an overloaded machine. Before these fixes,
+each passed once on three cores beside nine busy loops, at a load average of 120. Their causes are unknown.
+
+**Limit.** From about 3 s for each operation, a group commit takes 6 s, so every disk counts as stalled. The partition then still reopens repeatedly, with that alarm.
+
+**Cost.** After a slow sync of its own, a primary waits up to 9 s for a backup, and less with each second. A node that is slow for under three seconds in eight gets its
+roles back. Up to three idle nodes sync a few times a second for each impaired one.

@@ -146,3 +146,10 @@ func (l *Leader) chooseMarkHolders(session *session, current []model.MarkHolder,
 func hashNodePair(node, candidate model.NodeID) uint64 {
 	return rand.NewPCG(uint64(node), uint64(candidate)).Uint64()
 }
+
+func (l *Leader) listMarkHolderNames(node model.NodeID) (names []string) {
+	for _, holder := range l.state.GetNode(node).GetMarkHolders() {
+		names = append(names, l.GetNodeName(holder.Member.Node))
+	}
+	return names
+}

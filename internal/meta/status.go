@@ -58,6 +58,7 @@ func (l *Leader) getStatusWithoutMembers() admin.Status {
 			Name: name, Rack: l.getRack(session.node), Alive: session.isLive(), ClientAddress: l.getOwnClientAddress(session.node),
 			Generation: node.Generation, Decommissioned: node.Decommissioned, TableBytes: session.stats.TableBytes,
 			Draining: l.isDraining(session.node), Zone: l.getReportedZone(session.node), Software: admin.Software(node.Software),
+			MarkHolders: l.listMarkHolderNames(session.node),
 		})
 		if report := session.report; report != nil {
 			added := &status.Nodes[len(status.Nodes)-1]

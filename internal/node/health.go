@@ -17,6 +17,8 @@ type healthState struct {
 	// timedLSN is the newest log record whose sync was timed. timedAt is the start of that, or 0 once it is durable.
 	timedLSN wal.LSN
 	timedAt  time.Duration
+	// isReferenceDue is set from an impaired peer's probe until the next sync is timed.
+	isReferenceDue bool
 }
 
 func (n *Node) reportsHealth() bool {
@@ -39,18 +41,20 @@ func (n *Node) tickHealth(now time.Duration) {
 	n.health.probes.watched = n.health.probes.watched[:0]
 }
 
-// timeDisk measures how long the newest log record takes to become durable. An impaired node appends one for that.
+// timeDisk measures how long the newest log record takes to become durable. An impaired node appends one for that. So does
+// an idle node that it probes, because a delay shows a slow disk only beside the present delays of others.
 func (n *Node) timeDisk(now time.Duration) {
 	health := &n.health
 	if health.timedAt != 0 {
 		health.report.DiskDelay = now - health.timedAt
 		return
 	}
-	if n.isImpaired() && n.HasSpace() && n.stopDeadline == 0 {
+	isIdleReference := health.isReferenceDue && health.timedLSN == n.log.appended && !n.IsDeferring() && !n.isDiskUnusable()
+	if (n.isImpaired() || isIdleReference) && n.HasSpace() && n.stopDeadline == 0 {
 		n.appendRecord(&model.LogHeader{Revision: &n.identity.newest}, nil)
 	}
 	if health.timedLSN < n.log.appended && n.log.awaited >= n.log.appended {
-		health.timedLSN, health.timedAt = n.log.appended, now
+		health.timedLSN, health.timedAt, health.isReferenceDue = n.log.appended, now, false
 		n.runWhenDurable(func() {
 			health.timedAt, health.report.DiskDelay = 0, max(n.driver.Now()-now, time.Nanosecond)
 		})

@@ -136,7 +136,7 @@ func (n *Node) handleProbe(from model.NodeID, probe *wire.PeerProbe) {
 	probes, report, now := &n.health.probes, &n.health.report, n.driver.Now()
 	report.Heard = insertNode(report.Heard, from)
 	if !probe.IsEcho {
-		probe.IsEcho = true
+		probe.IsEcho, n.health.isReferenceDue = true, n.health.isReferenceDue || len(probe.Padding) > 0
 		n.driver.SendLive(from, probe)
 		return
 	}

@@ -67,6 +67,7 @@ type statusOutput struct {
 		ClientAddress                   string `json:"client_address"`
 		Alive, Draining, Decommissioned bool
 		Generation                      int
+		MarkHolders                     []string `json:"mark_holders"`
 		Version                         string
 	}
 	Metas      []struct{ Name, Version string }

@@ -12,6 +12,7 @@ import (
 // runLoneSurvivorOfPowerCut requires a partition to be rebuilt from one copy without an approval.
 func runLoneSurvivorOfPowerCut(c *cluster) {
 	id, replicas := c.choosePartition()
+	c.waitForOutsideHolder(replicas[0], replicas)
 	c.runLocal("power-cut --torn all")
 	c.runLocal("wipe", replicas[1], replicas[2])
 	c.runLocal("start metas", strings.Join(c.getOtherNodes(replicas[1:]...), " "))
@@ -21,6 +22,7 @@ func runLoneSurvivorOfPowerCut(c *cluster) {
 
 func runLoneSurvivorBelowItsMark(c *cluster) {
 	id, replicas := c.choosePartition()
+	c.waitForOutsideHolder(replicas[0], replicas)
 	c.requireSuccess("PUT", c.getKeys(id), c.nodes...)
 	c.runLocal("pause nodes")
 	c.runLocal("power-cut --torn --lose-synced 1s", replicas[0])
@@ -29,8 +31,20 @@ func runLoneSurvivorBelowItsMark(c *cluster) {
 	c.waitForAlarm(replicas[0], "remote mark")
 }
 
-// waitForMarkHolders exceeds the second in which a run of a node gets its holders. No command lists those of a live node.
+// waitForMarkHolders exceeds the second in which a run of a node gets its holders. A scenario that needs one also calls waitForOutsideHolder.
 func (c *cluster) waitForMarkHolders() { c.runLoadFor(2500, 3000) }
+
+// waitForOutsideHolder waits until node has a mark holder that is not one of replicas. On a busy machine, nodes drop holders that were slow.
+func (c *cluster) waitForOutsideHolder(node string, replicas []string) {
+	c.waitUntil(fmt.Sprint(node, " has a mark holder outside ", replicas), func() (bool, any) {
+		for _, status := range c.getStatus().Nodes {
+			if status.Name == node {
+				return slices.ContainsFunc(status.MarkHolders, func(holder string) bool { return !slices.Contains(replicas, holder) }), status.MarkHolders
+			}
+		}
+		return false, nil
+	})
+}
 
 // cutPowerWithLostSyncs cuts the power of node, whose disk loses at least what it has synced since the record time start.
 func (c *cluster) cutPowerWithLostSyncs(node string, start time.Duration) {
@@ -68,6 +82,7 @@ func (c *cluster) recoverFromLoneSurvivor(id uint64, survivor string) (downNodes
 	if len(downNodes) == 3 { // The balancer has moved the copy of survivor.
 		survivor, downNodes = downNodes[0], downNodes[1:]
 	}
+	c.waitForOutsideHolder(survivor, downNodes)
 	c.runLocal("power-cut --torn all")
 	start := c.getTime()
 	c.runLocal("start metas", strings.Join(c.getOtherNodes(downNodes...), " "))
@@ -133,6 +148,7 @@ func runRestartsOfLyingSurvivor(c *cluster) {
 func runLyingMarkHolder(c *cluster) {
 	id, replicas := c.choosePartition()
 	c.waitForMarkHolders()
+	c.waitForOutsideHolder(replicas[0], replicas)
 	start := c.getTime()
 	c.requireSuccess("PUT", c.getKeys(id), c.nodes...)
 	c.runLocal("pause nodes")
@@ -160,6 +176,7 @@ func newLostMarkHolder(destroyDisk func(c *cluster, node string)) func(*cluster)
 		}
 		c.restoreService()
 		c.waitForMarkHolders()
+		c.waitForOutsideHolder(replicas[0], replicas)
 		c.loseAcknowledgedWrites(id, replicas[0], c.nodes...)
 		holder := c.chooseOne(c.findMarkHolders(id, replicas[0])...)
 		destroyDisk(c, holder)
@@ -193,6 +210,7 @@ func runDisabledRemoteMarks(c *cluster) {
 func runLoneImageWithMemory(c *cluster) {
 	id, replicas := c.choosePartition()
 	c.waitForMarkHolders()
+	c.waitForOutsideHolder(replicas[0], replicas)
 	c.revertToSnapshot(replicas[0])
 	holders := c.getOtherNodes(replicas...)
 	c.runLocal("start metas", strings.Join(holders, " "))

@@ -12,6 +12,8 @@ const (
 	// A node is blamed once it has been an outlier in minOutlierCount of the last historyLength windows.
 	windowLength                   = time.Second
 	minOutlierCount, historyLength = 5, 8
+	// It stays impaired while it is an outlier in minSymptomCount of them. In an overload, every node is one in some windows.
+	minSymptomCount = 3
 	// outlierFactor is the least ratio of an outlier's delay to the cluster's median.
 	outlierFactor = 8
 	// noiseFactor is the least ratio of a blamed node's sustained delay to window.noise.
@@ -75,6 +77,10 @@ type delayHistory struct {
 // getSustainedDelay returns the outlier delay that minOutlierCount of the last windows have reached, or 0.
 func (h *delayHistory) getSustainedDelay() time.Duration {
 	return slices.Sorted(slices.Values(h.outlierDelays[:]))[historyLength-minOutlierCount]
+}
+
+func (h *delayHistory) hasFrequentOutliers() bool {
+	return slices.Sorted(slices.Values(h.outlierDelays[:]))[historyLength-minSymptomCount] > 0
 }
 
 type window struct {
@@ -284,9 +290,13 @@ func (d *Detector) confirmOutlier(found outlier) {
 	if state.impairment == wire.ImpairmentUnreachable && d.isUsualDelay(found) {
 		return
 	}
-	if state.impairment != wire.ImpairmentUnreachable || slices.Max(state.delays.outlierDelays[:]) > 0 {
+	isFirst := slices.Max(state.delays.outlierDelays[:]) == 0
+	state.delays.outlierDelays[d.window.index] = found.delay
+	switch {
+	case state.impairment == wire.ImpairmentUnreachable && isFirst:
+		state.symptomAt = d.now
+	case state.impairment == wire.ImpairmentUnreachable, state.delays.hasFrequentOutliers(),
+		found.kind == signalHeartbeat && found.delay > d.lease: // Such a pause would have cost a failover.
 		d.blameNode(found.node, signalRules[found.kind].impairment, found.delay)
 	}
-	state.symptomAt = d.now
-	state.delays.outlierDelays[d.window.index] = found.delay
 }

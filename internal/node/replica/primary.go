@@ -59,6 +59,7 @@ type primaryState struct {
 	writes    writeQueue
 	reads     readQueue
 	limit     limitTracker
+	syncs     syncTimer
 
 	checkpoints checkpointState
 }
@@ -287,6 +288,8 @@ func (r *Replica) suspectFollower(follower *progress) {
 
 func (r *Replica) tickPrimary(now time.Duration) {
 	primary := r.primary
+	syncWait := r.updateSyncWait(now)
+	stallTimeout, fetchTimeout := max(r.env.StallTimeout, stallSyncCount*syncWait), max(r.env.IsolationTimeout, fetchSyncCount*syncWait)
 	for _, follower := range primary.followers {
 		r.releaseRetainedEntries(follower)
 		behind := follower.prepared < r.log.getLast().Decree || follower.awaited && follower.check < primary.reads.check
@@ -299,7 +302,7 @@ func (r *Replica) tickPrimary(now time.Duration) {
 		if follower.prepared >= r.prepared && follower.check >= primary.reads.check {
 			follower.keptUpAt = now
 		}
-		if now-max(follower.advancedAt, follower.keptUpAt) > r.env.StallTimeout || primary.checkpoints.isBlocking(follower, now, r.env.IsolationTimeout) {
+		if now-max(follower.advancedAt, follower.keptUpAt) > stallTimeout || primary.checkpoints.isBlocking(follower, now, fetchTimeout) {
 			r.suspectFollower(follower)
 		}
 		probeInterval := retryInterval

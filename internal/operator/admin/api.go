@@ -110,6 +110,8 @@ type NodeStatus struct {
 	RebuildBytesSent     int64 `json:"rebuild_bytes_sent"`
 	// RebuildBudget is the node's bytes per second for background work in each direction.
 	RebuildBudget int64 `json:"rebuild_budget"`
+	// MarkHolders names the nodes that hold the remote marks of the node's last run.
+	MarkHolders []string `json:"mark_holders,omitempty"`
 	Software
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -35,10 +34,40 @@ func TestPartitionRecoversFromSyncsThatOutlastTheStallTimeout(t *testing.T) {
 			s.RouteWrite(wire.OperationSet, key, 4*time.Second)
 			s.Run(100 * time.Millisecond)
 		}
-		knownbug.AllowSymptom(s.t, 149, s.GetRecord(0).Ballot > ballot+4, "a partition whose disks are all very slow reopens repeatedly")
+		require.LessOrEqual(s.t, s.GetRecord(0).Ballot, ballot+4, "a partition whose disks are all very slow reopens repeatedly")
 		for _, node := range s.Nodes {
 			node.EndSlowness()
 		}
 		s.verifyLosslessRecovery()
+	})
+}
+
+func TestEquallySlowDisksDropNoBackup(t *testing.T) {
+	runWithAndWithoutMarks(t, func(s *scenario, _ bool) {
+		epochSum, key := s.sumEpochs(), s.newKey(0)
+		for index, node := range s.Nodes { // The differences shift the nodes' group commits against each other.
+			node.SlowDisk(2*time.Second + time.Duration(index)*150*time.Millisecond)
+		}
+		for range 600 {
+			s.Send(s.a.ID, wire.OperationSet, key)
+			s.requireNever(100*time.Millisecond, "the record changed", func() bool { return s.sumEpochs() != epochSum })
+		}
+	})
+}
+
+func TestNodeReturnsToAnIdleClusterWhoseDisksAreAsSlow(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		const latency = 500 * time.Millisecond
+		s.b.SlowDisk(latency)
+		for deadline := s.Now() + waitTimeout; len(s.getWriteSet()) == len(s.Nodes); {
+			require.Less(s.t, s.Now(), deadline, "the slow node keeps its role")
+			s.Send(s.a.ID, wire.OperationSet, s.newKey(0))
+			s.Run(100 * time.Millisecond)
+			require.NoError(s.t, s.Err())
+		}
+		s.Run(waitTimeout) // Each node logs the metadata changes that follow the drop.
+		s.a.SlowDisk(latency)
+		s.c.SlowDisk(latency)
+		s.waitUntilHealthy()
 	})
 }

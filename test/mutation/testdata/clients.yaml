@@ -130,3 +130,27 @@
   replacement: '_ = '
   package: testing/incident
   test: TestSlowClockOfTwoServesNoExpiredKey
+- name: slow_disks_extend_the_stall_timeout
+  file: node/replica/stall_timeout.go
+  text: 'stallSyncCount = 3'
+  replacement: 'stallSyncCount = 0'
+  package: testing/incident
+  test: TestEquallySlowDisksDropNoBackup
+- name: slow_disks_extend_the_fetch_timeout
+  file: node/replica/stall_timeout.go
+  text: 'fetchSyncCount = 10'
+  replacement: 'fetchSyncCount = 0'
+  package: testing/incident
+  test: TestEquallySlowDisksDropNoBackup
+- name: slow_disks_of_idle_nodes_are_timed
+  file: node/health.go
+  text: 'health.isReferenceDue && '
+  replacement: 'false && '
+  package: testing/incident
+  test: TestNodeReturnsToAnIdleClusterWhoseDisksAreAsSlow
+- name: slow_disks_need_frequent_symptoms
+  file: meta/detector/delay.go
+  text: 'minSymptomCount = 3'
+  replacement: 'minSymptomCount = 1'
+  package: meta/detector
+  test: TestOnlyFrequentDelaysKeepASlowNodeImpaired

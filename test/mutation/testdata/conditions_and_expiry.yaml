@@ -97,8 +97,8 @@
   test: TestOneWallClockThatJumpsAheadDeletesNothing
 - name: relative_expiry_needs_agreed_time
   file: meta/clustertime/clock.go
-  text: 'upper-lower <= Tolerance'
-  replacement: 'true'
+  text: ':= IsDecisive(votes)'
+  replacement: ':= true'
   package: testing/incident
   test: TestTimeOfAPowerOutageCountsTowardExpiry
 - name: time_runs_from_last_commit
