@@ -161,6 +161,9 @@ func (l *Leader) getReplacementTimes(record *model.Record) (second, third time.D
 		neededCount = 1 // One copy reads the store, and then supplies the others.
 	}
 	second = findShortfall(neededCount, func(progress *copyProgress) time.Duration {
+		if seal := record.LastSeal(); record.Sealed && seal.Approved && seal.Position.Decree == 0 && progress.phase == copyAbsent {
+			return 0 // The partition restarts empty, so the copy's return would save nothing.
+		}
 		return max(progress.advancedAt, loneSince) + min(settings.ReplaceLoneAfter, settings.ReplaceAfter)
 	})
 	return second, findShortfall(model.ReplicaCount, func(progress *copyProgress) time.Duration {

@@ -157,9 +157,7 @@ func DescribeLoss(loss *metastate.StoredLoss, kept model.Position) *admin.Loss {
 		DamagedDecrees: loss.Entries, HasAllKeys: loss.HasAllKeys, Ballot: loss.Ballot,
 		LikelyLastDecree: loss.LikelyLast, LikelyToTime: ToTime(cmp.Or(loss.LikelyToTime, loss.ToTime)),
 	}
-	if loss.Ballot == 0 {
-		described.LikelyLastDecree = loss.Last // The report has no estimate.
-	}
+	described.CompleteEstimate()
 	for _, key := range loss.Keys {
 		described.Keys = append(described.Keys, key)
 	}

@@ -166,6 +166,16 @@ func newSuccessorTemplate(leaf *x509.Certificate, former []*x509.Certificate, ne
 	return &template
 }
 
+// hasValidPredecessor reports whether leaf is the successor of a certificate whose authority is not yet retired.
+func hasValidPredecessor(cluster *config.Cluster, leaf *x509.Certificate) bool {
+	authorities, _ := readAuthorities(cluster) // Without that file, no command reaches the cluster.
+	if len(authorities) < 2 {
+		return false
+	}
+	newest := authorities[len(authorities)-1]
+	return leaf.CheckSignatureFrom(newest) == nil && getIssueTime(leaf) < getIssueTime(newest)
+}
+
 // RetireAuthority is the last step: it removes every authority but the one that signs from AuthorityFile.
 func RetireAuthority(cluster *config.Cluster) error {
 	_, signer, err := loadRotation(cluster)

@@ -101,6 +101,9 @@ func NewRevocation(cluster *config.Cluster, name string, keepsCurrent bool) (wir
 		return wire.Revocation{}, fmt.Errorf("%s identifies %s: revoke that name", GetFile(cluster, subject), getIdentity(current))
 	case keepsCurrent && getIssueTime(current) == 0:
 		return wire.Revocation{}, fmt.Errorf("%s has no issue time: run 'salvor issue --replace' first", GetFile(cluster, subject))
+	case keepsCurrent && hasValidPredecessor(cluster, current):
+		return wire.Revocation{}, fmt.Errorf("%s has the issue time of the certificate that 'authority switch' replaced: run 'salvor issue --replace' first",
+			GetFile(cluster, subject))
 	case keepsCurrent:
 		return wire.Revocation{Subject: subject, IssuedThrough: getIssueTime(current) - 1}, nil
 	case current != nil:

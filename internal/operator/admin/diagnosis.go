@@ -2,6 +2,7 @@ package admin
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -21,6 +22,11 @@ type Diagnosis struct {
 
 // IsComplete reports whether every live node that was asked could examine its copies.
 func (d *Diagnosis) IsComplete() bool { return len(d.LocalErrors) == 0 && len(d.Unresponsive) == 0 }
+
+// HasLocalError reports whether LocalErrors names node.
+func (d *Diagnosis) HasLocalError(node string) bool {
+	return slices.ContainsFunc(d.LocalErrors, func(text string) bool { return strings.HasPrefix(text, node+": ") })
+}
 
 // IsAllWell reports whether a diagnosis of the whole cluster has a quorum, is complete, and has neither a partition nor a split.
 func (d *Diagnosis) IsAllWell() bool {

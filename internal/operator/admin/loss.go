@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"encoding/json"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -45,4 +46,22 @@ func (l *Loss) IsInLostBlock(key []byte) bool { return ContainsKey(l.KeyRanges, 
 // ContainsKey reports whether one of ranges has key.
 func ContainsKey(ranges []KeyRange, key []byte) bool {
 	return slices.ContainsFunc(ranges, func(keys KeyRange) bool { return model.KeyRange{Start: keys.Start, End: keys.End}.Contains(key) })
+}
+
+// CompleteEstimate uses the proven bounds where the report has no estimate.
+func (l *Loss) CompleteEstimate() {
+	if l.Ballot == 0 {
+		l.LikelyLastDecree = l.LastDecree
+	}
+	if l.LikelyToTime.IsZero() {
+		l.LikelyToTime = l.ToTime
+	}
+}
+
+// UnmarshalJSON completes the estimate, which a leader of cluster version 2 does not send during a rolling upgrade.
+func (l *Loss) UnmarshalJSON(data []byte) error {
+	type plainLoss Loss
+	err := json.Unmarshal(data, (*plainLoss)(l))
+	l.CompleteEstimate()
+	return err
 }

@@ -46,6 +46,8 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 		}
 		switch {
 		case found.State != stateDead:
+		case isBlockedByLocalErrors(diagnosis, found.Survivors):
+			preview.Unrecovered = append(preview.Unrecovered, found.ID)
 		case point != nil && (len(found.Survivors) > 0 || point.Decree > 0 || slices.ContainsFunc(status.Nodes, acceptsCopies)):
 			preview.WouldRecover = append(preview.WouldRecover, admin.Recovered{ID: found.ID, RecoveryPoint: *point})
 		default:
@@ -64,6 +66,11 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 		}
 		printUnrecovered(output, "Would stay dead", preview.Unrecovered, o.suggester)
 	})
+}
+
+// isBlockedByLocalErrors reports whether there are survivors, and a local error keeps each from holding a role.
+func isBlockedByLocalErrors(diagnosis *admin.Diagnosis, survivors []admin.Survivor) bool {
+	return len(survivors) > 0 && !slices.ContainsFunc(survivors, func(survivor admin.Survivor) bool { return !diagnosis.HasLocalError(survivor.Node) })
 }
 
 // acceptsCopies reports whether node can restart a partition that has no survivor.

@@ -23,3 +23,13 @@ func TestDryRunTellsThatAReadOnlyPartitionCannotApplyABlockApproval(t *testing.T
 		requireOutput(t, runCommandLine(t, "recover", "--dry-run", "--partition", "0", "--accept-loss", "t"), exitCode)
 	}
 }
+
+func TestDryRunCountsNoSurvivorWithALocalError(t *testing.T) {
+	for survivor, exitCode := range map[string]int{"n10": exitNotAllWell, "n1": exitDone} {
+		found := admin.PartitionDiagnosis{State: stateDead, RecoveryPoint: &admin.Point{Decree: 3}, Survivors: []admin.Survivor{{Node: survivor}}}
+		startFakeLeader(t, map[string]any{
+			admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{found}, LocalErrors: []string{"n10: permission denied"}},
+		})
+		requireOutput(t, runCommandLine(t, "recover", "--dry-run", "--partition", "0"), exitCode)
+	}
+}

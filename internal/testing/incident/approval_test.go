@@ -205,3 +205,14 @@ func TestIncident31ApprovalResetsFloor(t *testing.T) {
 		s.verifyRecovery(len(lostWrites))
 	})
 }
+
+func TestEmptyRestartWaitsForNoAbsentCopy(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 6, Configure: func(settings *config.Settings) {
+		settings.ReplaceLoneAfter, settings.ReplaceAfter = time.Minute, time.Hour
+	}}, func(s *scenario) {
+		s.cutPower(s.a, s.b, s.c)
+		s.approveLoss(0, s.requireUnproven(s.a, s.b, s.c).Loss)
+		s.Run(time.Second)
+		s.writeKey()
+	})
+}
