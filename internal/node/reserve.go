@@ -14,6 +14,9 @@ const (
 	reserveTableDivisor   = 8
 	reserveReplicaDivisor = 3
 	reserveLogDivisor     = 16
+	// A step of a merge does not shrink with the tables. So the fraction of the tables is doubled, by at most stepReserve, which
+	// holds the smallest step and its margin.
+	stepReserve = 16 << 20
 	// The log may grow to 1/logSpaceDivisor of the free space, and the unflushed entries to half of that.
 	logSpaceDivisor = 4
 	// The log may always grow to 1/minLogDivisor of LogSize, which is a few segments.
@@ -29,6 +32,12 @@ type reserveState struct {
 	isInUse bool
 }
 
+// getMergeReserve returns the part of the reserve that merges need.
+func getMergeReserve(tableBytes int64, replicaCount int) int64 {
+	share := tableBytes / reserveTableDivisor
+	return max(share+min(share, stepReserve), tableBytes/int64(reserveReplicaDivisor*max(replicaCount, 1)))
+}
+
 // fitToFreeSpace updates the reserve's state, bounds the log, and returns the limit of the unflushed entries, which now
 // have unflushedBytes.
 func (n *Node) fitToFreeSpace(unflushedBytes int64) (unflushedLimit int64) {
@@ -39,8 +48,7 @@ func (n *Node) fitToFreeSpace(unflushedBytes int64) (unflushedLimit int64) {
 		state.measuredAt = n.log.appended
 	}
 	logSize := int64(settings.LogSize)
-	tableDivisor := min(reserveTableDivisor, reserveReplicaDivisor*max(len(n.replicas), 1))
-	reserve := n.env.Tables.Store.GetCompleteBytes()/int64(tableDivisor) + logSize/reserveLogDivisor
+	reserve := getMergeReserve(n.env.Tables.Store.GetCompleteBytes(), len(n.replicas)) + logSize/reserveLogDivisor
 	required := reserve + unflushedBytes
 	if state.isInUse {
 		required += reserve / 4
