@@ -25,7 +25,8 @@ func hasFurtherBlocks(blocks, known []model.LostBlock) bool {
 
 // addsLostBlocks reports whether manifest has a lost block that the current checkpoint does not have.
 func (r *Replica) addsLostBlocks(manifest *model.Manifest) bool {
-	return hasFurtherBlocks(r.env.Tables.GetLostBlocks(r.partition, manifest), r.getLostBlocks())
+	lost := r.env.Tables.GetLostBlocks(r.partition, manifest)
+	return len(lost) > 0 && hasFurtherBlocks(lost, r.getLostBlocks())
 }
 
 // hasDataThrough reports whether a checkpoint at the decree through replaces tables or writes of the log.

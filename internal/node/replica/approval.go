@@ -51,9 +51,11 @@ func (r *Replica) listApprovedBlocks() []model.LostBlock {
 func (r *Replica) advanceApproval() bool {
 	primary, state := r.primary, &r.primary.checkpoints.approval
 	r.finishDeletionRequest()
+	if state.phase >= approvalReadingFilters {
+		return true
+	}
 	hasDeletions, approved := len(r.listDeletions()) > 0, r.listApprovedBlocks()
 	switch {
-	case state.phase >= approvalReadingFilters:
 	case !hasDeletions && len(approved) == 0:
 		if state.phase == approvalRepaired {
 			state.phase = approvalIdle
@@ -140,11 +142,12 @@ func (r *Replica) newDeletion(blocks []model.LostBlock, segments []model.FilterS
 	}
 	if r.env.Identity.Definition.HasVersion(3) {
 		deletion.UsesFilter, deletion.FilterSegments = true, segments
-		deletion.AppliesByFile = !slices.ContainsFunc(blocks, r.isBelowGap)
 	}
 	for len(model.Append(nil, deletion)) > maxDeletionSize {
-		deletion.Blocks = deletion.Blocks[:len(deletion.Blocks)/2]
+		blocks = blocks[:len(blocks)/2]
+		deletion.Blocks = blocks
 	}
+	deletion.AppliesByFile = deletion.UsesFilter && !slices.ContainsFunc(blocks, r.isBelowGap)
 	return deletion
 }
 

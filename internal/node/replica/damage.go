@@ -19,19 +19,23 @@ type damageState struct {
 	isStale, isScrubbing bool
 }
 
+func (r *Replica) countLostBlocks() int {
+	return r.env.Tables.CountLostBlocks(r.partition, r.log.manifest)
+}
+
 func (r *Replica) hasLostBlocks() bool {
-	return len(r.tables.damage.files) > 0 || len(r.getLostBlocks()) > 0
+	return len(r.tables.damage.files) > 0 || r.countLostBlocks() > 0
 }
 
 // updateDamagedFiles reports whether the list has changed.
 func (r *Replica) updateDamagedFiles() bool {
-	damage, lost := &r.tables.damage, r.getLostBlocks()
-	if len(lost) == 0 && len(damage.files) == 0 {
+	damage := &r.tables.damage
+	if !r.hasLostBlocks() {
 		return false
 	}
 	var files []model.FileID
 	for _, file := range r.log.manifest.Files {
-		isLost := slices.ContainsFunc(lost, func(block model.LostBlock) bool { return block.File == file.ID })
+		isLost := r.env.Tables.FindLostFile(r.partition, &file) != nil
 		if isLost || damage.isStale && slices.Contains(damage.files, file.ID) {
 			files = append(files, file.ID)
 		}

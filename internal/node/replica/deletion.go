@@ -19,6 +19,7 @@ import (
 
 // deletion is a deletion that the replica's checkpoint does not include.
 type deletion struct {
+	// blocks is in the order of LostBlock.Compare.
 	blocks []model.LostBlock
 	// through is at or above the decree of every write that is deleted.
 	through model.Decree
@@ -43,6 +44,8 @@ type deletionCache struct {
 	record    *model.Record
 	manifest  *model.Manifest
 	deletions []deletion
+	// readable, unless it is nil, is the result of getReadManifest while findCommittedInstall returns installed.
+	readable, installed *model.Manifest
 }
 
 // listDeletions returns the deletions that the checkpoint does not include.
@@ -85,8 +88,9 @@ func (r *Replica) holdsOnlyInFile(block model.LostBlock) bool {
 
 // isBelowGap reports whether a gap of the checkpoint hides a part of block. The files above a gap may have copies of those records.
 func (r *Replica) isBelowGap(block model.LostBlock) bool {
-	return slices.ContainsFunc(r.log.manifest.Gaps, func(gap model.Gap) bool {
-		return gap.Lost.Keys.Overlaps(block.Keys) && gap.Depth <= r.findFileIndex(block.File)
+	fileIndex := r.findFileIndex(block.File)
+	return fileIndex >= 0 && slices.ContainsFunc(r.log.manifest.Gaps, func(gap model.Gap) bool {
+		return gap.Depth <= fileIndex && gap.Lost.Keys.Overlaps(block.Keys)
 	})
 }
 
@@ -114,7 +118,7 @@ func (r *Replica) appendUnrecordedDeletions(deletions []deletion, blocks []model
 }
 
 func isDeleted(deletions []deletion, block model.LostBlock) bool {
-	return slices.ContainsFunc(deletions, func(known deletion) bool { return table.ContainsBlock(known.blocks, block) })
+	return slices.ContainsFunc(deletions, func(known deletion) bool { return block.IsIn(known.blocks) })
 }
 
 func (r *Replica) findFileIndex(id model.FileID) int {
@@ -135,12 +139,17 @@ func (r *Replica) hasInapplicableDeletion() bool {
 
 // getReadManifest returns the tables that answer reads: the checkpoint without the deleted blocks.
 func (r *Replica) getReadManifest() *model.Manifest {
-	manifest := r.log.manifest
-	for _, pending := range r.listDeletions() {
+	manifest, deletions := r.log.manifest, r.listDeletions()
+	cache, installed := &r.tables.deletions, r.findCommittedInstall()
+	if cache.readable != nil && cache.installed == installed {
+		return cache.readable
+	}
+	for _, pending := range deletions {
 		if pending.isApplicable {
 			manifest = table.HideLostBlocks(manifest, slices.DeleteFunc(slices.Clone(pending.blocks), hasUnknownKeys), pending.kind, pending.segments...)
 		}
 	}
+	cache.readable, cache.installed = manifest, installed
 	return manifest
 }
 

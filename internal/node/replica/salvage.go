@@ -67,7 +67,7 @@ func (r *Replica) maySalvage() bool {
 func (r *Replica) tickSalvage(now time.Duration) {
 	switch state := &r.primary.checkpoints.salvage; {
 	case state.phase == salvageIdle:
-		if count := len(r.getLostBlocks()); count > 0 && (now >= state.deadline || count != state.blockCount || r.record.Epoch != state.epoch) {
+		if count := r.countLostBlocks(); count > 0 && (now >= state.deadline || count != state.blockCount || r.record.Epoch != state.epoch) {
 			r.startSalvageRound()
 		} else if count == 0 {
 			state.deadline, state.interval = 0, 0
@@ -84,7 +84,7 @@ func (r *Replica) tickSalvage(now time.Duration) {
 // startSalvageRound queues an attempt with each donor for each last write of a lost block.
 func (r *Replica) startSalvageRound() {
 	state := &r.primary.checkpoints.salvage
-	state.epoch, state.blockCount = r.record.Epoch, len(r.getLostBlocks())
+	state.epoch, state.blockCount = r.record.Epoch, r.countLostBlocks()
 	state.interval = min(max(2*state.interval, minSalvageInterval), maxSalvageInterval)
 	gaps := r.env.Tables.ListLostRanges(r.partition, r.log.manifest)
 	addAttempts := func(donor model.NodeID, usesSource bool) {

@@ -99,7 +99,7 @@ func (b *build) getUnacceptedKeySize() (size int) {
 		return 0 // No file is rewritten.
 	}
 	for _, lost := range b.engine.GetLostBlocks(b.partition.id, b.request.Base) {
-		if !table.ContainsBlock(b.request.Accepted, lost) {
+		if !lost.IsIn(b.request.Accepted) {
 			size += lost.Msgsize()
 		}
 	}
@@ -109,6 +109,7 @@ func (b *build) getUnacceptedKeySize() (size int) {
 // newBuild protects the files of request.Base, and those that the build writes, until it is done.
 func (e *Engine) newBuild(partition model.PartitionID, request BuildRequest, done func(*model.Manifest, error)) *build {
 	request.Base = transfer.ReplaceNil(request.Base)
+	request.Accepted, request.WholeRanges = table.SortBlocks(request.Accepted), table.SortBlocks(request.WholeRanges)
 	p := e.getPartition(partition)
 	unpin, releaseIDs := e.PinManifest(partition, request.Base), e.ReserveIDs(partition, request.ID)
 	b := &build{
@@ -156,7 +157,7 @@ func (b *build) rewriteFiles(files []model.TableFile, next func()) {
 		}
 		for _, block := range accepted {
 			kind := table.GapDeleted
-			if table.ContainsBlock(b.request.WholeRanges, block) {
+			if block.IsIn(b.request.WholeRanges) {
 				kind = table.GapRangeDeleted
 			}
 			job.merge.AddGap(block, kind)

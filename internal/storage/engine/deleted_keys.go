@@ -28,17 +28,16 @@ func (e *Engine) DescribeDeletedKeys(
 		return
 	}
 	set := model.DeletedKeySet{File: blocks[0].File}
-	var ranges []model.KeyRange
-	var others []model.LostBlock
+	var own, others []model.LostBlock
 	for _, block := range blocks {
 		if block.File == set.File {
-			ranges = append(ranges, block.Keys)
+			own = append(own, block)
 		} else {
 			others = append(others, block)
 		}
 	}
 	unpin := e.PinManifest(partition, readable)
-	e.fillKeySet(partition, readable, ranges, &set, maxSize, func(isComplete bool) {
+	e.fillKeySet(partition, readable, model.JoinBlockKeys(own), &set, maxSize, func(isComplete bool) {
 		var sets []model.DeletedKeySet
 		if isComplete {
 			sets, maxSize = append(sets, set), maxSize-getKeySetSize(&set)
@@ -116,15 +115,18 @@ type MissedDeletion struct {
 	Keys   *model.DeletedKeySet
 	// Through is at or above the decree of every write that is deleted.
 	Through model.Decree
+	// ranges holds the keys of Blocks, once the deletion is being applied.
+	ranges model.KeyRangeSet
 }
 
 // coversWrite reports whether the write of key at decree is in the decrees and the ranges of the deletion.
 func (d MissedDeletion) coversWrite(key []byte, decree model.Decree) bool {
-	return decree <= d.Through && slices.ContainsFunc(d.Blocks, func(block model.LostBlock) bool { return block.Keys.Contains(key) })
+	return decree <= d.Through && d.ranges.Contains(key)
 }
 
 // LoseRanges makes the ranges of missed new lost blocks, above every write that it may cover. It needs no Keys.
 func (r *BuildRequest) LoseRanges(missed MissedDeletion) {
+	missed.ranges = model.JoinBlockKeys(missed.Blocks)
 	r.Base, r.lost = table.LoseRanges(r.Base, missed.Blocks, r.GetUnusedID()), append(r.lost, missed)
 	r.Entries = slices.DeleteFunc(slices.Clone(r.Entries), func(entry model.Entry) bool { return missed.coversWrite(entry.Key, entry.Decree) })
 }
@@ -140,11 +142,8 @@ func (b *build) applyMissedDeletions(missed []MissedDeletion, next func()) {
 		return
 	}
 	deletion, request := missed[0], &b.request
-	var ranges []model.KeyRange
-	for _, block := range deletion.Blocks {
-		ranges = append(ranges, block.Keys)
-	}
-	b.engine.visitRanges(b.partition.id, request.Readable, ranges, func(key []byte, decree model.Decree) bool {
+	deletion.ranges = model.JoinBlockKeys(deletion.Blocks)
+	b.engine.visitRanges(b.partition.id, request.Readable, deletion.ranges, func(key []byte, decree model.Decree) bool {
 		if decree <= deletion.Through && table.IsKeyDeleted(deletion.Keys, key) {
 			b.deletes = append(b.deletes, model.Entry{Kind: model.EntryDelete, Decree: decree, Key: slices.Clone(key)})
 			b.deleteSize += len(key) + missedKeyOverhead

@@ -141,7 +141,7 @@ func (m *referenceModel) acceptLoss(t *rapid.T) {
 	readable := m.listReadableKeys(lost)
 	m.install(primary.BuildManifest(m.manifest, nil, m.accepted...))
 	require.Subset(t, m.listReadableKeys(nil), readable, "a deletion has hidden a readable key")
-	require.False(t, table.ContainsBlock(primary.GetLostBlocks(enginetest.Partition, m.manifest), block))
+	require.False(t, block.IsIn(table.SortBlocks(primary.GetLostBlocks(enginetest.Partition, m.manifest))))
 }
 
 // listReadableKeys returns the keys that the primary finds. It returns none if one of lost holds a part of an index or

@@ -20,23 +20,33 @@ type SalvageRequest struct {
 	Ranges []model.Gap
 	// ID starts transfer.ReservedSequenceCount sequences that no other request uses.
 	ID model.FileID
+
+	// keys and decrees hold the keys of Ranges, and the decrees of their Through.
+	keys    model.KeyRangeSet
+	decrees map[model.Decree]bool
+}
+
+// indexRanges sets keys and decrees. Ranges must not change afterwards.
+func (r *SalvageRequest) indexRanges() {
+	if r.decrees == nil {
+		r.keys, r.decrees = model.JoinGapKeys(r.Ranges), map[model.Decree]bool{}
+		for index := range r.Ranges {
+			r.decrees[r.Ranges[index].Through.Decree] = true
+		}
+	}
 }
 
 // AddEntry appends a copy of entry, if one of Ranges needs its write or its position.
 func (r *SalvageRequest) AddEntry(entry model.Entry) {
-	if slices.ContainsFunc(r.Ranges, func(gap model.Gap) bool {
-		return gap.Through.Decree == entry.Decree || gap.Lost.Keys.Contains(entry.Key)
-	}) {
+	if r.indexRanges(); r.decrees[entry.Decree] || r.keys.Contains(entry.Key) {
 		entry.Key, entry.Value = slices.Clone(entry.Key), slices.Clone(entry.Value)
 		r.Entries = append(r.Entries, entry)
 	}
 }
 
 func (r *SalvageRequest) hasWritesOf(keys model.KeyRange) bool {
-	return r.Ranges == nil ||
-		slices.ContainsFunc(r.Ranges, func(gap model.Gap) bool {
-			return gap.Lost.Keys.Contains(keys.Start) && gap.Lost.Keys.Contains(keys.End)
-		})
+	r.indexRanges()
+	return r.Ranges == nil || r.keys.ContainsRange(keys)
 }
 
 // findEntries returns the entries that bring Base to through, and whether the older copy is proven to reach it.
@@ -53,20 +63,30 @@ func (r *SalvageRequest) findEntries(through model.Position) (entries []model.En
 	return r.Entries[:index+1], index >= 0
 }
 
+// newGapSelector returns a function that reports whether the older copy of request reaches a gap, and is not known to have lost
+// one of its keys.
+func (e *Engine) newGapSelector(partition model.PartitionID, request *SalvageRequest) func(*model.Gap) bool {
+	unreadable := model.JoinBlockKeys(slices.DeleteFunc(e.GetLostBlocks(partition, request.Base), func(lost model.LostBlock) bool {
+		return lost.IsIn(request.Base.AcceptedBlocks)
+	}))
+	isReached := map[model.Position]bool{}
+	return func(gap *model.Gap) bool {
+		if _, isKnown := isReached[gap.Through]; !isKnown {
+			_, isReached[gap.Through] = request.findEntries(gap.Through)
+		}
+		return isReached[gap.Through] && !unreadable.Overlaps(gap.Lost.Keys)
+	}
+}
+
 // ListSalvageInputs returns the files of request.Base that a Salvage reads, or nil if it can replace no lost block.
 func (e *Engine) ListSalvageInputs(partition model.PartitionID, request SalvageRequest) *model.Manifest {
-	unreadable := slices.DeleteFunc(e.GetLostBlocks(partition, request.Base), func(lost model.LostBlock) bool {
-		return lost.IsIn(request.Base.AcceptedBlocks)
-	})
-	gaps := slices.DeleteFunc(e.ListLostRanges(partition, request.Target), func(gap model.Gap) bool {
-		_, reaches := request.findEntries(gap.Through)
-		return !reaches || slices.ContainsFunc(unreadable, func(lost model.LostBlock) bool { return lost.Keys.Overlaps(gap.Lost.Keys) })
-	})
-	if len(gaps) == 0 {
+	maySupply := e.newGapSelector(partition, &request)
+	keys := model.JoinGapKeys(slices.DeleteFunc(e.ListLostRanges(partition, request.Target), func(gap model.Gap) bool { return !maySupply(&gap) }))
+	if len(keys) == 0 {
 		return nil
 	}
 	return &model.Manifest{Files: slices.DeleteFunc(slices.Clone(request.Base.Files), func(file model.TableFile) bool {
-		return !slices.ContainsFunc(gaps, func(gap model.Gap) bool { return gap.Lost.Keys.Overlaps(table.GetFileKeys(&file)) })
+		return !keys.Overlaps(table.GetFileKeys(&file))
 	})}
 }
 
@@ -88,39 +108,56 @@ func (e *Engine) Salvage(partition model.PartitionID, request SalvageRequest, do
 		return !reaches
 	})
 	e.RunLater(func() {
-		b.rewriteFiles(damaged, func() { b.fillGaps(&request, b.manifest.Gaps, request.ID) })
+		b.rewriteFiles(damaged, func() { b.fillGaps(&request, b.groupGaps(&request), request.ID) })
 	})
 }
 
-// fillGaps tries each of gaps in turn. The next new file takes id.
-func (b *build) fillGaps(request *SalvageRequest, gaps []model.Gap, id model.FileID) {
+// groupGaps returns the gaps that request may fill. Each group is consecutive layers of one file, and shares its new tables: a
+// table for each gap would soon exceed the size of a manifest.
+func (b *build) groupGaps(request *SalvageRequest) (groups [][]model.Gap) {
+	maySupply := b.engine.newGapSelector(b.partition.id, request)
+	var previous *model.Gap
+	for index := range b.manifest.Gaps {
+		gap := &b.manifest.Gaps[index]
+		if gap.Accepted || !maySupply(gap) || !request.hasWritesOf(gap.Lost.Keys) {
+			previous = nil
+			continue
+		}
+		if previous == nil || previous.Depth != gap.Depth || previous.Lost.File != gap.Lost.File || previous.Through != gap.Through {
+			groups = append(groups, nil)
+		}
+		previous, groups[len(groups)-1] = gap, append(groups[len(groups)-1], *gap)
+	}
+	return groups
+}
+
+// fillGaps tries each of groups in turn, and the halves of one that it cannot read. The next new file takes id.
+func (b *build) fillGaps(request *SalvageRequest, groups [][]model.Gap, id model.FileID) {
 	e, partition := b.engine, b.partition.id
-	if len(gaps) == 0 {
+	if len(groups) == 0 {
 		if len(e.GetLostBlocks(partition, b.manifest)) >= len(e.GetLostBlocks(partition, request.Target)) {
 			b.manifest = request.Target // A holder that returns can repair a file, but not a gap.
 		}
 		b.done(nil)
 		return
 	}
-	gap := &gaps[0]
-	entries, reaches := request.findEntries(gap.Through)
-	if gap.Accepted || !reaches || !request.hasWritesOf(gap.Lost.Keys) {
-		b.fillGaps(request, gaps[1:], id)
-		return
-	}
+	gaps, groups := groups[0], groups[1:]
+	entries, _ := request.findEntries(gaps[0].Through)
 	// The files take Target's position. With the gap's, a merge of two of them could span keys that were deleted since.
 	e.runMerge(&mergeJob{
-		merge: e.Store.NewExtraction(partition, request.Base, entries, gap, request.Target.Position, id),
+		merge: e.Store.NewExtraction(partition, request.Base, entries, model.JoinGapKeys(gaps), request.Target.Position, id),
 		pool:  &e.buildPool, gapPolicy: allowNoGaps,
 		done: func(result table.Compaction, err error) {
 			if err == nil {
-				b.manifest = table.FillGap(b.manifest, gap.Lost, result.Output)
+				b.manifest = table.FillGap(b.manifest, gaps, result.Output)
 			} else if !errors.Is(err, table.ErrDamaged) {
 				b.done(err)
 				return
+			} else if half := len(gaps) / 2; half > 0 {
+				groups = append([][]model.Gap{gaps[:half], gaps[half:]}, groups...)
 			}
 			id.Part += uint32(len(result.Output))
-			b.fillGaps(request, gaps[1:], id)
+			b.fillGaps(request, groups, id)
 		},
 	})
 }

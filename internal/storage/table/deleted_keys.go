@@ -56,8 +56,14 @@ func (s *Store) ReadGapFilter(partition model.PartitionID, manifest *model.Manif
 func (s *Store) VisitKeys(
 	partition model.PartitionID, manifest *model.Manifest, keys model.KeyRange, visit func([]byte, model.Decree),
 ) (next []byte, err error) {
+	relevant := &model.Manifest{Files: manifest.Files}
+	for index := range manifest.Gaps {
+		if gap := &manifest.Gaps[index]; gap.Lost.Keys.Overlaps(keys) {
+			relevant.Gaps = append(relevant.Gaps, *gap)
+		}
+	}
 	bounds := interval{string(keys.Start), getSuccessor(string(keys.AddUpperBound().End))}
-	err = s.visitRecords(partition, manifest, nil, bounds, func(newest *record, it *mergingIterator) bool {
+	err = s.visitRecords(partition, relevant, nil, bounds, func(newest *record, it *mergingIterator) bool {
 		if visit(newest.key, newest.decree); it.readSize >= mergeStepSize {
 			next = []byte(getSuccessor(string(newest.key)))
 		}

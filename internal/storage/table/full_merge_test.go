@@ -75,9 +75,9 @@ func loseRandomBlock(t *testing.T, store *Store, manifest *model.Manifest, rando
 	merge.AddGap(lost, kind)
 	result := runMerge(t, merge, manifest)
 	if kind == GapDamaged && random.IntN(2) == 0 {
-		merge = store.NewExtraction(testPartition, manifest, nil, &model.Gap{Lost: lost}, model.Position{}, model.FileID{Ballot: 4, Sequence: sequence})
+		merge = store.NewExtraction(testPartition, manifest, nil, model.KeyRangeSet{lost.Keys}, model.Position{}, model.FileID{Ballot: 4, Sequence: sequence})
 		if finished, _ := merge.Advance(); finished {
-			return FillGap(result, lost, merge.GetResult().Output)
+			return FillGap(result, []model.Gap{{Lost: lost}}, merge.GetResult().Output)
 		}
 	}
 	return result

@@ -11,7 +11,7 @@ import (
 type layer struct {
 	file *model.TableFile
 	gap  *model.Gap
-	// bounds, if set, limits a merge to these keys of file.
+	// bounds, if set, limits a merge to these keys of file or gap.
 	bounds *interval
 }
 
@@ -55,9 +55,9 @@ func replaceLayers(base *model.Manifest, layers []layer) *model.Manifest {
 	return result
 }
 
-// ContainsBlock reports whether blocks names the same file and block as lost.
-func ContainsBlock(blocks []model.LostBlock, lost model.LostBlock) bool {
-	return slices.ContainsFunc(blocks, func(other model.LostBlock) bool { return other.Compare(lost) == 0 })
+// SortBlocks returns a copy of blocks for LostBlock.IsIn.
+func SortBlocks(blocks []model.LostBlock) []model.LostBlock {
+	return slices.SortedStableFunc(slices.Values(blocks), model.LostBlock.Compare)
 }
 
 // AcceptGaps returns a copy of manifest that lists the accepted blocks, and in which their gaps read as absent.
@@ -67,9 +67,10 @@ func AcceptGaps(manifest *model.Manifest, accepted []model.LostBlock) *model.Man
 	if len(accepted) > 0 {
 		result.ErasedBelow = 0
 	}
+	accepted = SortBlocks(accepted)
 	for index := range result.Gaps {
 		gap := &result.Gaps[index]
-		gap.Accepted = gap.Accepted || ContainsBlock(accepted, gap.Lost)
+		gap.Accepted = gap.Accepted || gap.Lost.IsIn(accepted)
 	}
 	return replaceLayers(&result, slices.Collect(iterateLayers(&result)))
 }
@@ -98,15 +99,34 @@ func LoseRanges(manifest *model.Manifest, accepted []model.LostBlock, id model.F
 	return result
 }
 
-// FillGap returns a copy of manifest in which files, which hold every live key of the gap of lost, replace that gap.
-func FillGap(manifest *model.Manifest, lost model.LostBlock, files []model.TableFile) *model.Manifest {
+// FillGap returns a copy of manifest in which files, which hold every live key of gaps, replace those. gaps are
+// consecutive layers. The result has one accepted gap for each of their joined ranges that overlaps an older layer.
+func FillGap(manifest *model.Manifest, gaps []model.Gap, files []model.TableFile) *model.Manifest {
 	layers := slices.Collect(iterateLayers(manifest))
-	index := slices.IndexFunc(layers, func(l layer) bool { return l.gap != nil && l.gap.Lost.Compare(lost) == 0 })
-	filled := *layers[index].gap
-	filled.Accepted = true // It still hides the older values of the keys that were deleted.
-	result := replaceLayers(manifest, slices.Replace(layers, index, index+1, append(newFileLayers(files), layer{gap: &filled})...))
+	index := slices.IndexFunc(layers, func(l layer) bool { return l.gap != nil && l.gap.Lost.Compare(gaps[0].Lost) == 0 })
+	replacement, olderKeys := newFileLayers(files), joinLayerKeys(layers[index+len(gaps):])
+	for gapIndex, keys := range model.JoinGapKeys(gaps) {
+		if filled := gaps[gapIndex]; olderKeys.Overlaps(keys) {
+			filled.Accepted = true // It still hides the older values of the keys that were deleted.
+			filled.Lost.Keys = keys
+			replacement = append(replacement, layer{gap: &filled})
+		}
+	}
+	result := replaceLayers(manifest, slices.Replace(layers, index, index+len(gaps), replacement...))
 	result.ErasedBelow = 0
 	return result
+}
+
+func joinLayerKeys(layers []layer) model.KeyRangeSet {
+	blocks := make([]model.LostBlock, len(layers))
+	for index, l := range layers {
+		if l.file != nil {
+			blocks[index].Keys = GetFileKeys(l.file)
+		} else {
+			blocks[index] = l.gap.Lost
+		}
+	}
+	return model.JoinBlockKeys(blocks)
 }
 
 // TrackDeletes sets ErasedBelow and KeepsDeletes in the copy of a manifest from which a flush starts.
@@ -120,8 +140,9 @@ func (s *Store) TrackDeletes(manifest *model.Manifest, keepsDeletes bool) {
 func HideLostBlocks(manifest *model.Manifest, lost []model.LostBlock, kind GapKind, segments ...model.FilterSegment) *model.Manifest {
 	var hidden Compaction
 	layers, filters := slices.Collect(iterateLayers(manifest)), gapFilters{}
+	files := newFileLayers(manifest.Files)
 	for _, block := range lost {
-		if file := findFile(layers, block.File); file == nil || kind == GapRangeDeleted {
+		if file := findFile(files, block.File); file == nil || kind == GapRangeDeleted {
 			hidden.gaps = append(hidden.gaps, model.Gap{Lost: block})
 		} else if filter := filters.addBlock(file, block.Block, segments); !HoldsOnlyFilter(file, block.Block) {
 			hidden.gaps = append(hidden.gaps, model.Gap{Lost: block, Filter: filter})
@@ -210,8 +231,8 @@ func (c Compaction) Apply(manifest *model.Manifest) (*model.Manifest, bool) {
 func (c Compaction) insertGaps(layers []layer) []layer {
 	var result []layer
 	for _, input := range layers {
-		for index := range c.gaps {
-			if input.file != nil && input.file.ID == c.gaps[index].Lost.File {
+		for index := 0; input.file != nil && index < len(c.gaps); index++ {
+			if input.file.ID == c.gaps[index].Lost.File {
 				result = append(result, layer{gap: &c.gaps[index]})
 			}
 		}

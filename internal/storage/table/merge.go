@@ -37,7 +37,9 @@ type Merge struct {
 	// olderLayers lies below layers, and olderGaps holds its lost blocks. The merge reads it only within the ranges of its own gaps.
 	olderLayers []layer
 	olderGaps   []model.Gap
-	// skipped holds the blocks of all calls of AddGap.
+	// damagedGaps holds the inputs' gaps that are not accepted, and that AddGap has added since the last Advance.
+	damagedGaps []model.Gap
+	// skipped holds the sorted blocks of all calls of AddGap.
 	skipped    []model.LostBlock
 	filters    gapFilters
 	hasStarted bool
@@ -83,19 +85,24 @@ func (s *Store) NewFlush(
 	return merge
 }
 
-// NewExtraction prepares a copy of the keys of gap, with their values in manifest and entries, for the checkpoint at
+// NewExtraction prepares a copy of keys, with their values in manifest and entries, for the checkpoint at
 // through. Only the Output of its result is meaningful.
 // It fails with ErrDamaged if those keys are in a gap of manifest too.
 func (s *Store) NewExtraction(
-	partition model.PartitionID, manifest *model.Manifest, entries []model.Entry, gap *model.Gap, through model.Position, id model.FileID,
+	partition model.PartitionID, manifest *model.Manifest, entries []model.Entry, keys model.KeyRangeSet, through model.Position, id model.FileID,
 ) *Merge {
-	keys := layer{gap: gap}
+	var layers []layer
+	for index := 1; index < len(keys); index++ { // Accepted gaps hide the keys between the ranges.
+		between := interval{getSuccessor(string(keys[index-1].End)), string(keys[index].Start)}
+		layers = append(layers, layer{gap: &model.Gap{Accepted: true}, bounds: &between})
+	}
+	bounds := interval{string(keys[0].Start), getSuccessor(string(keys[len(keys)-1].End))}
 	merge := &Merge{
-		store: s, partition: partition, layers: slices.Collect(iterateLayers(manifest)), isOldest: true, failsAtGaps: true,
-		format: s.getFormat(), fileSize: s.targetFileSize, through: through, keys: keys.getInterval(), nextID: id,
+		store: s, partition: partition, layers: slices.AppendSeq(layers, iterateLayers(manifest)), isOldest: true, failsAtGaps: true,
+		format: s.getFormat(), fileSize: s.targetFileSize, through: through, keys: bounds, nextID: id,
 	}
 	for _, entry := range entries {
-		if keys.covers(entry.Key) {
+		if keys.Contains(entry.Key) {
 			merge.unsorted = append(merge.unsorted, entry)
 		}
 	}
@@ -143,6 +150,7 @@ func (m *Merge) TakeByteCounts() (readBytes, writtenBytes int64) {
 // repairs the block or calls AddGap, and calls Advance again. After another error it calls Abort.
 func (m *Merge) Advance() (finished bool, err error) {
 	err = m.store.runOpen(func() error {
+		m.insertDamagedGaps()
 		if !m.hasStarted {
 			m.entries, m.unsorted, m.hasStarted = sortWrites(listWrites(m.unsorted)), nil, true
 			m.keepOlderGapsDamaged()

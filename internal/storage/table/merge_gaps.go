@@ -25,15 +25,19 @@ const (
 // AddGap makes the merge skip a lost block of an input or, with GapDamaged, of an older file. It reports false if that was
 // already so. Only GapDamaged is valid after the first Advance.
 func (m *Merge) AddGap(lost model.LostBlock, kind GapKind) bool {
-	if ContainsBlock(m.skipped, lost) {
+	index, isSkipped := slices.BinarySearchFunc(m.skipped, lost, model.LostBlock.Compare)
+	if isSkipped {
 		return false
 	}
-	m.skipped = append(m.skipped, lost)
-	file := findFile(slices.Concat(m.layers, m.olderLayers), lost.File)
+	m.skipped = slices.Insert(m.skipped, index, lost)
+	file := findFile(m.layers, lost.File)
+	isInput := file != nil
+	if !isInput {
+		file = findFile(m.olderLayers, lost.File)
+	}
 	gap := model.Gap{Lost: lost, Accepted: kind != GapDamaged, Through: file.Through, Filter: m.filters.addBlock(file, lost.Block, m.FilterSegments)}
 	// The output already has the current record of each key that the merge has passed.
 	gap.Lost.Keys.Start = []byte(max(string(lost.Keys.Start), m.keys.lower))
-	isInput := findFile(m.layers, lost.File) != nil
 	switch {
 	case kind == GapRangeDeleted:
 		gap.Filter = nil
@@ -46,12 +50,18 @@ func (m *Merge) AddGap(lost model.LostBlock, kind GapKind) bool {
 	case !isInput:
 		m.olderGaps = append(m.olderGaps, gap)
 		m.keepDamaged(&gap, m.result.gaps)
-	case kind == GapDamaged: // Where two gaps of one file overlap, the one that is not accepted must come first.
-		m.result.gaps = slices.Insert(m.result.gaps, 0, gap)
+	case kind == GapDamaged:
+		m.damagedGaps = append(m.damagedGaps, gap)
 	default:
 		m.result.gaps = append(m.result.gaps, gap)
 	}
 	return true
+}
+
+// insertDamagedGaps moves damagedGaps to the result. Where two gaps of one file overlap, the one that is not accepted must come first.
+func (m *Merge) insertDamagedGaps() {
+	slices.Reverse(m.damagedGaps)
+	m.result.gaps, m.damagedGaps = slices.Insert(m.result.gaps, 0, m.damagedGaps...), nil
 }
 
 // keepDamaged keeps the keys of damaged unreadable where one of gaps would make them absent. The approval of that gap does

@@ -20,6 +20,8 @@ type LostFile struct {
 	file   model.TableFile
 	layout table.Layout
 	blocks map[int64]lostBlock
+	// sorted is the result of getLostBlocks. Each change of blocks resets it to nil.
+	sorted []model.LostBlock
 }
 
 type lostBlock struct {
@@ -32,64 +34,90 @@ type lostBlock struct {
 // GetLostBlocks returns the lost blocks that are known in manifest's files, and its gaps that are not
 // accepted, sorted by file and block. It performs no I/O.
 func (m *Manager) GetLostBlocks(partition model.PartitionID, manifest *model.Manifest) []model.LostBlock {
-	return sortBlocks(m.ListLostRanges(partition, manifest))
+	return m.listBlocks(partition, manifest, (*LostFile).getLostBlocks)
 }
 
 // GetLocatedBlocks is GetLostBlocks without the blocks whose keys are unknown. Only these may be deleted.
 func (m *Manager) GetLocatedBlocks(partition model.PartitionID, manifest *model.Manifest) []model.LostBlock {
-	return sortBlocks(m.listRanges(partition, manifest, (*LostFile).GetLocatedBlocks))
+	return m.listBlocks(partition, manifest, (*LostFile).GetLocatedBlocks)
+}
+
+// CountLostBlocks returns the length of GetLostBlocks.
+func (m *Manager) CountLostBlocks(partition model.PartitionID, manifest *model.Manifest) (count int) {
+	for index := range manifest.Gaps {
+		if !manifest.Gaps[index].Accepted {
+			count++
+		}
+	}
+	for index := 0; len(m.lostFiles) > 0 && index < len(manifest.Files); index++ {
+		if f := m.FindLostFile(partition, &manifest.Files[index]); f != nil {
+			count += len(f.blocks)
+		}
+	}
+	return count
 }
 
 // ListLostRanges is GetLostBlocks, unsorted, with the position through which each block has writes.
 func (m *Manager) ListLostRanges(partition model.PartitionID, manifest *model.Manifest) []model.Gap {
-	return m.listRanges(partition, manifest, (*LostFile).getLostBlocks)
-}
-
-func (m *Manager) listRanges(partition model.PartitionID, manifest *model.Manifest, getBlocks func(*LostFile) []model.LostBlock) []model.Gap {
 	manifest = ReplaceNil(manifest)
 	gaps := slices.DeleteFunc(slices.Clone(manifest.Gaps), func(gap model.Gap) bool { return gap.Accepted })
 	for index := 0; len(m.lostFiles) > 0 && index < len(manifest.Files); index++ {
-		for _, block := range getBlocks(m.FindLostFile(partition, &manifest.Files[index])) {
+		blocks := m.FindLostFile(partition, &manifest.Files[index]).getLostBlocks()
+		gaps = slices.Grow(gaps, len(blocks))
+		for _, block := range blocks {
 			gaps = append(gaps, model.Gap{Lost: block, Through: manifest.Files[index].Through})
 		}
 	}
 	return gaps
 }
 
-func sortBlocks(gaps []model.Gap) (blocks []model.LostBlock) {
-	for _, gap := range gaps {
-		blocks = append(blocks, gap.Lost)
+func (m *Manager) listBlocks(partition model.PartitionID, manifest *model.Manifest, getBlocks func(*LostFile) []model.LostBlock) (blocks []model.LostBlock) {
+	manifest = ReplaceNil(manifest)
+	blocks = slices.Grow(blocks, m.CountLostBlocks(partition, manifest))
+	for index := range manifest.Gaps {
+		if gap := &manifest.Gaps[index]; !gap.Accepted {
+			blocks = append(blocks, gap.Lost)
+		}
+	}
+	for index := 0; len(m.lostFiles) > 0 && index < len(manifest.Files); index++ {
+		blocks = append(blocks, getBlocks(m.FindLostFile(partition, &manifest.Files[index]))...)
 	}
 	slices.SortFunc(blocks, model.LostBlock.Compare)
 	return blocks
 }
 
-func (f *LostFile) getBlocks() []int64 {
-	if f == nil {
-		return nil
+func (f *LostFile) getBlocks() (indexes []int64) {
+	for _, block := range f.getLostBlocks() {
+		indexes = append(indexes, block.Block)
 	}
-	return slices.Sorted(maps.Keys(f.blocks))
+	return indexes
 }
 
 // GetSpans returns the spans that cover exactly the lost blocks.
 func (f *LostFile) GetSpans() []table.Span { return groupBlocks(f.getBlocks()) }
 
+// getLostBlocks returns the blocks in order. The caller must not change them.
 func (f *LostFile) getLostBlocks() []model.LostBlock {
-	var blocks []model.LostBlock
-	for _, block := range f.getBlocks() {
-		blocks = append(blocks, model.LostBlock{File: f.file.ID, Block: block, Keys: f.blocks[block].keys})
+	if f == nil {
+		return nil
 	}
-	return blocks
+	if f.sorted == nil {
+		f.sorted = make([]model.LostBlock, 0, len(f.blocks))
+		for _, block := range slices.Sorted(maps.Keys(f.blocks)) {
+			f.sorted = append(f.sorted, model.LostBlock{File: f.file.ID, Block: block, Keys: f.blocks[block].keys})
+		}
+	}
+	return f.sorted
 }
 
 // GetLocatedBlocks returns the lost blocks whose keys are known.
 func (f *LostFile) GetLocatedBlocks() []model.LostBlock {
-	return slices.DeleteFunc(f.getLostBlocks(), func(lost model.LostBlock) bool { return !f.blocks[lost.Block].isLocated })
+	return slices.DeleteFunc(slices.Clone(f.getLostBlocks()), func(lost model.LostBlock) bool { return !f.blocks[lost.Block].isLocated })
 }
 
 // HasLostRecords reports whether a merge of the file needs a lost block.
 func (f *LostFile) HasLostRecords() bool {
-	return slices.ContainsFunc(f.getBlocks(), func(block int64) bool { return !table.HoldsOnlyFilter(&f.file, block) })
+	return slices.ContainsFunc(f.getLostBlocks(), func(lost model.LostBlock) bool { return !table.HoldsOnlyFilter(&f.file, lost.Block) })
 }
 
 // HasBlock reports whether block is lost.
@@ -109,9 +137,10 @@ func (m *Manager) isLost(key blockKey) bool { return m.lostFiles[key.file].HasBl
 
 // recordMissingBlocks records blocks as lost. Until locateBlocks has run, a new one has the keys of the whole file.
 func (m *Manager) recordMissingBlocks(partition model.PartitionID, file model.TableFile, layout table.Layout, missing []int64) {
+	fileKeys := table.GetFileKeys(&file)
 	for _, block := range missing {
 		if f := m.getLostFile(partition, file, layout); !f.HasBlock(block) {
-			f.blocks[block] = lostBlock{keys: table.GetFileKeys(&file), isLocated: layout.AffectsAllKeys(block)}
+			f.blocks[block], f.sorted = lostBlock{keys: fileKeys, isLocated: layout.AffectsAllKeys(block)}, nil
 		}
 	}
 }
@@ -126,7 +155,7 @@ func (m *Manager) locateBlocks(f *LostFile, done func()) {
 	m.FindKeyRanges(f.key.Partition, f.file, blocks, func(ranges []model.KeyRange, _ error) {
 		for index, keys := range ranges {
 			if f.HasBlock(blocks[index]) {
-				f.blocks[blocks[index]] = lostBlock{keys, true}
+				f.blocks[blocks[index]], f.sorted = lostBlock{keys, true}, nil
 			}
 		}
 		done()
@@ -225,6 +254,7 @@ func (m *Manager) clearLostBlocks(key table.FileKey, isReadable func(block int64
 	for _, block := range f.getBlocks() {
 		if isReadable(block) {
 			delete(f.blocks, block)
+			f.sorted = nil
 			// The blocks below a lost page were never checked, and a partial file may now be whole.
 			needsScrub = needsScrub || f.layout.IsPage(block) || m.Store.GetPresence(key) == wire.FilePartial
 		}
