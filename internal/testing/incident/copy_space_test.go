@@ -45,17 +45,6 @@ func TestLearnerDoesNotFillItsDiskForAMissedMerge(t *testing.T) {
 		writes := s.writeKeys(160)
 		s.flushAllEntries()
 		oldest := s.getManifest().Files[0]
-		s.a.Disk.SetFreeBytes(new(int64(6 << 20))) // The merge waits.
-		for _, write := range writes[:100] {
-			s.deleteKey(write.Key)
-		}
-		s.flushAllEntries()
-		s.SetValueSize(8)
-		require.Contains(s.t, s.getManifest().Files, oldest)
-		s.a.Disk.SetFreeBytes(nil)
-		s.dropReplica(s.c)
-		s.waitUntil("the tables are merged", func() bool { return !slices.Contains(s.getManifest().Files, oldest) })
-
 		freeBytes := new(int64(3 << 20))
 		var limitSpace func() // It also takes the space of the log that C reclaims.
 		limitSpace = func() {
@@ -63,6 +52,15 @@ func TestLearnerDoesNotFillItsDiskForAMissedMerge(t *testing.T) {
 			s.After(time.Millisecond, limitSpace)
 		}
 		limitSpace()
+		for _, write := range writes[:100] {
+			s.deleteKey(write.Key)
+		}
+		s.flushAllEntries()
+		s.SetValueSize(8)
+		require.Contains(s.t, s.getManifest().Files, oldest)
+		s.dropReplica(s.c)
+		s.waitUntil("the tables are merged", func() bool { return !slices.Contains(s.getManifest().Files, oldest) })
+
 		traffic := s.measureBlocks(anyAddress, s.c.Address())
 		s.c.Start()
 		for index := range 100 {

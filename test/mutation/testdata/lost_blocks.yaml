@@ -130,3 +130,15 @@
   replacement: ''
   package: testing/incident
   test: TestEvidenceOfManyLostBlocksFitsInAMessage
+- name: salvaged_gaps_share_their_tables
+  file: storage/engine/salvage.go
+  text: 'if previous == nil ||'
+  replacement: 'if true ||'
+  package: storage/engine
+  test: TestSalvageOfManyBlocksWritesFewTables
+- name: unreadable_group_is_halved
+  file: storage/engine/salvage.go
+  text: 'half > 0 {'
+  replacement: 'half < 0 {'
+  package: storage/engine
+  test: TestSalvageOmitsOnlyTheGapsThatTheOlderCopyCannotRead
