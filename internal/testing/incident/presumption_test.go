@@ -121,8 +121,9 @@ func (s *scenario) runChange(start func(*meta.Leader, func(error))) error {
 func TestLeaderCrashChangesNoAnswerAndNoRecord(t *testing.T) {
 	t.Parallel()
 	crashes := map[string]func(*scenario){
-		"long before": func(s *scenario) { s.ElectLeader(); s.Run(observationPeriod) },
-		"just before": func(s *scenario) { s.ElectLeader() },
+		"long before":        func(s *scenario) { s.ElectLeader(); s.Run(observationPeriod) },
+		"just before":        func(s *scenario) { s.ElectLeader() },
+		"at the next commit": func(s *scenario) { s.AfterNextCommit(s.ElectLeader) },
 	}
 	for _, delay := range []time.Duration{time.Microsecond, 500 * time.Microsecond, 2 * time.Millisecond, 10 * time.Millisecond, quietPeriod} {
 		crashes[fmt.Sprint("after ", delay)] = func(s *scenario) { s.After(delay, s.ElectLeader) }

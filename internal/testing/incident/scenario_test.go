@@ -37,6 +37,7 @@ func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	// A simulation allocates much and keeps little.
 	debug.SetGCPercent(800)
+	debug.SetMemoryLimit(8 << 30)
 	m.Run()
 }
 

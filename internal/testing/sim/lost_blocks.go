@@ -33,7 +33,7 @@ func (s *schedule) loseBlock(former *Node) {
 		}
 	})
 	s.runDuringFaults(s.drawDuration(200*time.Millisecond, 500*time.Millisecond), func() {
-		s.damageSharedBlocks(former)
+		s.damageSharedBlocks(former, fault.ModeFlip)
 		if s.random.IntN(4) != 0 {
 			s.startScrub()
 		}
@@ -54,7 +54,7 @@ func (s *schedule) withholdTables(node *Node, end time.Duration) {
 }
 
 // damageSharedBlocks damages one block of each partition's checkpoint on every node but spared.
-func (s *schedule) damageSharedBlocks(spared *Node) {
+func (s *schedule) damageSharedBlocks(spared *Node, mode string) {
 	for partition := range model.PartitionID(s.Config.Partitions) {
 		r := s.Nodes[s.clients.routes[partition].Node].GetReplica(partition)
 		if r == nil || len(r.GetManifest().Files) == 0 {
@@ -65,7 +65,7 @@ func (s *schedule) damageSharedBlocks(spared *Node) {
 			File: table.GetKey(partition, &file).GetPath(true), Offset: s.random.Int64N(file.DataSize/vfs.SectorSize+1) * vfs.SectorSize,
 		}
 		for _, node := range s.Nodes {
-			if before := node.Disk.Snapshot(); node != spared && fault.DamageSector(node.Disk.FS(), sector, fault.ModeFlip, s.random.Uint64()) == nil {
+			if before := node.Disk.Snapshot(); node != spared && fault.DamageSector(node.Disk.FS(), sector, mode, s.random.Uint64()) == nil {
 				s.machines[node.ID].hasDamagedTables = true
 				s.recordBadSectors(before, sector)
 			}

@@ -142,6 +142,14 @@ func (c *Cluster) PauseLeader(duration time.Duration) {
 	}
 }
 
+// AfterNextCommit runs action once the next entry is committed, before the leader applies it. It is for scripts only.
+func (c *Cluster) AfterNextCommit(action func()) {
+	c.meta.onCommit = func() {
+		c.meta.onCommit = nil
+		c.After(0, action)
+	}
+}
+
 // HoldCommits stops or resumes the commit of the leader's proposals. Held proposals die with their leader.
 func (c *Cluster) HoldCommits(held bool) {
 	c.meta.commitsHeld = held
@@ -190,12 +198,12 @@ func (c *Cluster) commitProposals(count int) {
 		c.checkError(c.meta.archive.Apply(entry.revision, entry.command))
 		c.meta.archive.Flush()
 		c.followRegistrations()
+		if c.meta.onCommit != nil {
+			c.meta.onCommit()
+		}
 		c.checkRecords()
 		if c.monitor != nil {
 			c.monitor.observeCommit()
-		}
-		if c.meta.onCommit != nil {
-			c.meta.onCommit()
 		}
 		leader.unapplied = append(leader.unapplied, entry)
 		leader.runAfter(c.drawLatency(commitLatency/10), func() {

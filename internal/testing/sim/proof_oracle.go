@@ -17,7 +17,7 @@ func (s *schedule) isLossExplained(partition model.PartitionID, loss *admin.Loss
 	if loss.LastDecreeSource == recovery.SourceBlock {
 		return !slices.ContainsFunc(loss.KeyRanges, func(block admin.KeyRange) bool { return !s.isBlockLost(record, block) })
 	}
-	if record.Rebuilt && slices.ContainsFunc(s.machines, machineTruth.mayBeUnheard) {
+	if record.Rebuilt && slices.ContainsFunc(s.machines, machineTruth.mayBeUnheard) || s.checker.isOutsideModel {
 		return true
 	}
 	if record.Sealed {

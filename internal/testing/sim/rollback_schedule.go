@@ -112,6 +112,7 @@ func (s *rollbackSchedule) observeCommit() {
 		s.Coverage["metadata rebuild"]++
 		s.forgetLostDecisions()
 		s.checkUnheardNodes()
+		s.findUnstoredSeals()
 		// A node that two rebuilds do not hear can have seen the terms of the first, which the second then reuses.
 		s.isRebuilt = !s.hasSkippedTerms
 		s.hasSkippedTerms = slices.ContainsFunc(s.machines, machineTruth.mayBeUnheard)
@@ -145,9 +146,43 @@ func (s *rollbackSchedule) checkUnheardNodes() {
 	}
 }
 
-// mayResembleImage reports whether the last dump of node lacks a revision that an ended run has reported, or the run that
-// the halted service has registered.
+// findUnstoredSeals leaves only the check of the clients' history, if the rebuild has stopped a partition over a seal that no
+// member of the sealed write set has stored. It cannot tell that seal from one of a restored service.
+func (s *rollbackSchedule) findUnstoredSeals() {
+	records := s.listDumpedRecords(s.Nodes...)
+	for _, earlier := range records {
+		isLater := func(record *model.Record) bool {
+			return record.Partition == earlier.Partition && record.Ballot > earlier.Ballot
+		}
+		hasLater := func(member model.Member) bool {
+			return slices.ContainsFunc(s.listDumpedRecords(s.Nodes[member.Node]), isLater)
+		}
+		isUnstored := len(earlier.WriteSet) > 0 && slices.ContainsFunc(records, isLater) && !slices.ContainsFunc(earlier.WriteSet, hasLater)
+		if isUnstored && s.GetRecord(earlier.Partition).IsStopped() {
+			s.Coverage["stop over an unstored seal"]++
+			s.LeaveFaultModel()
+		}
+	}
+}
+
+func (s *rollbackSchedule) listDumpedRecords(nodes ...*Node) (records []*model.Record) {
+	for _, node := range nodes {
+		if node.lastDump != nil {
+			records = append(records, node.lastDump.Records...)
+		}
+	}
+	return records
+}
+
+// mayResembleImage reports whether the last dump of node lacks a revision that an ended run has reported, a record in
+// which it is a member, or the run that the halted service has registered.
 func (s *rollbackSchedule) mayResembleImage(node *Node) bool {
+	member := model.Member{Node: node.ID, Generation: node.lastDump.Generation}
+	for _, record := range s.listDumpedRecords(s.Nodes...) {
+		if slices.Contains(record.WriteSet, member) && record.Revision.IsAfter(node.lastDump.Newest) {
+			return true
+		}
+	}
 	for _, run := range s.runs {
 		if run.machine == node && run.ended && run.reportedRevision.IsAfter(node.lastDump.Newest) {
 			return true

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -28,6 +27,7 @@ func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	// Schedules allocate a lot and keep little, so frequent collections would serialize the workers.
 	debug.SetGCPercent(800)
+	debug.SetMemoryLimit(3 << 30)
 	m.Run()
 }
 
@@ -48,7 +48,7 @@ func runSchedules(t *testing.T, count uint64, run func(uint64, func(string)) Sch
 	var started, failureCount atomic.Uint64
 	var workers sync.WaitGroup
 	coverage := make(map[string]int)
-	for range runtime.GOMAXPROCS(0) {
+	for range flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int) {
 		workers.Go(func() {
 			for index := started.Add(1) - 1; index < count &&
 				failureCount.Load() < maxReportedFailures; index = started.Add(1) - 1 {
