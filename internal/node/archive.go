@@ -30,7 +30,7 @@ type archiveState struct {
 func (n *Node) getSourceArchive() *archive.Archive {
 	state, access, source := &n.archive, &n.options.Archive, n.identity.current.Definition.GetRestoreSource()
 	if source != nil && access.OpenStore != nil && state.restoreSource != *source {
-		state.restoreSource, state.source = *source, archive.New(access.OpenStore(source.URL), source.Cluster, access.Concurrency)
+		state.restoreSource, state.source = *source, archive.NewRestoreSource(access.OpenStore(source.URL), source.Cluster, access.Concurrency)
 	}
 	return state.source
 }

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -98,6 +99,26 @@ func countWrittenBytes(entries []model.Entry) (size int64) {
 	return size
 }
 
+// newBatchHeader describes the streams as they are once parts are stored. It also returns those that it lists.
+func (a *Archiver) newBatchHeader(parts []batchPart, isFull bool) (header *archive.LogHeader, served []*stream) {
+	header = &archive.LogHeader{ClusterTime: a.batches.clusterTime}
+	if !isFull {
+		header.CompleteAt = a.env.GetWallTime()
+	}
+	ends := map[*stream]model.Position{}
+	for _, part := range parts {
+		ends[part.stream] = part.entries[len(part.entries)-1].Position()
+	}
+	for _, s := range a.streams {
+		if s.isCurrent() && a.env.HasLease() { // Without a lease, another node may have the role.
+			end := cmp.Or(ends[s], s.cursor)
+			served, header.Served = append(served, s), append(header.Served, s.replica.GetPartition())
+			header.Cursors = append(header.Cursors, archive.Cursor{Ballot: end.Ballot, Decree: end.Decree})
+		}
+	}
+	return header, served
+}
+
 func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 	state, definition := &a.batches, a.env.Identity.Definition
 	if a.env.Now() < state.startedAt+batchInterval {
@@ -106,12 +127,7 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 	state.isRunning, state.startedAt = true, a.env.Now()
 	started, generation, node, run := *state, a.sync.generation, a.env.Node, a.env.Identity.Run
 	chunks := make([]archive.Chunk, len(parts))
-	var served []model.PartitionID
-	for _, s := range a.streams {
-		if s.isCurrent() && a.env.HasLease() { // Without a lease, another node may have the role.
-			served = append(served, s.replica.GetPartition())
-		}
-	}
+	header, served := a.newBatchHeader(parts, isFull)
 	var err error
 	a.env.Go(func() {
 		var encoder archive.ChunkEncoder
@@ -125,7 +141,7 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 			err = a.archive.PutDescriptor(definition.Partitions, len(definition.NodeNames))
 		}
 		if err == nil {
-			err = a.archive.PutBatch(node, run, started.sequence, started.clusterTime, chunks, served...)
+			err = a.archive.PutBatch(node, run, started.sequence, header, chunks)
 		}
 	}, func() {
 		state.isRunning, state.sequence = false, state.sequence+1
@@ -134,6 +150,9 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 		}
 		state.announcedNodeCount, state.storedClusterTime = len(definition.NodeNames), started.clusterTime
 		state.storedGeneration = generation
+		for _, s := range served {
+			s.listedGeneration = generation
+		}
 		for index, part := range parts {
 			a.acceptChunk(&part, chunks[index])
 		}

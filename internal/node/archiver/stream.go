@@ -33,6 +33,8 @@ type stream struct {
 	startCount int
 	// completeAt is when the archive last held every committed entry.
 	completeAt time.Duration
+	// listedGeneration is the newest sync after whose start a stored batch has listed the partition as served.
+	listedGeneration uint64
 	// isEnded is set once the replica has lost the role.
 	isEnded bool
 

@@ -50,7 +50,7 @@ func (a *Archiver) PollSync() (archived []wire.Progress) {
 		if s.sync.generation != a.sync.generation {
 			s.sync = syncTarget{a.sync.generation, syncAuditing, s.replica.GetCommitted().Decree, s.replica.GetManifest()}
 		}
-		if s.sync.phase == syncDone && s.record != nil && a.batches.storedGeneration == a.sync.generation {
+		if s.sync.phase == syncDone && s.record != nil && s.listedGeneration == a.sync.generation {
 			archived = append(archived, s.replica.GetProgress())
 		}
 	}
@@ -65,7 +65,10 @@ func (a *Archiver) getSyncPhase(s *stream) syncPhase {
 }
 
 func (a *Archiver) isSyncAwaitingBatch() bool {
-	return slices.ContainsFunc(a.streams, func(s *stream) bool { return a.getSyncPhase(s) == syncAuditing && s.cursor.Decree < s.sync.committed })
+	return slices.ContainsFunc(a.streams, func(s *stream) bool {
+		phase := a.getSyncPhase(s)
+		return phase == syncAuditing && s.cursor.Decree < s.sync.committed || phase != syncIdle && s.listedGeneration != a.sync.generation && a.env.HasLease()
+	})
 }
 
 func (a *Archiver) isSyncAwaitingAudit(s *stream) bool {

@@ -53,6 +53,8 @@ type RestoreRequest struct {
 	ClusterTime model.ClusterTime   `json:"cluster_time"`
 	// Partitions is indexed by partition.
 	Partitions []RestoredPartition `json:"partitions"`
+	// CompleteUntil is the time up to which Partitions have every acknowledged write, or nil. It is not sent.
+	CompleteUntil *time.Time `json:"-"`
 }
 
 // RestoredPartition is the position to restore, and the archived record that clips the history before it.

@@ -9,13 +9,18 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 )
 
+const (
+	causeArchiveEnd     = "its archive ends there, and later writes are unknown"
+	causeVoidCheckpoint = "its only checkpoint has a write that an approval abandoned, which --allow-gaps restores too"
+)
+
 // PlanRestore selects each partition's newest position that has no entry after maxTime, which may be archive.Latest. It also returns
 // the gaps that contain that time. Their partitions get the position before the gap, or the empty history.
 func (s *Source) PlanRestore(maxTime int64) (*admin.RestoreRequest, []Gap, error) {
 	request := &admin.RestoreRequest{
 		Source: model.RestoreSource{URL: s.URL, Cluster: s.Cluster, Time: maxTime}, Partitions: make([]admin.RestoredPartition, s.PartitionCount),
 	}
-	gaps := make([][]Gap, s.PartitionCount)
+	gaps, completeTimes := make([][]Gap, s.PartitionCount), make([]int64, s.PartitionCount)
 	lastUploadAt, err := s.archive.ReadLastUploadTime(s.NodeCount)
 	if err != nil {
 		return nil, nil, err
@@ -25,19 +30,60 @@ func (s *Source) PlanRestore(maxTime int64) (*admin.RestoreRequest, []Gap, error
 			gaps[partition] = listGaps(partition, nil, damage, lastUploadAt)
 			return nil
 		}
-		point, found, err := index.FindPoint(maxTime)
-		if request.Partitions[partition].Position = point.Position; index.GetRecord() != nil {
+		plan, err := s.planPartition(partition, index, maxTime, lastUploadAt)
+		if request.Partitions[partition].Position = plan.point.Position; index.GetRecord() != nil {
 			request.Partitions[partition].Record = model.Append(nil, index.GetRecord())
 		}
-		gaps[partition] = slices.DeleteFunc(listGaps(partition, index, nil, lastUploadAt), func(gap Gap) bool {
-			return gap.From != nil && maxTime <= gap.From.UnixNano() || gap.To != nil && maxTime >= gap.To.UnixNano()
-		})
-		if ranges := index.ListRanges(); !found && len(ranges) > 0 {
-			gaps[partition] = []Gap{{Partition: partition, To: convertTime(ranges[0].First.Time)}}
-		}
+		gaps[partition], completeTimes[partition] = plan.gaps, plan.completeAt
 		return err
 	})
+	request.CompleteUntil = convertTime(slices.Min(completeTimes))
 	var timeErr error
 	request.ClusterTime, timeErr = s.archive.ReadClusterTime(s.NodeCount)
 	return request, append([]Gap{}, slices.Concat(gaps...)...), cmp.Or(err, timeErr)
+}
+
+// partitionPlan is one partition's part of the result of PlanRestore.
+type partitionPlan struct {
+	point archive.Point
+	gaps  []Gap
+	// completeAt is the time up to which point has every acknowledged write.
+	completeAt int64
+}
+
+func (s *Source) planPartition(partition model.PartitionID, index *archive.Index, maxTime, lastUploadAt int64) (partitionPlan, error) {
+	plan, err := selectPoint(partition, index, maxTime, lastUploadAt)
+	if record := index.GetRecord(); err != nil || len(plan.gaps) == 0 || record == nil || len(record.LostEntries) == 0 {
+		return plan, err
+	}
+	// A void checkpoint may be the last copy of the whole partition, so the operator may choose it.
+	if index, err = s.fallback.ReadIndex(partition, index.GetRecord()); err != nil {
+		return plan, err
+	}
+	fallback, err := selectPoint(partition, index, maxTime, lastUploadAt)
+	if fallback.point.Position.Decree <= plan.point.Position.Decree {
+		return plan, err
+	}
+	if len(fallback.gaps) == 0 {
+		fallback.gaps = plan.gaps
+	}
+	fallback.gaps[0].Cause = causeVoidCheckpoint
+	return fallback, err
+}
+
+func selectPoint(partition model.PartitionID, index *archive.Index, maxTime, lastUploadAt int64) (partitionPlan, error) {
+	point, found, err := index.FindPoint(maxTime)
+	gaps := slices.DeleteFunc(listGaps(partition, index, nil, lastUploadAt), func(gap Gap) bool {
+		return gap.From != nil && maxTime <= gap.From.UnixNano() || gap.To != nil && maxTime >= gap.To.UnixNano()
+	})
+	completeAt := min(maxTime, getCompleteTime(index))
+	switch ranges := index.ListRanges(); {
+	case !found && len(ranges) > 0:
+		gaps, completeAt = []Gap{{Partition: partition, To: convertTime(ranges[0].First.Time)}}, 0
+	case len(gaps) > 0 && gaps[0].To != nil:
+		completeAt = point.Time
+	case len(gaps) == 0 && maxTime != archive.Latest && maxTime > completeAt:
+		gaps = []Gap{{Partition: partition, From: convertTime(completeAt), Cause: causeArchiveEnd}}
+	}
+	return partitionPlan{point, gaps, completeAt}, err
 }

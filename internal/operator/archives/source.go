@@ -15,8 +15,9 @@ import (
 type Source struct {
 	archive.Descriptor
 	URL     model.ArchiveURL
-	store   archive.Store
 	archive *archive.Archive
+	// fallback also uses void checkpoints, as the nodes of a restored cluster do.
+	fallback *archive.Archive
 }
 
 // Selection picks one of the clusters in a store.
@@ -49,7 +50,8 @@ func Open(store archive.Store, url model.ArchiveURL, selection Selection, concur
 	case len(matches) > 1:
 		return nil, fmt.Errorf("%s holds the archives of several clusters; pass --source with one of: %s", url, list)
 	}
-	return &Source{matches[0], url, store, archive.New(store, matches[0].Cluster, concurrency)}, nil
+	cluster := matches[0].Cluster
+	return &Source{matches[0], url, archive.New(store, cluster, concurrency), archive.NewRestoreSource(store, cluster, concurrency)}, nil
 }
 
 // visitPartitions calls visit, concurrently, with each partition's index or with the damage that hides it.

@@ -2,6 +2,7 @@ package archives
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -16,6 +17,8 @@ const maxUploadInterval = int64(15 * time.Second)
 type Survey struct {
 	// RestorableFrom is the earliest time that no partition has expired. It is nil if all reach back to their first write.
 	RestorableFrom *time.Time `json:"restorable_from"`
+	// CompleteUntil is the time up to which every partition is known to have all acknowledged writes, or nil.
+	CompleteUntil *time.Time `json:"complete_until"`
 	// LastWrite is the time of the newest restorable entry, or nil.
 	LastWrite  *time.Time  `json:"last_write"`
 	Gaps       []Gap       `json:"gaps"`
@@ -27,7 +30,7 @@ type Gap struct {
 	Partition model.PartitionID `json:"partition"`
 	From      *time.Time        `json:"from"`
 	To        *time.Time        `json:"to"`
-	// Cause is set if a damaged record hides the whole partition.
+	// Cause is set unless the gap is one of missing entries.
 	Cause string `json:"cause,omitempty"`
 }
 
@@ -46,6 +49,22 @@ func convertTime(nanoseconds int64) *time.Time {
 	return new(time.Unix(0, nanoseconds).UTC())
 }
 
+// lacksNewestWrites reports whether the archive shows that entries may follow its newest restorable position.
+func lacksNewestWrites(index *archive.Index) bool {
+	head, found := index.GetHead()
+	return !found || head.Position.Decree < index.GetEnd().Position.Decree || index.HasCorruptBatchAtEnd() || index.HasMissingEnd()
+}
+
+// getCompleteTime returns the time up to which the newest restorable position has every acknowledged write. The absence of
+// later objects proves nothing: a failed upload looks like an idle partition.
+func getCompleteTime(index *archive.Index) int64 {
+	head, _ := index.GetHead()
+	if lacksNewestWrites(index) {
+		return head.Time
+	}
+	return max(head.Time, index.GetCompleteTime())
+}
+
 // listGaps omits the time before the first range, which has expired or precedes the archive. lastUploadAt is that of the
 // whole cluster, and was read before index.
 func listGaps(partition model.PartitionID, index *archive.Index, damage error, lastUploadAt int64) (gaps []Gap) {
@@ -56,22 +75,32 @@ func listGaps(partition model.PartitionID, index *archive.Index, damage error, l
 	for next := 1; next < len(ranges); next++ {
 		gaps = append(gaps, Gap{Partition: partition, From: convertTime(ranges[next-1].Last.Time), To: convertTime(ranges[next].First.Time)})
 	}
-	switch head, found := index.GetHead(); {
-	case !found || head.Position.Decree < index.GetEnd().Position.Decree || index.HasCorruptBatchAtEnd():
+	switch head, _ := index.GetHead(); {
+	case lacksNewestWrites(index):
 		gaps = append(gaps, Gap{Partition: partition, From: convertTime(head.Time)})
 	case lastUploadAt-index.GetLastUploadTime() > maxUploadInterval:
-		gaps = append(gaps, Gap{Partition: partition, From: convertTime(max(head.Time, index.GetLastUploadTime()-maxUploadInterval))})
+		gaps = append(gaps, Gap{Partition: partition, From: convertTime(getCompleteTime(index))})
 	}
 	return gaps
 }
 
 // ReadSurvey reads names and envelopes, and no entry or table.
-func (s *Source) ReadSurvey() (*Survey, error) {
+func (s *Source) ReadSurvey() (*Survey, error) { return s.readSurvey(false) }
+
+// readSurvey also reads the entries after each newest checkpoint if verifiesHeads is set.
+func (s *Source) readSurvey(verifiesHeads bool) (*Survey, error) {
+	completeTimes := make([]int64, s.PartitionCount)
 	survey := &Survey{Gaps: []Gap{}, Partitions: make([]Partition, s.PartitionCount)}
 	gaps, bounds := make([][]Gap, s.PartitionCount), make([]archive.Range, s.PartitionCount)
 	lastUploadAt, timeErr := s.archive.ReadLastUploadTime(s.NodeCount)
 	err := s.visitPartitions(func(partition model.PartitionID, index *archive.Index, damage error) error {
+		if verifiesHeads && damage == nil {
+			if _, _, damage = index.ReadHead(); damage != nil && !archive.IsDamage(damage) {
+				return damage
+			}
+		}
 		if gaps[partition] = listGaps(partition, index, damage, lastUploadAt); damage == nil {
+			completeTimes[partition] = getCompleteTime(index)
 			if head, found := index.GetHead(); found {
 				bounds[partition] = archive.Range{First: index.ListRanges()[0].First, Last: head}
 			}
@@ -85,5 +114,6 @@ func (s *Source) ReadSurvey() (*Survey, error) {
 		survey.Gaps, from, last = append(survey.Gaps, gaps[partition]...), max(from, whole.First.Time), max(last, head.Time)
 	}
 	survey.RestorableFrom, survey.LastWrite = convertTime(from), convertTime(last)
+	survey.CompleteUntil = convertTime(slices.Min(completeTimes))
 	return survey, cmp.Or(err, timeErr)
 }

@@ -50,12 +50,12 @@ func (s *Source) Verify(removesDamaged bool) (*Verification, error) {
 	}
 	if slices.Sort(damaged); removesDamaged && len(damaged) > 0 {
 		damaged = slices.Compact(damaged)
-		if err := s.store.Delete(damaged); err != nil {
+		if err := s.archive.RemoveDamagedObjects(damaged); err != nil {
 			return nil, err
 		}
 		result.ObjectsRemoved = len(damaged)
 	}
-	survey, err := s.ReadSurvey()
+	survey, err := s.readSurvey(len(damaged) > 0 && !removesDamaged)
 	result.Gaps = survey.Gaps
 	return result, err
 }

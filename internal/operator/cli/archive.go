@@ -140,6 +140,7 @@ func (s archiveStatus) print(output io.Writer) {
 	} else if s.Survey != nil {
 		fmt.Fprintf(output, "Restorable from %s. Last archived write: %s.\n",
 			formatArchiveTime(s.RestorableFrom, "the first write"), formatArchiveTime(s.LastWrite, "none"))
+		printCompleteTime(output, s.CompleteUntil)
 		printGaps(output, s.Gaps)
 	}
 }
@@ -149,6 +150,12 @@ func formatArchiveTime(instant *time.Time, fallback string) string {
 		return fallback
 	}
 	return instant.Format(time.RFC3339Nano)
+}
+
+func printCompleteTime(output io.Writer, completeUntil *time.Time) {
+	if completeUntil != nil {
+		fmt.Fprintf(output, "Every partition reaches %s. Later writes may be missing.\n", formatArchiveTime(completeUntil, ""))
+	}
 }
 
 func formatGap(gap archives.Gap) string {

@@ -22,6 +22,8 @@ type restoreResult struct {
 	Source     string                `json:"source"`
 	Time       *time.Time            `json:"time"`
 	Partitions admin.PartitionCounts `json:"partitions"`
+	// CompleteUntil is as in admin.RestoreRequest.
+	CompleteUntil *time.Time `json:"complete_until"`
 	// Gaps lists the partitions that were restored to an earlier time.
 	Gaps []archives.Gap `json:"gaps"`
 }
@@ -47,7 +49,7 @@ store themselves, and go on after --wait. Repeat the command to wait again.`,
 			return err
 		} else if len(gaps) > 0 && !*allowsGaps {
 			return fmt.Errorf("nothing was changed: at that time the archive has a gap in %s, such as %s. `salvor archive status --%s URL` "+
-				"lists the gaps. Choose another --time, or pass --allow-gaps", formatCount(len(gaps), "partition"), formatGap(gaps[0]), archiveFlag)
+				"lists the restorable times. Choose another --time, or pass --allow-gaps", formatCount(len(gaps), "partition"), formatGap(gaps[0]), archiveFlag)
 		}
 		if _, err := o.client.Bootstrap(o.Context()); err != nil {
 			return err
@@ -57,7 +59,7 @@ store themselves, and go on after --wait. Repeat the command to wait again.`,
 		}
 		ctx, cancel := newWaitContext()
 		defer cancel()
-		result := restoreResult{Source: request.Source.Cluster, Time: maxTime.value, Gaps: gaps}
+		result := restoreResult{Source: request.Source.Cluster, Time: maxTime.value, CompleteUntil: request.CompleteUntil, Gaps: gaps}
 		if result.Partitions, err = waitForRestore(ctx, o); err != nil {
 			return err
 		}
@@ -68,6 +70,7 @@ store themselves, and go on after --wait. Repeat the command to wait again.`,
 		return printResult(o.Command, result, func(output io.Writer) {
 			fmt.Fprintf(output, "Restored %s of cluster %s to %s.\n",
 				formatCount(o.cluster.Partitions, "partition"), result.Source, formatArchiveTime(result.Time, "the latest point"))
+			printCompleteTime(output, result.CompleteUntil)
 			printRows(output, gaps, maxListedRows, func(gap archives.Gap) string { return "  Missing: " + formatGap(gap) })
 			o.printNextCommand(output, "status")
 		})

@@ -28,12 +28,21 @@ type Archive struct {
 	// batchHeaders is shared by all partitions, as the batches are.
 	batchHeaders *lru.Cache[string, *LogHeader]
 	headerReads  singleflight.Group
+	// usesVoidCheckpoints is set by NewRestoreSource.
+	usesVoidCheckpoints bool
 }
 
 // New returns the archive of the named cluster. One call makes up to concurrency requests at once. With 1 it starts no goroutine.
 func New(store Store, cluster string, concurrency int) *Archive {
 	headers, _ := lru.New[string, *LogHeader](cachedHeaderCount) // It fails only for a capacity below 1.
 	return &Archive{store: store, cluster: cluster, concurrency: concurrency, batchHeaders: headers}
+}
+
+// NewRestoreSource is New, except that a position without any other checkpoint uses one with a write whose loss is approved.
+func NewRestoreSource(store Store, cluster string, concurrency int) *Archive {
+	source := New(store, cluster, concurrency)
+	source.usesVoidCheckpoints = true
+	return source
 }
 
 // RunEach calls work for each index below count, until one call fails.

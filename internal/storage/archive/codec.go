@@ -106,9 +106,9 @@ func (c *Chunk) decodeEntries() (entries []model.Entry, err error) {
 	return entries, nil
 }
 
-// encodeLog returns a batch or a segment, and the size of its envelope.
-func encodeLog(chunks []Chunk, clusterTime model.ClusterTime, served ...model.PartitionID) (data []byte, header *LogHeader, headerSize uint64) {
-	header = &LogHeader{Chunks: make([]ChunkHeader, len(chunks)), ClusterTime: clusterTime, Served: served}
+// encodeLog returns a batch or a segment, and the size of its envelope. It sets header.Chunks.
+func encodeLog(chunks []Chunk, header *LogHeader) (data []byte, headerSize uint64) {
+	header.Chunks = make([]ChunkHeader, len(chunks))
 	size := 0
 	for index := range chunks {
 		header.Chunks[index], size = chunks[index].ChunkHeader, size+len(chunks[index].Data)
@@ -118,7 +118,7 @@ func encodeLog(chunks []Chunk, clusterTime model.ClusterTime, served ...model.Pa
 	for index := range chunks {
 		data = append(data, chunks[index].Data...)
 	}
-	return data, header, uint64(len(envelope))
+	return data, uint64(len(envelope))
 }
 
 // decodeLog splits a batch or a segment. It does not verify the chunks.

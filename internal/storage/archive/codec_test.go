@@ -23,8 +23,7 @@ func newEntries(value []byte) []model.Entry {
 }
 
 func encodeTestLog(entries []model.Entry) (data []byte, headerSize uint64) {
-	data, _, headerSize = encodeLog([]Chunk{new(ChunkEncoder).EncodeChunk(testPartition, model.Position{}, entries)}, 5)
-	return data, headerSize
+	return encodeLog([]Chunk{new(ChunkEncoder).EncodeChunk(testPartition, model.Position{}, entries)}, &LogHeader{ClusterTime: 5})
 }
 
 func decodeTestLog(data []byte, headerSize uint64) (entries []model.Entry, err error) {

@@ -2,7 +2,7 @@ package archive
 
 import "github.com/pinecrest-freight/salvor/internal/model"
 
-//msgp:vartuple ChunkHeader LogHeader
+//msgp:vartuple ChunkHeader LogHeader Cursor
 
 // ChunkHeader describes consecutive committed entries of one partition.
 type ChunkHeader struct {
@@ -25,4 +25,14 @@ type LogHeader struct {
 	ClusterTime model.ClusterTime
 	// Served lists the partitions of which the writer of a batch was the server.
 	Served []model.PartitionID
+	// Cursors has an element for each of Served, or none in the batch of an earlier program.
+	Cursors []Cursor
+	// CompleteAt is a wall time of the writer at which it had committed no entry beyond Cursors, or 0.
+	CompleteAt int64
+}
+
+// Cursor is the last entry that a server has passed to this batch or an earlier object. It reveals the loss of that object.
+type Cursor struct {
+	Ballot model.Ballot
+	Decree model.Decree
 }

@@ -122,10 +122,71 @@ func (z *ChunkHeader) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Cursor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Ballot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ballot")
+		return
+	}
+	o, err = z.Decree.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Decree")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Cursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ballot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Decree.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Decree")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Cursor) Msgsize() (s int) {
+	s = 1 + z.Ballot.Msgsize() + z.Decree.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
 	for za0001 := range z.Chunks {
 		o, err = z.Chunks[za0001].MarshalMsg(o)
@@ -147,6 +208,22 @@ func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cursors)))
+	for za0003 := range z.Cursors {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Cursors[za0003].Ballot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursors", za0003, "Ballot")
+			return
+		}
+		o, err = z.Cursors[za0003].Decree.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursors", za0003, "Decree")
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, z.CompleteAt)
 	return
 }
 
@@ -209,6 +286,61 @@ func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursors")
+			return
+		}
+		if cap(z.Cursors) >= int(zb0004) {
+			z.Cursors = (z.Cursors)[:zb0004]
+		} else {
+			z.Cursors = make([]Cursor, zb0004)
+		}
+		for za0003 := range z.Cursors {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursors", za0003)
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.Cursors[za0003].Ballot.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cursors", za0003, "Ballot")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				bts, err = z.Cursors[za0003].Decree.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cursors", za0003, "Decree")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CompleteAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CompleteAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -231,5 +363,10 @@ func (z *LogHeader) Msgsize() (s int) {
 	for za0002 := range z.Served {
 		s += z.Served[za0002].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Cursors {
+		s += 1 + z.Cursors[za0003].Ballot.Msgsize() + z.Cursors[za0003].Decree.Msgsize()
+	}
+	s += msgp.Int64Size
 	return
 }

@@ -32,6 +32,9 @@ type history struct {
 	corruptBatchAt int64
 	// lastUploadAt is the StoredAt of the newest object that a node has stored as the partition's server.
 	lastUploadAt int64
+	// cursorDecree is the highest valid decree of a Cursor, and completeAt the highest LogHeader.CompleteAt of a server.
+	cursorDecree model.Decree
+	completeAt   int64
 }
 
 // historyBuilder selects the extents of a history. It reads batches only where no segment continues.
@@ -192,6 +195,9 @@ func (b *historyBuilder) readBatches(writer Writer, storedBy int64) error {
 		}
 		b.batchListings[writer.Node] = listed
 	}
+	if err := b.readPrecedingCursor(writer); err != nil {
+		return err
+	}
 	var batches []keyedObject[batchKey]
 	for _, batch := range b.batchListings[writer.Node] {
 		if batch.key.Run == writer.Run && batch.key.Sequence >= writer.FirstSequence && batch.StoredAt <= storedBy && !b.isBatchRead[batch.Name] {
@@ -199,14 +205,16 @@ func (b *historyBuilder) readBatches(writer Writer, storedBy int64) error {
 		}
 	}
 	extents, isCorrupt := make([][]extent, len(batches)), make([]bool, len(batches))
-	isFromServer := make([]bool, len(batches))
+	serverHeaders := make([]*LogHeader, len(batches))
 	err := b.archive.RunEach(len(batches), func(index int) error {
 		header, err := b.archive.readBatchHeader(batches[index])
 		if err != nil {
 			isCorrupt[index] = errors.Is(err, ErrCorrupt)
 			return ignoreDamage(err)
 		}
-		isFromServer[index] = slices.Contains(header.Served, b.partition)
+		if slices.Contains(header.Served, b.partition) {
+			serverHeaders[index] = header
+		}
 		offset := int64(batches[index].key.HeaderSize)
 		for chunkIndex := range header.Chunks {
 			chunk := &header.Chunks[chunkIndex]
@@ -223,12 +231,42 @@ func (b *historyBuilder) readBatches(writer Writer, storedBy int64) error {
 	for index, batch := range batches {
 		if isCorrupt[index] {
 			b.corruptBatchAt = max(b.corruptBatchAt, batch.StoredAt)
-		} else if isFromServer[index] {
+		} else if serverHeaders[index] != nil {
+			b.applyCursor(serverHeaders[index], batch.StoredAt)
 			b.lastUploadAt = max(b.lastUploadAt, batch.StoredAt)
 		}
 	}
 	b.unusedChunks = slices.Concat(b.unusedChunks, slices.Concat(extents...))
 	return err
+}
+
+// readPrecedingCursor applies the last batch before writer.FirstSequence, since none may have followed the last segment.
+func (b *historyBuilder) readPrecedingCursor(writer Writer) error {
+	var last keyedObject[batchKey]
+	for _, batch := range b.batchListings[writer.Node] {
+		if batch.key.Run == writer.Run && batch.key.Sequence < writer.FirstSequence && batch.key.Sequence >= last.key.Sequence {
+			last = batch
+		}
+	}
+	if last.Name == "" {
+		return nil
+	}
+	header, err := b.archive.readBatchHeader(last)
+	if err == nil {
+		b.applyCursor(header, last.StoredAt)
+	}
+	return ignoreDamage(err)
+}
+
+// applyCursor takes what a batch that was stored at storedAt states about the partition.
+func (b *historyBuilder) applyCursor(header *LogHeader, storedAt int64) {
+	switch index := slices.Index(header.Served, b.partition); {
+	case index >= len(header.Cursors):
+		b.completeAt = max(b.completeAt, storedAt)
+	case index >= 0:
+		bound, _ := b.record.GetDecreeBound(header.Cursors[index].Ballot)
+		b.cursorDecree, b.completeAt = max(b.cursorDecree, min(header.Cursors[index].Decree, bound)), max(b.completeAt, header.CompleteAt)
+	}
 }
 
 func ignoreDamage(err error) error {

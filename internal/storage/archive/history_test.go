@@ -16,7 +16,7 @@ func TestSegmentHidesNoBatchOfAnotherRunAtItsBallot(t *testing.T) {
 	require.NoError(t, archive.PutRecord(first, record))
 	require.NoError(t, archive.PutSegments(first, 100, []Chunk{new(ChunkEncoder).EncodeChunk(testPartition, model.Position{}, entries[:1])}))
 	require.NoError(t, archive.PutRecord(second, record))
-	require.NoError(t, archive.PutBatch(2, 2, 0, 0, []Chunk{new(ChunkEncoder).EncodeChunk(testPartition, entries[0].Position(), entries[1:])}))
+	require.NoError(t, archive.PutBatch(2, 2, 0, &LogHeader{}, []Chunk{new(ChunkEncoder).EncodeChunk(testPartition, entries[0].Position(), entries[1:])}))
 
 	index, err := archive.ReadIndex(testPartition, nil)
 	require.NoError(t, err)

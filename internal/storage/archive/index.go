@@ -61,6 +61,14 @@ func (x *Index) GetEnd() Point {
 	return x.listedEnd
 }
 
+// HasMissingEnd reports whether a server's Cursor is beyond GetEnd.
+func (x *Index) HasMissingEnd() bool {
+	return x.current.Load().cursorDecree > x.GetEnd().Position.Decree
+}
+
+// GetCompleteTime returns the latest time at which a server has stated that it had uploaded every acknowledged write, or 0.
+func (x *Index) GetCompleteTime() int64 { return x.current.Load().completeAt }
+
 // HasCorruptBatchAtEnd reports whether an unreadable batch may hold entries beyond GetEnd.
 func (x *Index) HasCorruptBatchAtEnd() bool { return x.current.Load().corruptBatchAt != 0 }
 
@@ -89,7 +97,7 @@ func (x *Index) ReadCheckpoint(through model.Decree) (*model.Manifest, error) {
 		}
 	}
 	for older := newest; err == nil && older != nil && older.DeletionSequence == newest.DeletionSequence; {
-		if !HasLostKeys(older) {
+		if !HasLostKeys(older) && (!h.record.HasLostWrite(older) || h.record.HasLostWrite(newest)) {
 			return older, nil
 		}
 		older, err = h.readCheckpoint(through, older.Time-1)

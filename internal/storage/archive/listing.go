@@ -117,6 +117,9 @@ func (l *listing) readNewestRecord() (err error) {
 }
 
 func (a *Archive) readRecord(partition model.PartitionID, object keyedObject[recordKey]) (*model.Record, error) {
+	if object.key.isTombstone() {
+		return nil, fmt.Errorf("read the record of partition %d at ballot %d: %w", partition, object.key.Ballot, ErrNotFound)
+	}
 	record := &model.Record{}
 	err := readEnvelope(a.store, object.Name, object.Size, record)
 	if err == nil && (record.Partition != partition || record.Ballot != object.key.Ballot || record.Epoch != object.key.Epoch || len(record.Seals) == 0) {
@@ -177,13 +180,17 @@ func (a *Archive) readManifest(checkpoint keyedObject[checkpointKey]) (*model.Ma
 	return manifest, err
 }
 
-// readCompleteManifest returns nil if the checkpoint is damaged or lacks a table.
+// readCompleteManifest returns nil if the checkpoint is damaged, lacks a table, or is void. Every choice of a checkpoint passes
+// through it, so no audit, evidence or garbage collection relies on one that an assembler refuses.
 func (l *listing) readCompleteManifest(checkpoint keyedObject[checkpointKey]) (*model.Manifest, error) {
 	manifest, err := l.archive.readManifest(checkpoint)
 	if err != nil && !IsDamage(err) {
 		return nil, err
 	}
 	if err != nil || slices.ContainsFunc(manifest.Files, func(file model.TableFile) bool { return !l.hasTable(&file) }) {
+		return nil, nil
+	}
+	if l.record.HasLostWrite(manifest) && !l.archive.usesVoidCheckpoints {
 		return nil, nil
 	}
 	return manifest, nil

@@ -32,9 +32,12 @@ type Writer struct {
 type recordKey struct {
 	Writer
 	Epoch model.Epoch
-	// CopyIndex is below recordCopyCount.
+	// CopyIndex is below recordCopyCount, except in a tombstone.
 	CopyIndex uint64
 }
+
+// isTombstone reports whether the object stands for a removed record. Only its name is used.
+func (k recordKey) isTombstone() bool { return k.CopyIndex == recordCopyCount }
 
 type batchKey struct {
 	Run                  model.RunID

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"sync"
 
@@ -65,6 +66,9 @@ func (a *Archive) VerifyPartition(partition model.PartitionID, result *Verificat
 	l := &listing{archive: a, partition: partition, objects: objects}
 	var checks []objectCheck
 	for _, record := range selectObjects[recordKey](objects) {
+		if record.key.isTombstone() {
+			continue
+		}
 		checks = append(checks, objectCheck{record.Object, []string{record.Name}, func() error {
 			_, err := a.readRecord(partition, record)
 			return err
@@ -116,4 +120,17 @@ func (a *Archive) VerifyBatches(node model.NodeID, result *Verification) error {
 		}})
 	}
 	return a.runChecks(a.getBatchDirectory(node), checks, result)
+}
+
+// RemoveDamagedObjects deletes names. A record first gets a tombstone, so that no reader takes an older one for the newest.
+func (a *Archive) RemoveDamagedObjects(names []string) error {
+	for _, name := range names {
+		if key, isRecord := parseName[recordKey](name); isRecord {
+			key.CopyIndex = recordCopyCount
+			if err := a.putObject(formatName(path.Dir(name), key), encodeEnvelope(&model.Record{})); err != nil {
+				return err
+			}
+		}
+	}
+	return a.deleteObjects(names)
 }

@@ -17,11 +17,9 @@ func (a *Archive) PutRecord(writer Writer, record *model.Record) error {
 	})
 }
 
-// PutBatch stores chunks of any partitions, and the list of those that the node serves. The run must not have used sequence.
-func (a *Archive) PutBatch(
-	node model.NodeID, run model.RunID, sequence uint64, clusterTime model.ClusterTime, chunks []Chunk, served ...model.PartitionID,
-) error {
-	data, header, headerSize := encodeLog(chunks, clusterTime, served...)
+// PutBatch stores chunks of any partitions. It takes ownership of header. The run must not have used sequence.
+func (a *Archive) PutBatch(node model.NodeID, run model.RunID, sequence uint64, header *LogHeader, chunks []Chunk) error {
+	data, headerSize := encodeLog(chunks, header)
 	name := formatName(a.getBatchDirectory(node), batchKey{run, sequence, headerSize})
 	err := a.putObject(name, data)
 	if err == nil {
@@ -54,7 +52,7 @@ func (a *Archive) PutSegments(writer Writer, nextSequence uint64, chunks []Chunk
 			key.NextSequence = nextSequence
 		}
 		var data []byte
-		data, _, key.HeaderSize = encodeLog(chunks[:count], 0)
+		data, key.HeaderSize = encodeLog(chunks[:count], &LogHeader{})
 		if err := a.putObject(formatName(a.getPartitionDirectory(chunks[0].Partition), key), data); err != nil {
 			return err
 		}

@@ -16,8 +16,9 @@ const (
 )
 
 // Open returns the store at url. It performs no I/O, and an invalid url fails each request. ctx ends the running requests.
+// Any number of concurrent reads may wait for their turn.
 func Open(ctx context.Context, url model.ArchiveURL) archive.Store {
-	return OpenWithLimit(ctx, url, MaxRequestCount)
+	return newQueuedStore(ctx, OpenWithLimit(ctx, url, MaxRequestCount))
 }
 
 // OpenWithLimit is Open for a store that uses at most descriptorCount files or connections.
