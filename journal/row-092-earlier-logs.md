@@ -12,7 +12,7 @@ nobody told the leader, which outlives a power cut of the nodes.
 
 - A node reports each commit to the leader ahead of its receipts, within a rate limit, and waits for no answer. The leader uses the report
   as the floor, and saves it when a node of the partition fails. The existing rule then refuses the short logs until the third copy answers.
-- A member logs its committed point within a tick. If the leader fails with the nodes, the returning copy therefore stops the partition
+- With that report, or else within 100 ms, each member logs its committed point. If the leader fails with the nodes, the returning copy therefore stops the partition
   also when only the last batch was lost.
 
 | Alternative | Why it lost |
@@ -24,11 +24,14 @@ nobody told the leader, which outlives a power cut of the nodes.
 
 **What remains.** The leader knows nothing if it fails with the nodes, before the periodic save, or if the last report did not reach it. Two
 restored logs and the metadata then equal those of a power cut at the moment of the copy, after which two witnesses must recover. So
-the partition serves until a complete copy returns, unless a mark holder is up. If in addition every lost write was acknowledged within 100 ms and
-one sync of the power cut, that copy equals one with writes in flight. They go to quarantine, and the partition serves on.
+the partition serves until a complete copy returns, unless a mark holder is up. If in addition the power failed before it had logged the first lost
+commit, that copy equals one with writes in flight. They go to quarantine, and the partition serves on.
 
 **Tests.** `TestReportedCommitExposesRestoredWitnesses`, `TestLoggedCommitOfTheLastWriteStopsThePartition`, `TestApprovalGivesUpAReportedCommit`,
 and five mutants. The first reproduction passes unchanged. The two `TestUndetectableRestore...` mark what remains.
 
 **Cost.** A new message and a new log record, both in cluster version 3. The leader receives at most 100 reports a second from each node,
-and 2,000 in all. A write that no other follows within 100 ms takes a second frame, of 8 KiB, in each log. No write waits for either.
+and 2,000 in all. A write that no other follows at once takes a second frame, of 8 KiB, and its syncs in each log.
+
+On three nodes of an overloaded shared machine, in three alternating runs, one sequential client made 201 to 253 writes/s instead of 276 to 295.
+With `salvor load` at 5,000 operations/s, the median write took 3.8 to 5.1 ms instead of 4.1 to 4.8 ms, and the p99 12 to 55 ms instead of 13 to 16 ms.

@@ -8,8 +8,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// A node reports its primaries' commits to the metadata leader. No write waits for that. Within the node's rate of reports,
-// each is sent ahead of the receipts that it covers (journal/row-092-earlier-logs.md).
+// A node reports its primaries' commits to the metadata leader, and has the members log them. No write waits for that.
+// Within the node's rate of reports, each is sent ahead of the receipts that it covers (journal/row-092-earlier-logs.md).
 
 const (
 	// The mean interval of a node's reports is at least minCommitReportInterval, and that of all nodes together at least
@@ -57,6 +57,7 @@ func (n *Node) flushCommitReport() {
 	for _, r := range state.queue {
 		if r.Marks &^= markCommitReport; r.GetRole() == model.RolePrimary {
 			report.Progress = append(report.Progress, r.GetProgress())
+			r.PublishCommitted()
 		}
 	}
 	if state.queue = state.queue[:0]; len(report.Progress) > 0 {

@@ -266,8 +266,8 @@ func (n *Node) FlushExceptPeers() {
 		r.Flush()
 	}
 	n.flushQueue = n.flushQueue[:0]
-	n.requestSync()
 	n.flushCommitReport()
+	n.requestSync()
 	n.flushResponses()
 	n.flushChanges()
 }

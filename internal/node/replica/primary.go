@@ -256,6 +256,19 @@ func (r *Replica) maybeCommit() {
 	}
 }
 
+// PublishCommitted has the members log the primary's committed point, if no write is in flight. Tick does so too.
+func (r *Replica) PublishCommitted() {
+	if r.committed < r.log.getLast().Decree {
+		return
+	}
+	r.saveCommitted()
+	for _, follower := range r.primary.followers {
+		if follower.grant.Role == model.RoleBackup && follower.sentCommitted < r.committed {
+			r.sendPrepare(follower, wire.Prepare{}, 0)
+		}
+	}
+}
+
 // HandlePeerFailure reports that the connection to node broke.
 func (r *Replica) HandlePeerFailure(node model.NodeID) {
 	if r.assembly != nil && r.assembly.isAsking(node) {

@@ -82,7 +82,7 @@ func TestLoggedCommitOfTheLastWriteStopsThePartition(t *testing.T) {
 		s.Run(fileCheckPeriod)
 		restore := takeCopies(s)
 		writes := s.writeKeys(1)
-		s.Run(quietPeriod)
+		s.Run(10 * time.Millisecond)
 		s.cutPower(s.Nodes...)
 		s.startNodes(restore()...)
 		s.waitForWriteSet(s.a, s.b)
