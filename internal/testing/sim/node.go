@@ -314,6 +314,7 @@ func (r *nodeRun) connectToLeader() {
 			r.runAfter(50*time.Millisecond, r.connectToLeader)
 		default:
 			r.leader = leader
+			leader.getConnection(r) // A member numbers a connection before the node can send on it.
 			r.node.HandleMetaConnected()
 		}
 	})
