@@ -163,3 +163,19 @@ func TestLogThatIsOverwrittenAfterItsCheckIsRewritten(t *testing.T) {
 		s.verifyRecoveryFromPowerCut()
 	})
 }
+
+func TestUnsyncedCopyOfAnIdleSegmentIsRewritten(t *testing.T) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
+		s.Run(fileCheckPeriod)
+		s.changeActiveSegments(func(fileSystem vfs.FS, name string, _ []byte) error {
+			content, err := vfs.ReadFile(fileSystem, name)
+			require.NoError(s.t, err)
+			file, err := fileSystem.Create(name + ".copy")
+			require.NoError(s.t, err)
+			_, err = file.WriteAt(content, 0)
+			return errors.Join(err, file.Close(), fileSystem.Rename(name+".copy", name))
+		})
+		s.Run(fileCheckPeriod)
+		s.verifyRecoveryFromPowerCut()
+	})
+}

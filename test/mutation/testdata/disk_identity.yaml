@@ -45,7 +45,7 @@
   text: ', l.checkInode(used)'
   replacement: ''
   package: testing/incident
-  test: TestOlderCopyOfAnIdleSegmentIsRewritten
+  test: TestUnsyncedCopyOfAnIdleSegmentIsRewritten
 - name: catalog_and_spares_are_restored
   file: node/files.go
   text: 'n.log.RestoreCatalogAndSpares()'
