@@ -80,7 +80,8 @@ func (l *Log) switchToCopy(segment *activeSegment, temporary string) error {
 	return former.Close()
 }
 
-// checkInode fails if another file has taken the name of used. That copy may be older, or not durable.
+// checkInode fails if another file has taken the name of used. That copy may be older, or not durable, so it is never
+// reused. It requires l.reclaimMutex.
 func (l *Log) checkInode(used *logFile) error {
 	info, err := l.fs.Stat(used.name.getPath())
 	if err != nil {
@@ -92,6 +93,7 @@ func (l *Log) checkInode(used *logFile) error {
 		used.inode = info.Inode
 	}
 	if used.inode != info.Inode {
+		used.damaged = true
 		return fmt.Errorf("%s was replaced by another file", used.name.getPath())
 	}
 	return nil

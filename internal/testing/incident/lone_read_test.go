@@ -6,11 +6,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
+// readEntryOfOneDisk has the lone reader c show an unacknowledged write that only it has synced, after the returned time.
+func (s *scenario) readEntryOfOneDisk() (*sim.Call, time.Duration) {
+	beforeWrite := s.waitForIdleDisks()
+	s.a.StallDisk(time.Second)
+	write := s.startUnreplicatedWrite(s.newKey(0), s.b)
+	s.cutPower(s.a, s.b)
+	s.waitForReader(s.c)
+	s.requireValues(write)
+	return write, beforeWrite
+}
+
 func TestValueThatALoneReaderHasShownIsKeptOrNeedsAnApproval(t *testing.T) {
-	// Each fault follows the read. Only c has the entry, and synced it after beforeWrite.
 	faults := map[string]func(s *scenario, beforeWrite time.Duration){
 		"lying reader": func(s *scenario, beforeWrite time.Duration) {
 			s.loseWritesSince(s.c, beforeWrite)
@@ -37,12 +49,7 @@ func TestValueThatALoneReaderHasShownIsKeptOrNeedsAnApproval(t *testing.T) {
 		},
 	}
 	runVariants(t, sim.Options{Configure: disableMarks}, faults, func(s *scenario, injectFault func(*scenario, time.Duration)) {
-		beforeWrite := s.waitForIdleDisks()
-		s.a.StallDisk(time.Second)
-		write := s.startUnreplicatedWrite(s.newKey(0), s.b)
-		s.cutPower(s.a, s.b)
-		s.waitForReader(s.c)
-		s.requireValues(write)
+		write, beforeWrite := s.readEntryOfOneDisk()
 		injectFault(s, beforeWrite)
 		s.Run(waitTimeout)
 		if loss := s.diagnosePartition(0).Loss; loss != nil {
@@ -52,5 +59,26 @@ func TestValueThatALoneReaderHasShownIsKeptOrNeedsAnApproval(t *testing.T) {
 		} else {
 			s.requireValues(write)
 		}
+	})
+}
+
+func TestLyingLoneReaderAndLostMetadataUndoOnlyAnUnacknowledgedWrite(t *testing.T) {
+	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
+		acknowledged := s.writeKeys(2)
+		write, beforeWrite := s.readEntryOfOneDisk()
+		require.False(s.t, write.Answered)
+		s.SetClientFilter(func(call *sim.Call, _ *wire.Request) (fate sim.ClientFate) {
+			if call == write {
+				fate.Delay = time.Hour // No retry applies the write again.
+			}
+			return fate
+		})
+		s.loseWritesSince(s.c, beforeWrite)
+		s.loseMetadata()
+		s.rebuildMetadata()
+		s.waitUntilHealthy()
+		s.requireValues(acknowledged...)
+		read := s.Get(write.Key)
+		knownbug.ExpectSymptom(s.t, 220, read.IsOK() && read.Value == 0, "a value that was read is gone without an approval")
 	})
 }
