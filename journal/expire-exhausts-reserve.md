@@ -17,7 +17,11 @@ up the reserve, so their keys count toward the same share. On real processes the
 whose value has eight times the size of its key is now always accepted, and any other after 10 s. A smaller margin for merges was a mistake too: in two runs
 it left a cluster that no delete could free.
 
-**Open.** With 8 partitions on disks of 200 MB, the share still takes the room of one merge step. `EXPIRE` then gets `TRYAGAIN` until keys are deleted
+With 8 partitions on disks of 200 MB, the share still took the room of one merge step, whose size has a minimum. The reserve now has up to 16 MiB more. On real processes
+with 8 or 16 partitions, expiring half of the keys had finished in one run of four, and now did in all twelve. Such a disk holds about 12% less.
+`TestReserveOfASmallDiskHoldsTheRewrittenValuesAndTheirMerge` checks only the arithmetic: a simulation with one client did not show the bug.
+
+**Open.** On disks of 50 and 100 MB, six runs of eight still failed, and one of them filled two disks. `EXPIRE` then gets `TRYAGAIN` until keys are deleted
 (`TestDeletesFreeAFullClusterThatHasNoRoomForAMerge`).
 In the failed run of the first case, every partition briefly became read-only, and one node stayed out with a full disk. The cause was not found.
 

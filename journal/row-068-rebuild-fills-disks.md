@@ -13,3 +13,8 @@
 | Overwrites stay within that reserve | `TestOverwritesAndMergesStayUnderTheSpaceBound` |
 
 **Cost.** A cluster that is about two thirds full makes no new copies.
+
+**A stale report.** The simulation found that the first test failed at some seeds beyond the default four. The leader admitted four copies by free space that had been measured
+over a second earlier, and a new copy checked none itself. Two disks filled, and four partitions became read-only. Each heartbeat now measures the free space, and a new copy
+starts no fetch that does not fit (`TestEachHeartbeatReportsTheCurrentFreeSpace`, `TestNewCopyDoesNotFillADiskThatShrankAfterItsAdmission`). The unchanged test passes
+100 seeds. That costs one `statfs` for each heartbeat.

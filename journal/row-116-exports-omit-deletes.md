@@ -13,3 +13,9 @@ best copy has lost synced writes. Only keeping every delete for ever would cover
 
 **Test.** `TestQuarantineExportsAFlushedDelete`. In the first case both exports now have 50 of 50. `TestFlushOfClusterVersion2ErasesALostDelete` shows
 the remainder. **Cost:** a degraded partition stores the keys of its deleted and expired records.
+
+**The offline export** still exited with 0 after a merge had erased a delete, which a review of the known issues noted. A disk cannot tell from which decree an approval
+continues, so `inspect --export` now names the last decree that an erased delete can have, and exits with 1. Failing only for deletes that were erased while a copy
+was absent was rejected: an approval can also continue from the archive, or from a disk that lost synced writes.
+`TestOfflineExportFailsOnceAMergeHasErasedADelete` and `TestOfflineExportOfClusterVersion2NamesErasedDeletes` fail without it.
+**Cost:** most exports of a cluster that deletes or expires keys exit with 1, and so do those of tables from before cluster version 3.

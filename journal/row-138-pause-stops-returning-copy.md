@@ -10,3 +10,6 @@ During a pause the floor is 0, because the stopped copies would raise it without
 **Tests.** `TestPauseSparesAReturningCopyThatIsFarBehind` fails without the fix, and checks the rate. The first case now copies its 80 MB.
 
 **Cost.** A pause no longer stops all paced traffic. A source that runs the previous release still serves none during a pause.
+
+**The converse,** found by a review: a new copy that restarted after its first complete fetch counted as returning, and ignored a pause. Its stored state now says that it is new,
+until it joins the write set (`TestPauseStopsANewCopyAfterItsRestart`). That costs one field, from cluster version 3 on.

@@ -19,7 +19,9 @@ to nodes of the previous release, which reject it. `TestRollingUpgrade` showed t
 
 **Still open (row 200).** A copy whose tables a merge has replaced needs space for both sets, and otherwise stays out with an alarm
 (`TestCopyWithoutSpaceForItsMergedTablesRaisesAnAlarm`). The growing partition passed in four of five runs on real processes. In the fifth, on an overloaded
-machine, the target's disk filled. The cause was not traced; a learner's fetch for an install entry checks no space, and may be it.
+machine, the target's disk filled. The cause was not traced; a [missed merge](missed-merge-fills-learner.md) may have been it.
+With less space the copy would have to delete tables before it is a member again. That breaks the promise that a former copy stays until three members have verified theirs, so it
+remains the operator's decision.
 
 **A wiped node in a crash loop** was already replaced: `TestWipedNodeInACrashLoopIsReplaced` is new, and passed at once.
 
