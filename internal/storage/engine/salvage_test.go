@@ -86,6 +86,8 @@ func TestSalvageKeepsAGapThatTheOlderCopyHasToo(t *testing.T) {
 	base.Gaps = []model.Gap{gap}
 	target := &model.Manifest{Position: base.Position, Gaps: base.Gaps}
 	require.Same(t, target, n.SalvageManifest(target, base, nil))
+	base.AcceptedBlocks = []model.LostBlock{gap.Lost} // Only the extraction now finds the gap.
+	require.Same(t, target, n.SalvageManifest(target, base, nil))
 }
 
 // A copy that missed an approval can read the block, and an approval of cluster version 1 does not name the block's keys.
