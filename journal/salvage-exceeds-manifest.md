@@ -8,4 +8,5 @@
 
 **Tests.** `TestSalvageOfManyBlocksWritesFewTables`, `TestSalvageOmitsOnlyTheGapsThatTheOlderCopyCannotRead`. The first case now ends within 5 s, and one of 16,000 blocks within 10 s.
 
-**What remains.** Each separate range above an older table keeps its gap. By arithmetic, about 380 of them with keys of 4 KiB still exceed a manifest. No cost is known.
+**What remains (row 240).** Each separate range above an older table keeps its gap, and 400 of them with keys of 4 KiB still exceed a manifest
+(`TestSalvageOfScatteredBlocksWithLongKeys`). No cost is known.

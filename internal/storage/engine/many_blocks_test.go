@@ -14,6 +14,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine/enginetest"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // measureCPUTime returns the processor time of work, which the load of the machine hardly changes.
@@ -98,4 +99,24 @@ func TestSalvageOmitsOnlyTheGapsThatTheOlderCopyCannotRead(t *testing.T) {
 	require.Equal(t, []int64{15}, enginetest.GetBlockIndexes(n.GetLostBlocks(enginetest.Partition, salvaged)))
 	require.False(t, slices.ContainsFunc(salvaged.Gaps, func(gap model.Gap) bool { return gap.Accepted }), "no older table needs to be hidden")
 	require.Less(t, len(n.RequireValuesOrDamage(salvaged, enginetest.ComputeContent(entries))), 40)
+}
+
+func TestSalvageOfScatteredBlocksWithLongKeys(t *testing.T) {
+	const blockCount, maxManifestSize = 400, 3 << 20
+	n := newSalvageNode(t)
+	entries := numberEntries(0, enginetest.GenerateEntries(4*blockCount, 4096, 1))
+	for index := range entries {
+		entries[index].Key = fmt.Appendf(nil, "%-*s", model.MaxKeySize, entries[index].Key)
+	}
+	target := n.BuildRuns([]model.Entry{entries[0], entries[len(entries)-1]}, entries[1:2])
+	target.Files = slices.Concat(n.BuildRuns(entries).Files, target.Files)
+	target.Position = target.Files[0].Through
+	file := target.Files[0]
+	for block := range int64(blockCount) {
+		n.DamageBlock(file, block*(file.DataSize/file.BlockSize)/blockCount)
+	}
+	n.ScrubManifest(target, false)
+	salvaged := n.SalvageManifest(target, &model.Manifest{}, entries)
+	require.Zero(t, n.CountLostBlocks(enginetest.Partition, salvaged))
+	knownbug.ExpectSymptom(t, 240, len(model.Append(nil, salvaged)) > maxManifestSize, "the gaps of a salvage exceed the size of a manifest")
 }
