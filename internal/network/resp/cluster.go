@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -28,9 +29,9 @@ type shard struct {
 }
 
 var clusterSubcommands = []subcommand{
-	{"SLOTS", 0, 0, describeSlots},
-	{"SHARDS", 0, 0, describeShards},
-	{"NODES", 0, 0, describeNodes},
+	{"SLOTS", 0, 0, refuseIfIsolated(describeSlots)},
+	{"SHARDS", 0, 0, refuseIfIsolated(describeShards)},
+	{"NODES", 0, 0, refuseIfIsolated(describeNodes)},
 	{"INFO", 0, 0, describeCluster},
 	{"KEYSLOT", 1, 1, func(_ *connection, arguments [][]byte) (any, error) { return computeSlot(arguments[0]), nil }},
 	{"MYID", 0, 0, func(c *connection, _ [][]byte) (any, error) { return c.server.computeNodeID(c.server.nodeName), nil }},
@@ -53,34 +54,47 @@ func (s *Server) getClientAddress() string {
 	return s.cluster.Nodes[id].ClientAddress
 }
 
-// ownedSlots is a result of listOwnedSlots.
+// ownedSlots is a result of getOwnedSlots.
 type ownedSlots struct {
-	ranges    []slotRange
-	expiresAt time.Duration
+	ranges []slotRange
+	// routedRanges is the result of listRoutedSlots.
+	routedRanges []slotRange
+	// successors holds the owners of all slots if ranges is empty.
+	successors []shard
+	expiresAt  time.Duration
 }
 
-// listOwnedSlots returns this node's slots, as of at most ownedSlotsLifetime before now.
-func (s *Server) listOwnedSlots(now time.Duration) []slotRange {
+// getOwnedSlots returns this node's slots, as of at most ownedSlotsLifetime before now.
+func (s *Server) getOwnedSlots(now time.Duration) *ownedSlots {
 	owned := s.ownedSlots.Load()
 	if owned == nil || now >= owned.expiresAt {
-		owned = &ownedSlots{expiresAt: now + ownedSlotsLifetime}
-		for _, shard := range s.listKnownShards() {
+		owned = &ownedSlots{routedRanges: s.listRoutedSlots(), successors: s.listKnownShards(), expiresAt: now + ownedSlotsLifetime}
+		for _, shard := range owned.successors {
 			if shard.isSelf {
-				owned.ranges = shard.ranges
+				owned.ranges, owned.successors = shard.ranges, nil
 			}
 		}
 		s.ownedSlots.Store(owned)
 	}
-	return owned.ranges
+	return owned
 }
 
 // listKnownShards returns the nodes that serve a partition, or else this node. It omits one that this node has just lost,
-// because redis-py uses up its retries long before the routes change.
+// because redis-py uses up its retries long before the routes change. If the routes outlast a failover, or this node is
+// isolated, the fault is this node's, and it must not claim the slots of all others.
 func (s *Server) listKnownShards() []shard {
-	nodes := s.router.ListNodes()
+	nodes, isIsolated := s.router.ListNodes(), s.router.IsIsolated()
+	reachesServer := slices.ContainsFunc(nodes, func(node router.NodeState) bool { return node.IsServing && !node.IsUnreachable })
 	isLive := make([]bool, len(nodes))
 	for index, node := range nodes {
-		isLive[index] = node.IsServing && !node.IsUnreachable
+		switch {
+		case isIsolated:
+			isLive[index] = node.IsServing && node.Name != s.nodeName
+		case reachesServer:
+			isLive[index] = node.IsServing && !node.IsUnreachable
+		default:
+			isLive[index] = node.IsServing && node.FailureDuration >= s.getRequestTimeout()
+		}
 	}
 	if !slices.Contains(isLive, true) {
 		nodes, isLive = []router.NodeState{{Name: s.nodeName, ClientAddress: s.getClientAddress()}}, []bool{true}
@@ -95,6 +109,16 @@ func (s *Server) listKnownShards() []shard {
 		shards[slots.owner].ranges = append(shards[slots.owner].ranges, slots)
 	}
 	return slices.DeleteFunc(shards, func(shard shard) bool { return len(shard.ranges) == 0 })
+}
+
+// refuseIfIsolated makes a library ask another node for the slots, and keep those that it has if none answers.
+func refuseIfIsolated(describe func(*connection, [][]byte) (any, error)) func(*connection, [][]byte) (any, error) {
+	return func(c *connection, arguments [][]byte) (any, error) {
+		if c.server.router.IsIsolated() {
+			return nil, errors.New("UNAVAILABLE the slots are unknown: this node reaches no metadata leader and at most a minority of the other nodes")
+		}
+		return describe(c, arguments)
+	}
 }
 
 func describeSlots(c *connection, _ [][]byte) (any, error) {

@@ -23,7 +23,7 @@ const (
 	unreachableTimeout = 500 * time.Millisecond
 )
 
-var errLeaderless = errors.New("no server takes the request, and the metadata service has no leader to appoint one")
+var errLeaderless = errors.New("no server takes the request, and the metadata service has no leader to appoint one, or is unreachable")
 
 // watchLeader ends, for as long as the metadata service has no leader, the calls that only a new route could complete.
 func (s *subscription) watchLeader() {
@@ -50,6 +50,7 @@ func (r *Router) failUndeliverableCalls(now time.Duration) {
 	for _, element := range slices.Clone(r.timers) {
 		// A new call first gets the time for one dial and one attempt.
 		if call := element.call; now-call.attemptsStart >= probeInterval && r.needsLeader(call, now) {
+			r.noteUndeliverable(call, now)
 			r.failCall(call, call.newError(ErrUnavailable, errLeaderless))
 		}
 	}

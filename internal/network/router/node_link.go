@@ -208,6 +208,7 @@ func (l *nodeLink) dialNode() {
 		l.dialErr, l.dialStartedAt, l.cancelDial = err, 0, nil
 		if err == nil {
 			l.connection = &connection{software: software, socket: socket, inFlight: make(map[uint64]*Call)}
+			l.serving.failingSince = 0
 			go l.receiveResponses(l.connection)
 			return
 		}
@@ -362,6 +363,7 @@ func (l *nodeLink) handleResponses(connection *connection, batch *wire.ResponseB
 		case call == nil: // The call has ended, or has moved to another node.
 		case response.Status == wire.StatusOK:
 			l.window.noteSuccess(call.getSize())
+			router.isolation.succeededAt = now
 			router.removeCall(call)
 			successes = append(successes, success{call.callback, response})
 		default:

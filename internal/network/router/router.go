@@ -61,6 +61,7 @@ type Router struct {
 	links  map[model.NodeID]*nodeLink
 	// subscription is nil until the first use.
 	subscription *subscription
+	isolation    isolationState
 	// noRoutesErr is errNoRoutes with the last failure to reach a member.
 	noRoutesErr error
 	// timers holds every pending call. timer fires at timerTime, which is no later than any wakeTime.

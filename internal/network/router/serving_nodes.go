@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -21,6 +22,8 @@ type NodeState struct {
 	ChangeCount int
 	// IsUnreachable means that the Router's own connection to the node has just failed.
 	IsUnreachable bool
+	// FailureDuration is how long its connections have failed while routes named the node. It is valid if IsUnreachable is set.
+	FailureDuration time.Duration
 }
 
 // RouteID identifies one grant of a partition to a node.
@@ -37,9 +40,16 @@ type servingState struct {
 	changeCount   int
 	// unreachableUntil is unreachablePeriod after the last failed connection or dial.
 	unreachableUntil time.Duration
+	// failingSince is the first such failure since the last successful dial or change of IsServing, or 0.
+	failingSince time.Duration
+	// undeliverableAt is the last noteUndeliverable for the node.
+	undeliverableAt time.Duration
 }
 
-func (s *servingState) noteFailure() { s.unreachableUntil = clock.Now() + unreachablePeriod }
+func (s *servingState) noteFailure() {
+	now := clock.Now()
+	s.unreachableUntil, s.failingSince = now+unreachablePeriod, cmp.Or(s.failingSince, now)
+}
 
 // countRoute adds change, which is 1 or -1, to the route count of the node of counted, if it has one.
 func (r *Router) countRoute(partition model.PartitionID, counted *route, change int) {
@@ -49,6 +59,7 @@ func (r *Router) countRoute(partition model.PartitionID, counted *route, change 
 	serving := &counted.link.serving
 	if serving.routeCount += change; serving.routeCount == max(change, 0) && r.hasRoutes() {
 		serving.changeCount++
+		serving.failingSince = 0
 		serving.lastChange = RouteID{partition, counted.ballot}
 		select {
 		case r.servingChanges <- struct{}{}:
@@ -70,7 +81,8 @@ func (r *Router) ListNodes() (nodes []NodeState) {
 		nodes[id] = NodeState{
 			Name: link.name, ClientAddress: link.serving.clientAddress, IsServing: link.serving.routeCount > 0,
 			LastChange: link.serving.lastChange, ChangeCount: link.serving.changeCount,
-			IsUnreachable: link.connection == nil && now < link.serving.unreachableUntil,
+			IsUnreachable:   link.connection == nil && now < link.serving.unreachableUntil,
+			FailureDuration: now - cmp.Or(link.serving.failingSince, now),
 		}
 	}
 	return nodes

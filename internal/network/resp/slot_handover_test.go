@@ -1,0 +1,99 @@
+package resp
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// waitForReply repeats EXISTS key until the reply starts with prefix.
+func (c *rawClient) waitForReply(key, prefix string) {
+	require.NoError(c.t, c.socket.SetDeadline(time.Now().Add(routertest.Timeout)))
+	routertest.WaitUntil(c.t, func() bool {
+		c.sendInput("EXISTS %s\n", key)
+		reply, err := c.reader.ReadString('\n')
+		require.NoError(c.t, err)
+		return strings.HasPrefix(reply, prefix)
+	})
+}
+
+func TestNodeWithoutSlotsRedirectsOnlyClusterClients(t *testing.T) {
+	for _, library := range []string{"redis-py", "go-redis"} {
+		t.Run(library, func(t *testing.T) {
+			f, keys := startFixture(t), listOwnedKeys()
+			f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
+			client, standalone := f.dialWithKeys(library, keys), f.dialWithKeys(library, append([]string{"foo"}, keys...))
+			f.cluster.SetRoute(0, wire.RouteWritable, 1)
+			f.cluster.SetRoute(3, wire.RouteWritable, 1)
+			client.waitForReply("foo", "-MOVED 12182 127.0.0.1:6")
+			client.sendInput("SET foo a\nSET foo b\n")
+			client.requireLines(slices.Repeat([]string{"-MOVED 12182 127.0.0.1:6"}, 2)...)
+			standalone.sendInput("EXISTS foo\n")
+			standalone.requireLines(":0")
+			f.dialWithKeys(library, append([]string{"foo"}, keys...))
+
+			f.cluster.SetRoute(0, wire.RouteWritable, 0)
+			client.waitForReply("foo", ":0")
+		})
+	}
+}
+
+func TestNodeWithoutSlotsKeepsAClusterClientOfFewKeys(t *testing.T) {
+	f, keys := startFixture(t), listOwnedKeys()
+	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
+	unrecognized, recognized := f.dialWithKeys("redis-py", keys[:3]), f.dialWithKeys("redis-py", keys)
+	f.cluster.SetRoute(0, wire.RouteWritable, 1)
+	f.cluster.SetRoute(3, wire.RouteWritable, 1)
+	recognized.waitForReply(keys[0], "-MOVED")
+	unrecognized.sendInput("EXISTS %s\n", keys[0])
+	reply, err := unrecognized.reader.ReadString('\n')
+	require.NoError(t, err)
+	knownbug.ExpectSymptom(t, 270, !strings.HasPrefix(reply, "-MOVED"), "a node without slots keeps a connection that has sent few keys")
+}
+
+func TestIsolatedNodeGivesUpItsSlots(t *testing.T) {
+	f := startFixture(t)
+	observer := f.newRedisClient()
+	f.waitForSlotOwners(observer, 0, 1, 2)
+	client, standalone := f.dialWithKeys("redis-py", listOwnedKeys()), f.dialWithKeys("redis-py", []string{"foo"})
+	for _, member := range f.cluster.Members {
+		member.Freeze()
+	}
+	failRequest := func(partition model.PartitionID) {
+		standalone.waitForReply(string(f.cluster.FindKey(partition)), "-UNAVAILABLE")
+	}
+	f.cluster.Nodes[1].Stop()
+	failRequest(1)
+	failRequest(1) // Two request timeouts exceed the duration of an election.
+	require.NoError(t, observer.ClusterShards(t.Context()).Err(), "one unreachable node in a metadata outage is no isolation")
+
+	f.cluster.Nodes[2].Stop()
+	failRequest(2)
+	client.waitForReply(string(f.cluster.FindKey(2)), "-MOVED")
+	routertest.WaitUntil(t, func() bool {
+		failRequest(1)
+		return observer.ClusterShards(t.Context()).Err() != nil
+	})
+}
+
+func TestNodeThatIsCutFromAllServersDoesNotAdvertiseItself(t *testing.T) {
+	f := startFixture(t)
+	f.cluster.SetRoute(0, wire.RouteWritable, 1)
+	f.cluster.SetRoute(3, wire.RouteWritable, 1)
+	f.cluster.Nodes[1].Stop()
+	f.cluster.Nodes[2].Stop()
+	client := f.dialServer()
+	for range 2 { // Each pass takes one request timeout, which outlasts a failover.
+		client.sendInput("GET %s\nGET %s\n", f.cluster.FindKey(1), f.cluster.FindKey(2))
+		client.requireLines("-.*", "-.*")
+	}
+	require.NotContains(t, f.newRedisClient().ClusterNodes(t.Context()).Val(), "myself")
+}
