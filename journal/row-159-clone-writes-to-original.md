@@ -10,7 +10,7 @@ it a heartbeat. Requiring each address in the file was rejected: added nodes are
 **Test.** `TestCloneHandsOutNoAddressOfTheOriginal`, `TestHeartbeatConfirmsAddressesThatTheFileLacks`.
 
 **Cost.** A new leader sends each node all addresses once. A clone that keeps a node address of the original is not protected.
-A follower that starts from a snapshot withholds the address of an added node, if every node of its file has registered since. The leader does not.
+A follower that starts from a snapshot must [ask the leader](follower-withholds-address.md) about an address that its file lacks.
 
 A test of this fix found that the clone's `status` still printed the original's RESP addresses. It now follows the same rule
 (`TestCloneReportsNoClientAddressOfTheOriginal`).

@@ -3,13 +3,15 @@ package meta
 import (
 	"slices"
 
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // A cluster that was cloned from its disks has the original's node addresses in its state, and the original accepts
 // its connections. So a member hands out an address only if it was stored no earlier than one that is known to belong
-// to this deployment: one in the member's cluster file, or that of a run which has sent it a heartbeat.
+// to this deployment: one in the member's cluster file, or that of a run which has sent it a heartbeat. A follower
+// gets no heartbeat, so it also takes what its leader knows.
 
 // addressState tells which stored addresses belong to this deployment.
 type addressState struct {
@@ -27,6 +29,23 @@ func (a *addressState) noteOwnIndex(index uint64) {
 
 func (a *addressState) isOwnIndex(index uint64) bool {
 	return a.firstOwnIndex != 0 && index >= a.firstOwnIndex
+}
+
+// GetFirstOwnIndex returns the argument of a follower's HandleLeaderOwnIndex.
+func (s *Service) GetFirstOwnIndex() uint64 { return s.addresses.firstOwnIndex }
+
+// HandleLeaderOwnIndex takes the result of GetFirstOwnIndex on the member that this one follows.
+func (s *Service) HandleLeaderOwnIndex(index uint64) {
+	if index != 0 {
+		s.addresses.noteOwnIndex(index)
+	}
+}
+
+// WithholdsAddress reports whether the address of a node that is not decommissioned is not known to belong to this deployment.
+func (s *Service) WithholdsAddress() bool {
+	return slices.ContainsFunc(s.state.Nodes, func(stored metastate.NodeRecord) bool {
+		return stored.Index != 0 && !stored.Decommissioned && !s.addresses.isOwnIndex(stored.Index)
+	})
 }
 
 // compareAddresses notes the stored addresses that the cluster file has too.

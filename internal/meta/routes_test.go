@@ -72,6 +72,24 @@ func TestHeartbeatConfirmsAddressesThatTheFileLacks(t *testing.T) {
 	require.Equal(t, map[string]bool{"stored-n0": true, "stored-n1": true, "stored-n2": true}, recorder.addresses)
 }
 
+func TestFollowerHandsOutOnlyTheAddressesThatItsLeaderConfirms(t *testing.T) {
+	l, _ := restoreTestLeader(t, "outdated-")
+	recorder := &routeRecorder{addresses: map[string]bool{}}
+	follower := NewService(recorder, l.file, slog.New(slog.DiscardHandler))
+	require.NoError(t, follower.Restore(l.Snapshot()()))
+	follower.HandleLeaderOwnIndex(l.GetFirstOwnIndex())
+	follower.Flush()
+	require.Empty(t, recorder.addresses)
+	require.True(t, follower.WithholdsAddress())
+
+	receiveHeartbeats(l, nil, 0, 1, 2)
+	follower.HandleLeaderOwnIndex(l.GetFirstOwnIndex())
+	follower.HandleLeaderOwnIndex(0) // This is the answer of an older program.
+	follower.Flush()
+	require.Len(t, recorder.addresses, len(testNames))
+	require.False(t, follower.WithholdsAddress())
+}
+
 func TestLeaderPublishesNoRouteThatMayBeRolledBack(t *testing.T) {
 	for seen, expectedCount := range map[model.Revision]int{{}: 1, {Term: 1, Index: 100, Stamp: 9}: 0} {
 		l, recorder := restoreTestLeader(t, "stored-")

@@ -40,6 +40,9 @@ type MetaOptions struct {
 // metaServer implements meta.Driver and consensus.StateMachine. Its loop guards every field after it.
 type metaServer struct {
 	processClock
+	// firstOwnIndex is the result of meta.Service.GetFirstOwnIndex at the last tick.
+	firstOwnIndex atomic.Uint64
+
 	exitSignal
 	cluster      *config.Cluster
 	name         string
@@ -92,6 +95,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	raftConfig := consensus.Config{
 		ClusterID: cluster.ID, Name: options.Name, FS: options.FS, GetWallTime: s.GetWallTime,
 		Listener: raftListener, Restored: options.Restored, Logger: options.Logger, CountClients: s.contacts.getCount,
+		GetFirstOwnIndex: s.firstOwnIndex.Load,
 		Dial: func(ctx context.Context, name string) (net.Conn, error) {
 			return endpoint.Dial(ctx, name, addresses[name], transport.ChannelRaft)
 		},
@@ -114,10 +118,12 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 			s.firstLeaderAt = s.Now()
 		}
 		s.observeMembers()
+		s.firstOwnIndex.Store(s.service.GetFirstOwnIndex())
 		s.service.Tick()
 	})
 	go s.loop.runTicks(running, reachCheckInterval, func() { s.contacts.updateCount(s.Now()) })
 	go s.watchReach(running)
+	go s.pollOwnIndex(running)
 	for _, member := range cluster.Metas {
 		go s.pollMemberClock(running, member.Name)
 	}

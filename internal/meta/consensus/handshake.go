@@ -33,7 +33,7 @@ type greeting struct {
 	RecordedRun run
 	// GroupID must be equal on both sides, unless one is 0.
 	GroupID uint64
-	// IsCallback marks a stream that only checks which run answers at the receiver's address, or reads its wall clock.
+	// IsCallback marks a stream that only checks which run answers at the receiver's address, or reads its peerStatus.
 	IsCallback bool
 }
 
@@ -63,6 +63,8 @@ type peerStatus struct {
 	ClientCount int
 	// WallTime is the result of Config.GetWallTime in the answer to a callback, and otherwise 0.
 	WallTime int64
+	// FirstOwnIndex is likewise the result of Config.GetFirstOwnIndex.
+	FirstOwnIndex uint64
 }
 
 // sharesGroupWith reports whether both members have joined the same group.
@@ -129,7 +131,7 @@ func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
 		return false, err
 	}
 	if received.IsCallback {
-		own.WallTime = m.config.GetWallTime()
+		own.WallTime, own.FirstOwnIndex = m.config.GetWallTime(), m.config.GetFirstOwnIndex()
 		return false, writeMessage(stream, own)
 	}
 	if err := m.confirmRun(received.Name, status); err != nil {

@@ -40,6 +40,8 @@ type Config struct {
 	CountClients func() int
 	// GetWallTime, if not nil, returns the Unix nanoseconds for a peer's ReadPeerClock.
 	GetWallTime func() int64
+	// GetFirstOwnIndex, if not nil, returns the result of a peer's ReadPeerOwnIndex. It must not block.
+	GetFirstOwnIndex func() uint64
 	// Logger defaults to slog.Default. The Raft library's messages have level debug.
 	Logger *slog.Logger
 }
@@ -90,6 +92,9 @@ func Start(config Config, machine StateMachine) (*Member, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.CountClients == nil {
 		config.CountClients = func() int { return 0 }
+	}
+	if config.GetFirstOwnIndex == nil {
+		config.GetFirstOwnIndex = func() uint64 { return 0 }
 	}
 	if config.GetWallTime == nil {
 		config.GetWallTime = func() int64 { return 0 }

@@ -1,0 +1,13 @@
+package consensus
+
+import "context"
+
+// ReadPeerOwnIndex returns the result of peer's Config.GetFirstOwnIndex, or 0 if its program lacks that.
+func (m *Member) ReadPeerOwnIndex(ctx context.Context, peer string) (uint64, error) {
+	stream, answer, err := m.dialPeer(ctx, peer, true)
+	if err != nil {
+		return 0, err
+	}
+	stream.Close()
+	return answer.FirstOwnIndex, nil
+}
