@@ -221,6 +221,14 @@ func (c *Client) postRequest(ctx context.Context, member config.Meta, path strin
 	if response.StatusCode == http.StatusOK {
 		return io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
 	}
+	if response.StatusCode == http.StatusNotFound && path != PathStatus {
+		// A follower answers 404 too, and only the leader's answer is final.
+		if _, err := c.postRequest(ctx, member, PathStatus, []byte("{}")); err != nil && !isRefusal(err) {
+			return nil, err
+		}
+		return nil, &RefusalError{StatusCode: http.StatusConflict, Message: fmt.Sprintf(
+			"the metadata leader %s runs an older program, which lacks this command (%s); upgrade the members first", member.Name, path)}
+	}
 	return nil, decodeFailure(response, path)
 }
 

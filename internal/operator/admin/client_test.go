@@ -68,6 +68,18 @@ func TestNoLeaderErrorDescribesEachMember(t *testing.T) {
 		err.Error())
 }
 
+func TestOnlyAnOlderLeaderRefusesACommandThatItLacks(t *testing.T) {
+	newOlderMember := func(status any) http.HandlerFunc {
+		mux := http.NewServeMux()
+		mux.Handle(PathStatus, newScriptedMember(status))
+		return mux.ServeHTTP
+	}
+	_, err := newTestClient(t, newScriptedMember(notLeader), newOlderMember(Status{})).GetPartitions(t.Context())
+	require.ErrorContains(t, err, "leader m1 runs an older program")
+	_, err = newTestClient(t, newScriptedMember(notLeader, notLeader, PartitionList{}), newOlderMember(notLeader)).GetPartitions(t.Context())
+	require.NoError(t, err)
+}
+
 func TestRefusalIsFinal(t *testing.T) {
 	requests := make(chan Request, 2)
 	client := newTestClient(t, serveFrozenMember, func(writer http.ResponseWriter, request *http.Request) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/observer"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
 
@@ -58,7 +59,11 @@ func newReportCommand() *cobra.Command {
 
 func buildIncidentReport(o operation, period time.Duration) (*incidentReport, error) {
 	now := time.Now().UTC()
-	state, err := triage.Run(o.Context(), o.client, o.cluster)
+	status, err := observer.Observer{Client: o.client, Cluster: o.cluster}.GetLeaderStatus(o.Context())
+	if err != nil {
+		return nil, err
+	}
+	state, err := triage.RunOn(o.Context(), o.client, status)
 	if err != nil {
 		return nil, err
 	}

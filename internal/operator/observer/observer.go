@@ -79,6 +79,15 @@ func (o Observer) Observe(ctx context.Context, partition *model.PartitionID) (*O
 	}
 }
 
+// GetLeaderStatus returns the leader's status, and never a provisional one.
+func (o Observer) GetLeaderStatus(ctx context.Context) (*admin.Status, error) {
+	status, err := o.Client.GetStatus(ctx)
+	if err == nil {
+		o.completeStatus(ctx, status)
+	}
+	return status, err
+}
+
 // awaitQuorumLoss returns a provisional observation once the members cannot elect a leader, or nil when ctx ends.
 func (o Observer) awaitQuorumLoss(ctx context.Context, partition *model.PartitionID) (*Observation, error) {
 	for sleep.ForDuration(ctx, probeDelay) == nil {
