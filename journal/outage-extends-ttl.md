@@ -10,4 +10,11 @@
 
 **Test.** `TestMetadataOutageDoesNotLengthenLaterTTLs`.
 
-**Cost.** None measured. A write during the outage still gets the allowance, which exceeds 3 s only with an `isolation_timeout` above 150 s.
+**Cost.** None measured.
+
+## A write during the outage
+
+An independent test with `isolation_timeout=10m` found that such a write still got the allowance: after 240 s, `EX 10` was served for 14.8 s.
+One estimate was both the upper bound that makes reads wait and the start of relative expiries. The start now has the allowance of at most 20 s,
+or the drift that the wall clock confirms (`TestMetadataOutageDoesNotLengthenATTLThatIsSetDuringIt`). The upper bound is unchanged, so such a key is
+refused early while the outage lasts, like every older key.

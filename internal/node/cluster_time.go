@@ -27,7 +27,7 @@ const (
 )
 
 // timeState is a node's view of the cluster time. Keys expire by replica.Environment.CommittedTime, which is the lower
-// of received and durable. The estimate only makes requests wait for that, and starts relative expiries.
+// of received and durable. The estimate only makes requests wait for that.
 type timeState struct {
 	// received is the committed time of the newest Assignment whose records the run has applied.
 	received model.ClusterTime
@@ -73,6 +73,23 @@ func (n *Node) EstimateClusterTime() (estimate model.ClusterTime, isAgreed bool)
 	elapsed := n.driver.Now() - state.renewalSentAt
 	elapsed += elapsed * model.MaxClockDriftPercent / 100
 	return max(state.received, state.minEstimate, state.renewal+model.ClusterTime(elapsed.Milliseconds())), true
+}
+
+// GetExpiryStart implements replica.Host. Beyond maxRenewalAge it adds only the drift that the wall clock confirms.
+func (n *Node) GetExpiryStart() (start model.ClusterTime, isAgreed bool) {
+	state, now := &n.time, n.driver.Now()
+	elapsed := now - state.renewalSentAt
+	if state.renewal == 0 || elapsed <= maxRenewalAge {
+		return n.EstimateClusterTime()
+	}
+	drift := state.measureDrift(elapsed, time.Duration(n.driver.GetWallTime())-now)
+	elapsed += max(drift, maxRenewalAge*model.MaxClockDriftPercent/100)
+	return max(state.received, state.minEstimate, state.renewal+model.ClusterTime(elapsed.Milliseconds())), true
+}
+
+// measureDrift returns what the wall clock has gained in the time elapsed since the renewal, within the drift allowance.
+func (s *timeState) measureDrift(elapsed, offset time.Duration) time.Duration {
+	return min(max(offset-s.renewalOffset, 0), elapsed*model.MaxClockDriftPercent/100)
 }
 
 // GetWallTime replaces a wrong wall clock by the median one. Restores and loss reports select entries by this time.
@@ -146,7 +163,7 @@ func (n *Node) applyCurrentTime(assigned wire.TimeAssignment, sentAt time.Durati
 // the drift that its wall clock confirms. The rest would lengthen each relative expiry by 2% of a metadata outage.
 func (s *timeState) advanceRenewal(sentAt, offset time.Duration) {
 	if elapsed := sentAt - s.renewalSentAt; s.renewal != 0 && elapsed >= maxRenewalAge {
-		drift := min(max(offset-s.renewalOffset, 0), elapsed*model.MaxClockDriftPercent/100)
+		drift := s.measureDrift(elapsed, offset)
 		s.renewal, s.renewalSentAt, s.renewalOffset = s.renewal+model.ClusterTime((elapsed+drift).Milliseconds()), sentAt, offset
 	}
 }

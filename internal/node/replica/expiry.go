@@ -51,7 +51,7 @@ func (r *Replica) computeExpiry(options *wire.Options, current *table.Version) (
 	case wire.ExpiryAbsolute:
 		return max(amount, 1), amount <= r.env.CommittedTime, true
 	case wire.ExpiryRelative:
-		now, isAgreed := r.env.EstimateClusterTime()
+		now, isAgreed := r.env.GetExpiryStart()
 		return max(now+min(amount, math.MaxInt64-now), 1), amount <= 0, isAgreed
 	default:
 		return 0, false, true

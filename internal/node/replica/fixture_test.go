@@ -52,6 +52,8 @@ func (h *testHost) EstimateClusterTime() (model.ClusterTime, bool) {
 	return h.estimatedTime, h.estimatedTime != 0
 }
 
+func (h *testHost) GetExpiryStart() (model.ClusterTime, bool) { return h.EstimateClusterTime() }
+
 func (h *testHost) AwaitClusterTime(_ model.ClusterTime, done func(bool)) {
 	h.timeWaiters = append(h.timeWaiters, done)
 }

@@ -52,6 +52,9 @@ type Host interface {
 	// EstimateClusterTime returns a time that is not below any that the metadata service has committed. Unless isAgreed is
 	// set, it is math.MaxInt64 while a new run awaits the agreement, and then follows the node's own wall clock.
 	EstimateClusterTime() (estimate model.ClusterTime, isAgreed bool)
+	// GetExpiryStart returns the time from which a time to live counts. It is EstimateClusterTime with a drift allowance
+	// that does not grow with a metadata outage, and so is no upper bound.
+	GetExpiryStart() (start model.ClusterTime, isAgreed bool)
 	// AwaitClusterTime has the time committed. It later calls done with whether Environment.CommittedTime and the
 	// estimate agree on expiresAt.
 	AwaitClusterTime(expiresAt model.ClusterTime, done func(isSettled bool))

@@ -56,12 +56,20 @@ func raiseHorizon(horizon, other model.Deadline) model.Deadline {
 	return horizon
 }
 
-// coverApprovedLoss raises horizon above every earlier ballot if entry is the first after an approved loss.
-func coverApprovedLoss(horizon model.Deadline, entry *model.Entry) model.Deadline {
+// getLossHorizon returns a deadline above that of each write which an approval before ballot may have lost.
+func (r *Replica) getLossHorizon(ballot model.Ballot) model.Deadline {
+	if since := r.record.FailoversSince; since != 0 && !r.record.Rebuilt {
+		ballot = min(ballot, since) // No seal after that ballot has lost a write.
+	}
+	return model.Deadline{Ballot: ballot}
+}
+
+// coverApprovedLoss raises horizon above the writes of an approved loss if entry is the first after it.
+func (r *Replica) coverApprovedLoss(horizon model.Deadline, entry *model.Entry) model.Deadline {
 	if entry.Skipped == 0 {
 		return horizon
 	}
-	return raiseHorizon(horizon, model.Deadline{Ballot: entry.Ballot})
+	return raiseHorizon(horizon, r.getLossHorizon(entry.Ballot))
 }
 
 // updateReceiptIndex returns the index of the whole log.
@@ -78,7 +86,7 @@ func (r *Replica) updateReceiptIndex() *receiptIndex {
 	}
 	for ; index.count < len(r.log.entries); index.count++ {
 		entry := &r.log.entries[index.count]
-		index.horizon = coverApprovedLoss(index.horizon, entry)
+		index.horizon = r.coverApprovedLoss(index.horizon, entry)
 		if entry.Write.Writer != 0 {
 			index.addReceipt(newReceipt(entry))
 		}
@@ -131,7 +139,7 @@ func (r *Replica) buildReceiptTable(count int) *model.ReceiptTable {
 		if index >= count {
 			continue
 		}
-		builder.Horizon = coverApprovedLoss(builder.Horizon, entry)
+		builder.Horizon = r.coverApprovedLoss(builder.Horizon, entry)
 		if id.Writer != 0 && id.Sequence >= oldest {
 			receipt := newReceipt(entry)
 			receipt.StoredAt = builder.now

@@ -295,6 +295,7 @@ func (r *Replica) Tick(now time.Duration) {
 	if isUrgent || (r.env.TickCount+uint64(r.partition))%damageTickPeriod == 0 {
 		r.tickDamage()
 	}
+	r.maybeReplaceDivergedTables()
 	r.maybeDeleteRetiredCopy()
 	r.tickApprovalEnd()
 	r.saveCommitted()

@@ -68,7 +68,7 @@ func (r *Replica) resolveRetry(caller Caller, request *wire.Request) (finding mo
 	// A write that an approval has lost may have been read, so it is neither absent nor safe to apply again.
 	horizon := index.horizon
 	if r.record.LostThrough > r.log.getLast().Decree {
-		horizon = raiseHorizon(horizon, model.Deadline{Ballot: r.grantBallot})
+		horizon = raiseHorizon(horizon, r.getLossHorizon(r.grantBallot))
 	}
 	if retry.First.Compare(horizon) <= 0 || request.Write.Sequence <= index.omittedThrough[request.Write.Writer] {
 		return model.FindingUndecidable, false

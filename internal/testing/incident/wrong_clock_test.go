@@ -53,6 +53,23 @@ func TestMetadataOutageDoesNotLengthenLaterTTLs(t *testing.T) {
 	})
 }
 
+func TestMetadataOutageDoesNotLengthenATTLThatIsSetDuringIt(t *testing.T) {
+	options := sim.Options{Configure: func(settings *config.Settings) { settings.IsolationTimeout = 10 * time.Minute }}
+	runScript(t, options, func(s *scenario) {
+		const ttl, maxEarliness, maxLateness = 20 * time.Second, time.Second, 3 * time.Second
+		s.writeExpiringKey(time.Hour)
+		s.DeposeLeader(0)
+		s.Run(5 * time.Minute)
+		write := s.writeExpiringKey(ttl)
+		expiresAt := s.Now() + ttl
+		s.ElectLeader()
+		s.Run(expiresAt - maxEarliness - s.Now())
+		s.requireValues(write)
+		s.Run(expiresAt + maxLateness - s.Now())
+		s.requireAbsent(write)
+	})
+}
+
 func TestOneSlowClockOfTwoInARackBlocksNoDueKey(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 4, Racks: 2}, func(s *scenario) {
 		s.writeExpiringKey(time.Hour)

@@ -80,13 +80,13 @@
   simulation: caught
 - name: write_approval_in_log
   file: node/replica/receipts.go
-  text: 'index.horizon = coverApprovedLoss(index.horizon, entry)'
+  text: 'index.horizon = r.coverApprovedLoss(index.horizon, entry)'
   replacement: ''
   package: testing/incident
   test: TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown
 - name: write_approval_in_checkpoint
   file: node/replica/receipts.go
-  text: 'builder.Horizon = coverApprovedLoss(builder.Horizon, entry)'
+  text: 'builder.Horizon = r.coverApprovedLoss(builder.Horizon, entry)'
   replacement: ''
   package: testing/incident
   test: TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown
