@@ -16,3 +16,15 @@
   replacement: ''
   package: testing/incident
   test: TestPrimaryReplacesADamagedTableThatOnlyItsBackupsHave
+- name: older_leader_refuses_missing_command
+  file: operator/admin/client.go
+  text: 'response.StatusCode == http.StatusNotFound && path != PathStatus'
+  replacement: 'false'
+  package: operator/admin
+  test: TestOnlyAnOlderLeaderRefusesACommandThatItLacks
+- name: older_leader_report_probes_members
+  file: operator/observer/observer.go
+  text: "if err == nil {\n\t\to.completeStatus"
+  replacement: "if false {\n\t\to.completeStatus"
+  package: operator/cli
+  test: TestReportProbesTheMembersThatAnOlderLeaderDoesNotDescribe
