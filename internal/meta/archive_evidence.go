@@ -147,7 +147,7 @@ func (l *Leader) addArchiveToSurvey(findings []finding, evidence [][]model.Evide
 		}
 		done(err)
 	}
-	if len(awaited) == 0 {
+	if len(awaited) == 0 || !l.mayHaveLiveNode() {
 		finish(nil)
 		return
 	}

@@ -115,7 +115,17 @@ func (l *Leader) getActiveServer(partition model.PartitionID) *model.Copy {
 
 // isAdvancing reports whether partition lacks a primary and may get further without another node.
 func (l *Leader) isAdvancing(partition model.PartitionID) bool {
-	return l.partitions[partition].Phase.IsAdvancing() || l.partitions[partition].dirty || !l.settled
+	return l.partitions[partition].Phase.IsAdvancing() && l.mayHaveLiveNode() || l.partitions[partition].dirty || !l.settled
+}
+
+// mayHaveLiveNode reports whether any node is not known to be dead. Every phase needs one, if only to read the archive.
+func (l *Leader) mayHaveLiveNode() bool {
+	for index := range l.sessions {
+		if l.sessions[index].mayBeAlive() {
+			return true
+		}
+	}
+	return false
 }
 
 // mayRecover reports whether a dead partition may be recovered now.

@@ -24,6 +24,8 @@ type archiveState struct {
 	source        *archive.Archive
 	// isFailing is set from the log line of a failure to that of its end.
 	isFailing bool
+	// isUploadingLastBatches delays the exit of a clean stop. isExitPending is set once nothing else does.
+	isUploadingLastBatches, isExitPending bool
 }
 
 // getSourceArchive returns the archive from which the cluster was restored, or nil.
@@ -73,6 +75,20 @@ func (n *Node) tickArchive() {
 		n.options.Logger.Info("uploads to the archive have resumed", "archive", state.url)
 		state.isFailing = false
 	}
+}
+
+// uploadLastBatches archives the entries that a checkpoint has replaced, and that would end with the process.
+func (n *Node) uploadLastBatches() {
+	state := &n.archive
+	if state.archiver == nil {
+		return
+	}
+	state.isUploadingLastBatches = true
+	state.archiver.UploadLastBatches(func(err error) {
+		if state.isUploadingLastBatches = false; err != nil {
+			n.options.Logger.Warn("the last upload to the archive failed", "archive", state.url, "error", err)
+		}
+	})
 }
 
 func (n *Node) getArchiveStats() *wire.ArchiveStats {

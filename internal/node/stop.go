@@ -13,6 +13,8 @@ const (
 	drainTimeout = 250 * time.Millisecond
 	// markerTimeout bounds how long it then waits for its disk.
 	markerTimeout = 10 * time.Second
+	// lastBatchTimeout bounds how long it waits for the archive meanwhile.
+	lastBatchTimeout = 2 * time.Second
 )
 
 // Stop begins a clean shutdown, which ends with Driver.Exit. The node refuses new requests, answers the
@@ -26,6 +28,9 @@ func (n *Node) Stop() {
 func (n *Node) advanceStop() {
 	state := &n.identity
 	switch {
+	case n.archive.isExitPending:
+		n.exitAfterLastBatches()
+		return
 	case n.stopDeadline != 0 && n.driver.Now() > n.stopDeadline+markerTimeout:
 		n.exitRun(errors.New("the disk is full or stalled, so the node stops without a clean-shutdown marker"))
 		return
@@ -41,6 +46,7 @@ func (n *Node) advanceStop() {
 		return
 	}
 	if state.phase == phaseRegistered {
+		n.uploadLastBatches()
 		for _, r := range n.replicas {
 			r.Resign()
 		}
@@ -72,6 +78,12 @@ func (n *Node) advanceStop() {
 func (n *Node) storeMarker(lastLSN wal.LSN) {
 	if current := &n.identity.current; !current.Stopped {
 		current.Stopped, current.LastLSN = true, uint64(lastLSN)
-		n.writeIdentity(func() { n.exitRun(nil) })
+		n.writeIdentity(n.exitAfterLastBatches)
+	}
+}
+
+func (n *Node) exitAfterLastBatches() {
+	if n.archive.isExitPending = true; !n.archive.isUploadingLastBatches || n.driver.Now() > n.stopDeadline+lastBatchTimeout {
+		n.exitRun(nil)
 	}
 }

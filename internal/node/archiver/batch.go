@@ -27,6 +27,8 @@ type batchState struct {
 	isRunning bool
 	startedAt time.Duration
 	failure   failure
+	// isEnded is set by UploadLastBatches, which takes the following sequences.
+	isEnded bool
 	// announcedNodeCount is that of the last descriptor.
 	announcedNodeCount             int
 	clusterTime, storedClusterTime model.ClusterTime
@@ -126,17 +128,11 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 	}
 	state.isRunning, state.startedAt = true, a.env.Now()
 	started, generation, node, run := *state, a.sync.generation, a.env.Node, a.env.Identity.Run
-	chunks := make([]archive.Chunk, len(parts))
+	var chunks []archive.Chunk
 	header, served := a.newBatchHeader(parts, isFull)
 	var err error
 	a.env.Go(func() {
-		var encoder archive.ChunkEncoder
-		for index, part := range parts {
-			chunks[index] = encoder.EncodeChunk(part.stream.replica.GetPartition(), part.after, part.entries)
-			if index%chunksPerPause == chunksPerPause-1 {
-				a.options.Sleep(encodingPause)
-			}
-		}
+		chunks = a.encodeParts(parts)
 		if started.announcedNodeCount != len(definition.NodeNames) || generation != started.storedGeneration {
 			err = a.archive.PutDescriptor(definition.Partitions, len(definition.NodeNames))
 		}
@@ -156,10 +152,46 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 		for index, part := range parts {
 			a.acceptChunk(&part, chunks[index])
 		}
-		if isFull {
+		if isFull && !state.isEnded {
 			a.startBatch(a.collectParts())
 		}
 	})
+}
+
+func (a *Archiver) encodeParts(parts []batchPart) []archive.Chunk {
+	var encoder archive.ChunkEncoder
+	chunks := make([]archive.Chunk, len(parts))
+	for index, part := range parts {
+		chunks[index] = encoder.EncodeChunk(part.stream.replica.GetPartition(), part.after, part.entries)
+		if index%chunksPerPause == chunksPerPause-1 {
+			a.options.Sleep(encodingPause)
+		}
+	}
+	return chunks
+}
+
+// UploadLastBatches stores every committed entry that no finished batch has, without waiting for a running one. The replicas
+// may give up their roles once it has returned. No Tick may follow.
+func (a *Archiver) UploadLastBatches(done func(error)) {
+	var batches [][]batchPart
+	var headers []*archive.LogHeader
+	for a.batches.isEnded = true; len(a.streams) > 0; {
+		parts, isFull := a.collectParts()
+		header, _ := a.newBatchHeader(parts, isFull)
+		if batches, headers = append(batches, parts), append(headers, header); !isFull {
+			break
+		}
+		for _, part := range parts {
+			part.stream.cursor = part.entries[len(part.entries)-1].Position()
+		}
+	}
+	node, run, firstSequence := a.env.Node, a.env.Identity.Run, a.batches.sequence+1
+	a.runRequests(func() (err error) {
+		for index := 0; err == nil && index < len(batches); index++ {
+			err = a.archive.PutBatch(node, run, firstSequence+uint64(index), headers[index], a.encodeParts(batches[index]))
+		}
+		return err
+	}, func() {}, done)
 }
 
 // acceptChunk advances the stream of part, unless that has restarted meanwhile.

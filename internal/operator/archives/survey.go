@@ -79,7 +79,7 @@ func listGaps(partition model.PartitionID, index *archive.Index, damage error, l
 	case lacksNewestWrites(index):
 		gaps = append(gaps, Gap{Partition: partition, From: convertTime(head.Time)})
 	case lastUploadAt-index.GetLastUploadTime() > maxUploadInterval:
-		gaps = append(gaps, Gap{Partition: partition, From: convertTime(getCompleteTime(index))})
+		gaps = append(gaps, Gap{Partition: partition, From: convertTime(getCompleteTime(index)), Cause: causeArchiveEnd})
 	}
 	return gaps
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -138,5 +139,64 @@ func TestRestoreReportsAVoidCheckpointAndRecoveryIgnoresIt(t *testing.T) {
 		s.requireStaysDead()
 		s.approveLoss(0, s.diagnosePartition(0).Loss)
 		s.waitUntilHealthy()
+	})
+}
+
+// flushUnarchivedWrites returns writes that a checkpoint has replaced before their batch is due.
+func (s *scenario) flushUnarchivedWrites() []*sim.Call {
+	require.NoError(s.t, s.SyncArchive())
+	s.setStoreFate(sim.StoreFails, 0, isBatchUpload)
+	writes := s.writeTable(5)
+	s.Store.Filter = nil
+	return writes
+}
+
+func TestCleanStopArchivesEveryAcknowledgedWrite(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		writes := append(s.flushUnarchivedWrites(), s.writeKey())
+		s.stopNodes(s.Nodes...)
+		require.True(s.t, s.isRestorable(writes[0]))
+		s.restoreToTime(archive.Latest).requireValues(writes...)
+	})
+}
+
+func TestHungStoreDelaysNoFailoverOfACleanStop(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		s.setStoreFate(sim.StoreIsSlow, time.Hour, selectAllRequests)
+		s.writeKey()
+		s.Run(observationPeriod)
+		stoppedAt := s.Now()
+		s.a.Stop()
+		s.waitForWriteSet(s.b, s.c)
+		require.True(s.t, s.a.IsRunning())
+		s.stopNodes(s.a)
+		require.Less(s.t, s.Now()-stoppedAt, 3*time.Second)
+	})
+}
+
+func TestKillOfEveryCopyAfterAFlushLeavesAnArchiveGap(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		s.writeKey()
+		writes := s.flushUnarchivedWrites()
+		s.killNodes(s.Nodes...)
+		s.startNodes(s.Nodes...)
+		s.waitUntilHealthy()
+		require.NoError(s.t, s.SyncArchive())
+		s.restoreToTime(archive.Latest).requireValues(writes...)
+		knownbug.ExpectSymptom(s.t, 260, len(s.verifyArchive(false).Gaps) > 0, "the times between the last batch and the flush are not restorable")
+	})
+}
+
+func TestRecoverAwaitsNoArchiveReadWithoutALiveNode(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		s.writeKey()
+		s.sealAndWipeReplicas()
+		s.requireStaysDead()
+		start := s.Now()
+		require.Contains(s.t, s.diagnosePartition(0).Reason, "NOT been read")
+		result, err := s.Recover()
+		require.NoError(s.t, err)
+		require.Zero(s.t, result.InProgress)
+		require.Less(s.t, s.Now()-start, time.Second)
 	})
 }

@@ -28,3 +28,15 @@
   replacement: 'NewWeighted(1 << 40)'
   package: storage/archive/objectstore
   test: TestConcurrentReadsFinishOnASlowLink
+- name: clean_stop_uploads_last_batches
+  file: node/stop.go
+  text: 'n.uploadLastBatches()'
+  replacement: ''
+  package: testing/incident
+  test: TestCleanStopArchivesEveryAcknowledgedWrite
+- name: directory_store_takes_repeated_eio_for_damage
+  file: storage/archive/objectstore/directory.go
+  text: '&syscall.Statfs_t{}) == nil'
+  replacement: '&syscall.Statfs_t{}) == nil && false'
+  package: storage/archive/objectstore
+  test: TestRepeatedEIOOfAReachableDirectoryIsDamage

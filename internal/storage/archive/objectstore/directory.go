@@ -2,11 +2,13 @@ package objectstore
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
@@ -85,7 +87,18 @@ func (s directoryStore) ReadAt(name string, buffer []byte, offset int64) error {
 		return err
 	}
 	defer file.Close()
-	if _, err = file.ReadAt(buffer, offset); errors.Is(err, io.EOF) {
+	return s.readFile(file, buffer, offset)
+}
+
+// readFile takes EIO for damage only if it repeats after the file system has answered: an unreachable mount fails with it too.
+func (s directoryStore) readFile(file io.ReaderAt, buffer []byte, offset int64) error {
+	_, err := file.ReadAt(buffer, offset)
+	if errors.Is(err, syscall.EIO) && syscall.Statfs(string(s), &syscall.Statfs_t{}) == nil {
+		if _, err = file.ReadAt(buffer, offset); errors.Is(err, syscall.EIO) {
+			return fmt.Errorf("%w: the read of %d bytes at offset %d fails with EIO", archive.ErrCorrupt, len(buffer), offset)
+		}
+	}
+	if errors.Is(err, io.EOF) {
 		return archive.ErrCorrupt
 	}
 	return err

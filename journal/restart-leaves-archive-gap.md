@@ -1,0 +1,14 @@
+# A restart leaves a gap in the archive
+
+**Found by** an independent test of the operator's tools. `checkpoint` and a clean stop of all nodes left a gap of about 0.5 s in each partition's restorable times.
+
+**Cause.** The entries that a checkpoint has replaced await their batch only in memory, and a clean stop uploaded no last batch.
+
+**Fix.** A stopping node collects its last batches before it gives up its roles, and waits for the upload only before its exit.
+
+**Tests.** `TestCleanStopArchivesEveryAcknowledgedWrite`, `TestHungStoreDelaysNoFailoverOfACleanStop`.
+
+**Cost.** A hung store delays the exit by about 2 s, but not the failover.
+
+**Open (row 260).** If every copy is killed between a flush and the next stored batch, or stops while the store fails, the gap remains. The tables have the writes,
+and the gap is reported. A fix must keep replaced entries on disk until the store has them. None was tried. `TestKillOfEveryCopyAfterAFlushLeavesAnArchiveGap` shows it.
