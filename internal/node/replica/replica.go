@@ -205,7 +205,8 @@ func (r *Replica) discardLog(truncation model.Truncation) {
 
 // truncateWithCheckpoint is truncateLog for a truncation that also covers the checkpoint of source. The caller replaces that.
 func (r *Replica) truncateWithCheckpoint(source *entryLog, truncation model.Truncation) {
-	if !source.manifest.IsEmpty() {
+	// A salvage verifies replaced entries from the position of their checkpoint, even if that has no table.
+	if !source.manifest.IsEmpty() || truncation.Replaced && source.getBase() > 0 {
 		truncation.Manifest = source.manifest
 	}
 	r.truncateLog(truncation)

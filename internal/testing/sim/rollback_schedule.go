@@ -277,6 +277,9 @@ func (s *rollbackSchedule) forgetLostDecisions() {
 		if isLost := func(stored decision) bool { return stored.fence > fence }; slices.ContainsFunc(truth.decisions, isLost) {
 			truth.decisions, truth.committed = slices.DeleteFunc(truth.decisions, isLost), nil // An assembler commits its seal.
 		}
+		if metastate.IsSuspended(partition.Record) {
+			s.checker.approvedKeys.absences = nil // Only unheard disks may know the approval that made a key absent.
+		}
 	}
 }
 
