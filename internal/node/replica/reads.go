@@ -158,6 +158,9 @@ func (r *Replica) finishRead(caller Caller, ballot model.Ballot, barrier model.D
 func (r *Replica) handleReadError(err error) wire.Response {
 	if errors.Is(err, table.ErrDamaged) {
 		r.env.ScheduleChanges(r)
+		if r.awaitsOwnSalvage() {
+			return wire.Response{Status: wire.StatusTryAgain, Detail: "the primary is salvaging a lost table block"}
+		}
 		return wire.Response{Status: wire.StatusDamaged, Detail: err.Error()}
 	}
 	if !errors.Is(err, engine.ErrOverloaded) {

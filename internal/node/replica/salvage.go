@@ -64,6 +64,12 @@ func (r *Replica) maySalvage() bool {
 	return len(r.listDeletions()) == 0 && r.primary.checkpoints.approval.phase < approvalReadingFilters
 }
 
+// awaitsOwnSalvage reports whether the replica is a primary that has quarantined data for a lost block, and has not begun
+// a second round of attempts. Until then nothing shows that the block's keys are lost.
+func (r *Replica) awaitsOwnSalvage() bool {
+	return r.primary != nil && len(r.tables.displaced) > 0 && r.primary.checkpoints.salvage.interval <= minSalvageInterval
+}
+
 func (r *Replica) tickSalvage(now time.Duration) {
 	switch state := &r.primary.checkpoints.salvage; {
 	case state.phase == salvageIdle:

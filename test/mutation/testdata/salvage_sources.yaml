@@ -4,3 +4,9 @@
   replacement: ''
   package: testing/incident
   test: TestCopyWithAnEmptyCheckpointSalvages
+- name: own_salvage_precedes_damaged
+  file: node/replica/reads.go
+  text: 'if r.awaitsOwnSalvage() {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestPrimaryThatCanSalvageABlockItselfAnswersNoDamaged
