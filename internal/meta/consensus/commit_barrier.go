@@ -18,7 +18,7 @@ const (
 	commitSaveTimeout = 500 * time.Millisecond
 	// firstCommitSaveTimeout replaces it for the first entry of a term, which all leases await. The former leader may be frozen.
 	firstCommitSaveTimeout = 50 * time.Millisecond
-	// saveCommitTag marks an append that asks for a save of its previous entry. An older program takes it for a plain append.
+	// saveCommitTag marks an append that asks for a save of its previous entry.
 	saveCommitTag = "save commit"
 )
 
@@ -127,21 +127,7 @@ func (i *instance) requestSave(name string, committed position) (isSaved bool, e
 	if name == i.config.Name {
 		return i.saveCommit(committed)
 	}
-	request := newHeartbeat(i.config.Name, committed.Term)
-	request.PrevLogTerm, request.PrevLogEntry, request.LeaderCommitIndex = committed.Term, committed.Index, committed.Index
-	request.Leader = []byte(saveCommitTag) //nolint:staticcheck // The library ignores this field if the header has an address.
-	var response raft.AppendEntriesResponse
-	err = i.network.AppendEntries("", raft.ServerAddress(name), request, &response)
-	return response.Success, err
-}
-
-func isSaveRequest(request *raft.AppendEntriesRequest) bool {
-	return string(request.Leader) == saveCommitTag //nolint:staticcheck // See requestSave.
-}
-
-func (m *Member) answerSaveRequest(rpc raft.RPC, request *raft.AppendEntriesRequest) {
-	isSaved, err := m.saveCommit(position{Term: request.PrevLogTerm, Index: request.PrevLogEntry})
-	rpc.Respond(&raft.AppendEntriesResponse{RPCHeader: newHeader(m.config.Name), Term: m.state.term.Load(), Success: isSaved}, err)
+	return i.sendTaggedAppend(name, saveCommitTag, committed.Term, committed)
 }
 
 // saveCommit saves that committed was committed in its own term. isSaved is false while the log lacks that entry.

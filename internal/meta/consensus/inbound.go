@@ -45,8 +45,7 @@ func (i *instance) filterRPC(rpc raft.RPC, snapshots chan<- receivedSnapshot) {
 			rpc.Respond(nil, errForked)
 			return
 		}
-		if isSaveRequest(request) {
-			i.Member.goroutines.Go(func() { i.answerSaveRequest(rpc, request) })
+		if i.serveTaggedAppend(rpc, request) {
 			return
 		}
 		i.progress.recordCommitIndex(request.LeaderCommitIndex, request.PrevLogEntry > i.log.getLast().Index)

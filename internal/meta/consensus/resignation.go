@@ -19,6 +19,8 @@ const (
 	// stallMemoryPeriod is how long a resignation counts toward that doubling.
 	stallMemoryPeriod  = 10 * time.Minute
 	stallCheckInterval = 250 * time.Millisecond
+	// probeDiskTag marks an append that asks for a rewrite of the state file, which is what a vote costs.
+	probeDiskTag = "probe disk"
 )
 
 var errResigned = errors.New("the leader has resigned")
@@ -36,6 +38,14 @@ func (i *instance) watchDisk(l *leadership) {
 			previous, stall = i.log.appendSequence.Load(), 0
 		}
 		if stall >= timeout && i.countLivePeers() >= i.quorumSize {
+			// An election among slower disks would end every lease, and might never succeed.
+			if stall < stallTimeout<<maxStallDoublingCount && !i.hasWritingQuorum(l) {
+				i.warnings.Do(func() {
+					i.config.Logger.Warn("keeping the leadership: the disks of the other members have stalled too")
+				})
+				stall += rpcTimeout
+				continue
+			}
 			i.config.Logger.Error("giving up leadership: the disk has stalled", "timeout", timeout, "term", l.term)
 			i.resignationCount.Add(1)
 			i.resignedAt.Store(new(time.Now()))
@@ -45,6 +55,28 @@ func (i *instance) watchDisk(l *leadership) {
 			return
 		}
 	}
+}
+
+// hasWritingQuorum reports whether a quorum of peers complete a write within rpcTimeout. If not, it takes that long.
+func (i *instance) hasWritingQuorum(l *leadership) bool {
+	ctx, cancel := context.WithTimeout(l.ctx, rpcTimeout)
+	defer cancel()
+	completed := make(chan struct{}, len(i.peers))
+	for _, peer := range i.peers {
+		i.goroutines.Go(func() {
+			if _, err := i.sendTaggedAppend(peer, probeDiskTag, l.term, i.log.getFirst()); err == nil {
+				completed <- struct{}{}
+			}
+		})
+	}
+	for range i.quorumSize {
+		select {
+		case <-completed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 func (m *Member) countLivePeers() (count int) {

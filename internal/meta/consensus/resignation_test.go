@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -59,4 +60,36 @@ func TestLeaderWithAStalledDiskResigns(t *testing.T) {
 	endStall()
 	g.commit("after the stall")
 	g.waitForConvergence()
+}
+
+func TestLeaderKeepsLeadingIfEveryDiskHasStalled(t *testing.T) {
+	g := startGroup(t, 3)
+	leader, term := g.waitForLeader()
+	locks := []*sync.Mutex{&leader.log.writeMutex}
+	for _, name := range g.getOthers(leader.config.Name) {
+		locks = append(locks, &g.getProcess(name).state.writeMutex)
+	}
+	for _, lock := range locks {
+		lock.Lock()
+		defer lock.Unlock()
+	}
+	leader.Propose(term, []byte("stalled"))
+	require.Eventually(t, func() bool {
+		return leader.machine.getLeaderTerm() != term || strings.Contains(g.getLogText(), "keeping the leadership")
+	}, time.Minute, 10*time.Millisecond)
+	require.Zero(t, leader.resignationCount.Load())
+}
+
+// Heartbeats need new streams once slow appends have timed out on the pooled ones.
+func TestHandshakeDoesNotWaitForTheDisk(t *testing.T) {
+	g := startGroup(t, 3)
+	g.waitForRecordedRuns()
+	for _, process := range g.getProcesses() {
+		process.state.writeMutex.Lock()
+		defer process.state.writeMutex.Unlock()
+	}
+	waitUntil(t, "a handshake succeeds", func() bool {
+		stream, _, err := g.getProcess("m0").dialPeer(t.Context(), "m1", false)
+		return err == nil && stream.Close() == nil
+	})
 }

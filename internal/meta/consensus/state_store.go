@@ -114,6 +114,9 @@ type stateStore struct {
 	// rebuild is the next value of memberState.Rebuild.
 	rebuild atomic.Pointer[position]
 
+	// isProbing is set during probeDisk.
+	isProbing atomic.Bool
+
 	writeMutex sync.Mutex
 	// saved is immutable, and durable after the first update.
 	saved atomic.Pointer[memberState]
@@ -151,7 +154,9 @@ func openStateStore(config Config, fail func(error)) (*stateStore, error) {
 			state.Members, config.Members)
 	}
 	store := &stateStore{fileSystem: config.FS, fail: fail}
-	for _, name := range config.Members {
+	// A candidate asks the servers in order, and syncs its own vote before it asks the next. As the last, it syncs with the others.
+	peers := slices.DeleteFunc(slices.Clone(config.Members), func(name string) bool { return name == config.Name })
+	for _, name := range append(peers, config.Name) {
 		store.configuration.Servers = append(store.configuration.Servers, raft.Server{
 			ID: raft.ServerID(name), Address: raft.ServerAddress(name),
 		})
@@ -171,17 +176,26 @@ func canAdoptMembers(stored, configured []string) bool {
 
 func (s *stateStore) getSaved() memberState { return *s.saved.Load() }
 
-// update durably applies change. It writes nothing if change has no effect.
+// update durably applies change. If that has no effect, it neither writes nor waits for another write, so a slow disk
+// delays no handshake, and with it no heartbeat. It may call change twice.
 func (s *stateStore) update(change func(*memberState)) error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	state := s.getSaved()
-	state.Runs, state.PeerRuns = slices.Clone(state.Runs), maps.Clone(state.PeerRuns)
-	change(&state)
-	if reflect.DeepEqual(state, s.getSaved()) {
+	if _, hasEffect := s.previewChange(change); !hasEffect {
 		return nil
 	}
-	return s.writeState(state)
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if state, hasEffect := s.previewChange(change); hasEffect {
+		return s.writeState(state)
+	}
+	return nil
+}
+
+func (s *stateStore) previewChange(change func(*memberState)) (state memberState, hasEffect bool) {
+	saved := s.getSaved()
+	state = saved
+	state.Runs, state.PeerRuns = slices.Clone(state.Runs), maps.Clone(state.PeerRuns)
+	change(&state)
+	return state, !reflect.DeepEqual(state, saved)
 }
 
 // rewriteFile writes both copies of the state again.
@@ -189,6 +203,15 @@ func (s *stateStore) rewriteFile() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	return s.writeState(s.getSaved())
+}
+
+// probeDisk is rewriteFile, but fails instead of queueing behind an earlier probe.
+func (s *stateStore) probeDisk() error {
+	if s.isProbing.Swap(true) {
+		return fmt.Errorf("an earlier write of %s has not ended", stateFileName)
+	}
+	defer s.isProbing.Store(false)
+	return s.rewriteFile()
 }
 
 func (s *stateStore) writeState(state memberState) error {
