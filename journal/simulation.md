@@ -125,3 +125,7 @@ The rollback schedules found [a stale read](restored-leader-renews-early.md), [t
 
 Rollbacks of entries that no node has stored were tried too, and removed, because nothing can detect them. They are outside the fault model, and lost no write.
 Three left a partition dead; in one of them a node had lost its registration, and so its generation.
+
+With 60 seeds instead of 4, 13 scripts failed on 771fefd. Ten assumed something that a seed can break, such as no mark holder at their start, and were corrected. Two concern
+full disks. `TestIncident77SlowNodeLosesItsRolesUntilItIsWell` is unchanged: at two seeds its worst latency is 100 ms, against a bound of 80 ms. The likely cause is
+the simulation's random latency, since a cluster without a fault reaches 80 ms at 3 of 60 seeds.

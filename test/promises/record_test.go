@@ -78,7 +78,9 @@ func (a approval) coversWrite(write operation) bool {
 
 // isKept reports whether the write with that receipt is an intact entry of the best copy.
 func (l lossReport) isKept(ballot, decree uint64) bool {
-	return ballot <= l.BestCopy.Ballot && decree <= l.BestCopy.Decree &&
+	// Only the report after a rebuild of the metadata spans about 2^40 decrees. A lost seal may have reused its uncommitted ones.
+	isReused := l.LastDecree > l.BestCopy.Decree+1<<39 && decree > l.CommittedThrough && ballot > l.BestCopy.Ballot
+	return !isReused && decree <= l.BestCopy.Decree &&
 		!slices.ContainsFunc(l.DamagedDecrees, func(damaged decreeRange) bool { return damaged.First <= decree && decree <= damaged.Last })
 }
 

@@ -53,6 +53,11 @@ func TestValueThatALoneReaderHasShownIsKeptOrNeedsAnApproval(t *testing.T) {
 		injectFault(s, beforeWrite)
 		s.Run(waitTimeout)
 		if loss := s.diagnosePartition(0).Loss; loss != nil {
+			if s.GetRecord(0).Rebuilt {
+				require.EqualValues(s.t, initialWriteCount, loss.FirstDecree, "no heard disk has stored the commit of the last write")
+			} else {
+				require.EqualValues(s.t, initialWriteCount+1, loss.FirstDecree)
+			}
 			require.True(s.t, loss.HasReceipt(loss.BestCopy.Ballot, initialWriteCount+1))
 			require.False(s.t, loss.HasReceipt(loss.BestCopy.Ballot, initialWriteCount))
 			s.requireStaysDead()

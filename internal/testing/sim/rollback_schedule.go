@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -275,7 +276,10 @@ func (s *rollbackSchedule) forgetLostDecisions() {
 			}
 		}
 		if isLost := func(stored decision) bool { return stored.fence > fence }; slices.ContainsFunc(truth.decisions, isLost) {
-			truth.decisions, truth.committed = slices.DeleteFunc(truth.decisions, isLost), nil // An assembler commits its seal.
+			truth.decisions = slices.DeleteFunc(truth.decisions, isLost)
+			// An assembler has committed the lost seal, which may include unacknowledged entries.
+			settled := max(truth.highestAcknowledged, partition.Record.LastSeal().Position.Decree)
+			maps.DeleteFunc(truth.committed, func(decree model.Decree, _ model.Digest) bool { return decree > settled })
 		}
 		if metastate.IsSuspended(partition.Record) {
 			s.checker.approvedKeys.absences = nil // Only unheard disks may know the approval that made a key absent.
