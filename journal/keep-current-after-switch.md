@@ -4,7 +4,7 @@
 
 **Cause.** A successor keeps the issue time, so that an earlier revocation covers it. A revocation therefore cannot separate the two.
 
-**Fix.** Until `authority retire`, the command refuses such a certificate, and names `issue --replace`.
+**Fix.** Until `authority retire`, the command refuses such a certificate, and names `issue --replace`. A successor is marked by its `NotBefore`. The first fix compared issue times, and missed a certificate issued between `add` and `switch`.
 
 **Test.** `TestKeepCurrentRefusesACertificateThatSharesItsIssueTime`.
 

@@ -44,8 +44,9 @@ type nodeState struct {
 	// unreached lists the peers that the node was blamed for not reaching.
 	unreached  []model.NodeID
 	checkPeers []model.NodeID
-	// isCutOff is set while the node explains a silent link.
-	isCutOff bool
+	echoes     []echo
+	// isReconnected is the result of findReconnected.
+	isReconnected bool
 }
 
 // Detector holds the recent reports of all nodes, and a verdict on each. The zero value is ready for use.
@@ -89,6 +90,7 @@ func (d *Detector) AddReport(now, lease time.Duration, node model.NodeID, report
 		}
 		state.silences = report.Silences
 		d.addDelays(node, report)
+		d.addEchoes(state, report.RoundTrips)
 	}
 	previousAt = state.reportedAt
 	state.hasReported, state.isConnected, state.reportedAt = true, true, now
@@ -129,7 +131,7 @@ func (d *Detector) Update(now time.Duration, conditions Conditions) (changed []m
 			d.closeWindow(conditions)
 		}
 		links := d.listSilentLinks()
-		d.confirmImpairments(links)
+		d.findReconnected(links)
 		d.blameUnreachable(links, conditions.IsRecovering)
 		d.clearRecovered()
 		d.assignChecks(links)

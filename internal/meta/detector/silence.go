@@ -66,40 +66,14 @@ func (d *Detector) isExplained(link silentLink) bool {
 	return d.IsCutOff(link.reporter) || d.IsCutOff(link.peer)
 }
 
-// confirmImpairments prolongs the impairment of each node that has a silent link to a working one. A link confirms nothing if
-// its working end has more silent links, since an old verdict would then hide a new fault for as long as that lasts.
-func (d *Detector) confirmImpairments(links []silentLink) {
-	linkCounts := make([]int, len(d.nodes))
-	for _, link := range links {
-		linkCounts[link.reporter]++
-		linkCounts[link.peer]++
-	}
-	for _, state := range d.nodes {
-		state.isCutOff = false
-	}
-	for _, link := range links {
-		impaired, working := link.reporter, link.peer
-		if d.IsImpaired(working) {
-			impaired, working = working, impaired
-		}
-		if d.IsImpaired(impaired) && !d.IsImpaired(working) && linkCounts[impaired] >= linkCounts[working] {
-			if d.nodes[impaired].isCutOff = true; link.silence >= d.getSilenceTimeout() {
-				d.nodes[impaired].symptomAt = d.now
-			}
-		}
-	}
-}
-
-// IsCutOff reports whether node is impaired, and explains a link that is silent now. Any other impaired node can still replicate.
-func (d *Detector) IsCutOff(node model.NodeID) bool {
-	return d.IsImpaired(node) && d.nodes[node].isCutOff
-}
-
-func (d *Detector) isReachable(node model.NodeID) bool { return d.isSteady(node) && !d.IsCutOff(node) }
-
-// blameUnreachable blames a minority of nodes for the links that no impairment explains.
+// blameUnreachable prolongs the impairments that links confirm, and blames a minority of nodes for the other links.
 func (d *Detector) blameUnreachable(links []silentLink, isRecovering bool) {
 	timeout := d.getSilenceTimeout()
+	for _, link := range links {
+		if link.silence >= timeout && d.IsImpaired(link.reporter) != d.IsImpaired(link.peer) && d.isExplained(link) {
+			d.nodes[link.reporter].symptomAt, d.nodes[link.peer].symptomAt = d.now, d.now
+		}
+	}
 	unexplained := slices.DeleteFunc(slices.Clone(links), d.isExplained)
 	if isRecovering || !slices.ContainsFunc(unexplained, func(link silentLink) bool { return link.silence >= timeout }) {
 		return
@@ -118,7 +92,6 @@ func (d *Detector) blameUnreachable(links []silentLink, isRecovering bool) {
 		}
 		if len(unreached) >= 2 || longest >= timeout+singleLinkDelay {
 			d.blameNode(suspect.node, wire.ImpairmentUnreachable, 0)
-			d.nodes[suspect.node].isCutOff = true
 			slices.Sort(unreached)
 			d.nodes[suspect.node].unreached = unreached[:min(len(unreached), checkPeerCount)]
 		}

@@ -13,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 )
@@ -160,6 +161,7 @@ func newSuccessorTemplate(leaf *x509.Certificate, former []*x509.Certificate, ne
 	}
 	template := *leaf
 	template.SerialNumber, template.PublicKey = nil, nil
+	template.NotBefore = time.Unix(1, 0) // Any other certificate has 0, so this marks a successor.
 	if !leaf.NotAfter.Before(former[index].NotAfter) {
 		template.NotAfter = next.NotAfter
 	}
@@ -173,7 +175,7 @@ func hasValidPredecessor(cluster *config.Cluster, leaf *x509.Certificate) bool {
 		return false
 	}
 	newest := authorities[len(authorities)-1]
-	return leaf.CheckSignatureFrom(newest) == nil && getIssueTime(leaf) < getIssueTime(newest)
+	return leaf.CheckSignatureFrom(newest) == nil && leaf.NotBefore.Unix() > 0
 }
 
 // RetireAuthority is the last step: it removes every authority but the one that signs from AuthorityFile.

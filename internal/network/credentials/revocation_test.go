@@ -144,14 +144,16 @@ func TestProcessReportsItsOwnRevocationUntilItIsRenewed(t *testing.T) {
 
 func TestKeepCurrentRefusesACertificateThatSharesItsIssueTime(t *testing.T) {
 	cluster := credentialstest.NewCluster(t)
-	require.NoError(t, credentials.Issue(cluster, time.Hour, ada))
 	require.NoError(t, credentials.AddAuthority(cluster))
+	require.NoError(t, credentials.Issue(cluster, time.Hour, ada))
 	_, err := credentials.NewRevocation(cluster, "ada", true)
 	require.NoError(t, err)
 	_, err = credentials.SwitchAuthority(cluster)
 	require.NoError(t, err)
-	_, err = credentials.NewRevocation(cluster, "ada", true)
-	require.ErrorContains(t, err, "issue --replace")
+	for _, name := range []string{"ada", "reader"} {
+		_, err = credentials.NewRevocation(cluster, name, true)
+		require.ErrorContains(t, err, "issue --replace")
+	}
 	require.NoError(t, credentials.Renew(cluster, time.Hour, ada))
 	_, err = credentials.NewRevocation(cluster, "ada", true)
 	require.NoError(t, err)

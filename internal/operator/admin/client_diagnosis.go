@@ -40,6 +40,7 @@ func (c *Client) CopyDiagnosis(ctx context.Context, leader string, output io.Wri
 func (c *Client) DiagnoseBriefly(ctx context.Context, leader string) (*Diagnosis, error) {
 	diagnosis := Diagnosis{Partitions: make([]PartitionDiagnosis, 0, c.cluster.Partitions)}
 	return &diagnosis, c.streamDiagnosis(ctx, leader, Request{Brief: true}, func(document *bufio.Reader) error {
+		defer diagnosis.completeEstimates()
 		return jsonv2.UnmarshalRead(document, &diagnosis, jsontext.AllowDuplicateNames(true))
 	})
 }

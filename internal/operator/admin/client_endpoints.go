@@ -27,7 +27,11 @@ func (c *Client) GetPartitions(ctx context.Context) (*PartitionList, error) {
 
 // Diagnose evaluates one partition, or with a nil partition all that are dead or damaged. It changes nothing.
 func (c *Client) Diagnose(ctx context.Context, partition *model.PartitionID) (*Diagnosis, error) {
-	return callLeader[Diagnosis](ctx, c, PathDiagnose, Request{Partition: partition})
+	diagnosis, err := callLeader[Diagnosis](ctx, c, PathDiagnose, Request{Partition: partition})
+	if err == nil {
+		diagnosis.completeEstimates()
+	}
+	return diagnosis, err
 }
 
 // Recover permits the proven recovery of one partition, or with a nil partition of all. It makes one
@@ -43,7 +47,11 @@ func (c *Client) Approve(ctx context.Context, partition model.PartitionID, token
 
 // GetHistory returns a partition's durable history.
 func (c *Client) GetHistory(ctx context.Context, partition model.PartitionID) (*History, error) {
-	return callLeader[History](ctx, c, PathHistory, Request{Partition: &partition})
+	history, err := callLeader[History](ctx, c, PathHistory, Request{Partition: &partition})
+	if err == nil {
+		history.completeEstimates()
+	}
+	return history, err
 }
 
 // PollCheckpoint starts the checkpoint taskID if it is new, and returns its state.

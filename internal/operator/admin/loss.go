@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"encoding/json"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -58,10 +57,19 @@ func (l *Loss) CompleteEstimate() {
 	}
 }
 
-// UnmarshalJSON completes the estimate, which a leader of cluster version 2 does not send during a rolling upgrade.
-func (l *Loss) UnmarshalJSON(data []byte) error {
-	type plainLoss Loss
-	err := json.Unmarshal(data, (*plainLoss)(l))
-	l.CompleteEstimate()
-	return err
+// completeEstimates supplies what a leader of cluster version 2 does not send during a rolling upgrade.
+func (d *Diagnosis) completeEstimates() {
+	for _, partition := range d.Partitions {
+		if partition.Loss != nil {
+			partition.Loss.CompleteEstimate()
+		}
+	}
+}
+
+func (h *History) completeEstimates() {
+	for _, event := range slices.Concat(h.Events, h.Seals, h.Approvals) {
+		if event.Loss != nil {
+			event.Loss.CompleteEstimate()
+		}
+	}
 }

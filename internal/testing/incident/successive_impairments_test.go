@@ -1,6 +1,8 @@
 package incident
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,5 +54,26 @@ func TestImpairedNodeFollowsALostBlockWithoutJoining(t *testing.T) {
 		s.runLoad(5 * time.Second)
 		require.Equal(s.t, epochSum, s.sumEpochs())
 		s.approveLoss(0, loss)
+	})
+}
+
+func TestCutOfConsecutiveNodesBlamesOnlyThose(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 24, Partitions: 96}, func(s *scenario) {
+		healthy, cut := s.Nodes[:16], s.Nodes[16:]
+		for _, node := range cut {
+			for _, other := range healthy {
+				s.Block(node.Address(), other.Address())
+				s.Block(other.Address(), node.Address())
+			}
+		}
+		s.Run(5 * time.Second)
+		for range 10 {
+			alarms := strings.Join(s.listAlarms(), "\n")
+			for _, node := range s.Nodes {
+				isBlamed := strings.Contains("\n"+alarms, "\n"+getName(node)+": the node is impaired")
+				require.Equal(s.t, slices.Contains(cut, node), isBlamed, "%s in %s", getName(node), alarms)
+			}
+			s.Run(500 * time.Millisecond)
+		}
 	})
 }
