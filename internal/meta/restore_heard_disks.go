@@ -103,15 +103,39 @@ func (l *Leader) tickImages() {
 		}
 		isReported := true
 		for _, heard := range disk.Copies {
-			next := l.withdrawProof(node, heard)
-			if isReported = isReported && next == nil; next != nil && !l.partitions[heard.Partition].proposed {
-				l.proposeRecord(next, nil)
-			}
+			isReported = l.proposeWithdrawal(node, heard) && isReported
 		}
 		if isReported {
 			l.command.ReportedImages = append(l.command.ReportedImages, node)
 		}
 	}
+}
+
+// stopRelocatedPartitions gives a loss report to each proven partition of which dump, from the returned disk of node, has a
+// relocation that the rebuild did not hear. It reports whether they all have one already.
+func (l *Leader) stopRelocatedPartitions(node model.NodeID, dump *wire.RecordDump) (isReported bool) {
+	if dump.Definition == nil || dump.Definition.Revision.Term > l.state.TermOffset {
+		return true
+	}
+	isReported = true
+	for _, relocation := range dump.Definition.Relocations {
+		partition := relocation.Partition
+		if int(partition) >= len(l.partitions) || metastate.IsSuspended(l.getRecord(partition)) ||
+			l.state.Definition.FindRelocation(partition).Compare(relocation) >= 0 {
+			continue
+		}
+		isReported = l.proposeWithdrawal(node, metastate.HeardCopy{Partition: partition}) && isReported
+	}
+	return isReported
+}
+
+// proposeWithdrawal proposes the result of withdrawProof, unless a change is in flight. It reports whether none is needed.
+func (l *Leader) proposeWithdrawal(node model.NodeID, heard metastate.HeardCopy) (isReported bool) {
+	next := l.withdrawProof(node, heard)
+	if next != nil && !l.partitions[heard.Partition].proposed {
+		l.proposeRecord(next, nil)
+	}
+	return next == nil
 }
 
 // withdrawProof returns the next record of the partition of heard, which is a copy on the image of node. It returns nil
@@ -120,14 +144,16 @@ func (l *Leader) withdrawProof(node model.NodeID, heard metastate.HeardCopy) *mo
 	record := l.getRecord(heard.Partition)
 	// No entry from before the rebuild has a higher ballot or decree.
 	last := model.Position{Ballot: model.Ballot((l.state.TermOffset+1)*model.BallotsPerTerm - 1), Decree: heard.Committed + metastate.UnknownDecreeLead}
+	// The lead of an approved report starts at a heard decree limit, which may be below the committed point.
+	isApproved := record.MayBeApprovedLoss(model.Position{Ballot: last.Ballot, Decree: heard.Committed + metastate.UnknownDecreeLead/2})
 	isReport := func(found model.Contradiction) bool { return found.Last.Ballot == last.Ballot }
 	switch {
 	case metastate.IsSuspended(record) && metastate.IsResumable(record):
 		return metastate.ClearWitnesses(metastate.NewEpoch(record))
-	case metastate.IsSuspended(record) || record.MayBeApprovedLoss(last) || slices.ContainsFunc(record.Contradictions, isReport):
+	case metastate.IsSuspended(record) || isApproved || slices.ContainsFunc(record.Contradictions, isReport):
 		return nil
 	}
-	last.Decree = max(last.Decree, record.LostThrough+metastate.UnknownDecreeLead)
+	last.Decree = max(last.Decree, record.LostThrough+metastate.UnknownDecreeLead, getMinDecreeLimit(l.state))
 	next := metastate.NewEpoch(record)
 	next.Contradictions = append(slices.Clip(record.Contradictions), model.Contradiction{
 		Partition: record.Partition, Node: node, First: heard.Committed + 1, Last: last, ToTime: l.driver.GetWallTime(),

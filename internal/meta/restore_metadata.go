@@ -320,9 +320,7 @@ func expelReplacedServers(state *metastate.State, dumps []*wire.RecordDump) {
 // partitions that need an approval.
 func restorePartitions(state *metastate.State, branches []*branch, unheard *metastate.UnheardDisks) (unproven []model.PartitionID) {
 	placements := placePartitions(state)
-	// Only the unheard copies may know of the approvals after earlier rebuilds. Each rebuild without a node has skipped terms.
-	earlierRebuildCount := max(state.TermOffset/unknownTermLead, 1) - 1
-	minLimit := model.Decree(earlierRebuildCount)*rebuildDecreeLead + metastate.UnknownDecreeLead
+	minLimit := getMinDecreeLimit(state)
 	for index, chosen := range branches {
 		partition := &state.Partitions[index]
 		if chosen == nil {
@@ -342,4 +340,12 @@ func restorePartitions(state *metastate.State, branches []*branch, unheard *meta
 		}
 	}
 	return unproven
+}
+
+// getMinDecreeLimit bounds the decrees of a history that the rebuild of state has not heard.
+func getMinDecreeLimit(state *metastate.State) model.Decree {
+	// Only the unheard copies may know of the approvals after earlier rebuilds. Each rebuild without a node has skipped terms.
+	// One more lead covers the rebuilds that heard every node, and skipped none.
+	earlierRebuildCount := max(state.TermOffset/unknownTermLead, 1) - 1
+	return model.Decree(earlierRebuildCount+1)*rebuildDecreeLead + metastate.UnknownDecreeLead
 }

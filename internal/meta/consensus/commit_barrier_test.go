@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // commitWithoutLateMember commits commands until the leader has awaited every member for one, and returns that leader.
@@ -93,4 +95,9 @@ func TestBarrierAwaitsAMemberUnlessItIsLateOrUnreachable(t *testing.T) {
 		cancel()
 		require.False(t, barrier.awaitSaves(position{Index: 100}))
 	})
+}
+
+func TestLeaderActsBeforeASlowMemberHasSavedTheCommit(t *testing.T) {
+	barrier := newCommitBarrier(t.Context(), 1, func() position { return position{} })
+	knownbug.ExpectSymptom(t, 98, barrier.awaitSaves(position{Index: 1}), "a late member that loses power cannot reveal the loss of this commit")
 }

@@ -14,7 +14,7 @@ import (
 func (r Reporter) DescribeStop(record *model.Record) string {
 	newest := record.Contradictions[len(record.Contradictions)-1]
 	if newest.IsImage() {
-		return fmt.Sprintf("%s: partition %d is stopped, because the metadata was rebuilt from an old image of this node, which may lack "+
+		return fmt.Sprintf("%s: partition %d is stopped, because the metadata was rebuilt without the current disk of this node, and may lack "+
 			"acknowledged writes; run `salvor diagnose --partition %d`", r.source.GetNodeName(newest.Node), record.Partition, record.Partition)
 	}
 	return fmt.Sprintf("%s: partition %d is stopped, because this node returned with committed writes that it lacks; "+

@@ -130,7 +130,7 @@ func (r Reporter) ExplainContradictions(record *model.Record) string {
 		switch {
 		case found.Approved:
 		case found.IsImage():
-			explanations = append(explanations, fmt.Sprintf("the metadata was rebuilt from an old image of %s, so writes from before that rebuild "+
+			explanations = append(explanations, fmt.Sprintf("the metadata was rebuilt without the current disk of %s, so writes from before that rebuild "+
 				"may be lost from decree %d on; an approval resumes service without them", r.source.GetNodeName(found.Node), found.First))
 		default:
 			findings = append(findings, fmt.Sprintf("%s returned with the committed decrees %d to %d (up to ballot %d)",

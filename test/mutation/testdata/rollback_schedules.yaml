@@ -37,7 +37,7 @@
   test: TestRebuildHearsADiskWhoseLaterRegistrationsWereLost
 - name: rebuilt_limit_exceeds_earlier_rebuilds
   file: meta/restore_metadata.go
-  text: 'model.Decree(earlierRebuildCount)*rebuildDecreeLead'
-  replacement: 'model.Decree(earlierRebuildCount)*0'
+  text: 'earlierRebuildCount+1'
+  replacement: 'earlierRebuildCount*0+1'
   package: testing/incident
   test: TestSecondRebuildReportsTheDecreesAboveTheFirstApproval
