@@ -125,3 +125,26 @@ func TestSalvageFillsOnlyTheRangesWhoseEntriesItHas(t *testing.T) {
 		})
 	})
 }
+
+// The first lost table has only a delete, of a key between two older tables. Their merge spans the key, and is then lost too.
+func TestSecondSalvageDoesNotRestoreAKeyThatTheFirstFoundDeleted(t *testing.T) {
+	n := newSalvageNode(t)
+	entries := enginetest.GenerateEntries(3, 256, 1)
+	entries = numberEntries(0, []model.Entry{entries[0], entries[2], entries[1], {Kind: model.EntryDelete, Key: entries[1].Key}})
+	target := n.BuildRuns(entries[:1], entries[1:2], entries[2:])
+	n.DamageBlock(target.Files[0], 0)
+	require.Positive(t, n.ScrubManifest(target, false).Unrepairable)
+	target = n.SalvageManifest(target, &model.Manifest{}, entries)
+	require.Len(t, target.Files, 2)
+
+	merge := n.Store.NewMerge(enginetest.Partition, target, target.Files, n.Cluster.AllocateID())
+	for isFinished := false; !isFinished; {
+		var err error
+		isFinished, err = merge.Advance()
+		require.NoError(t, err)
+	}
+	target, _ = merge.GetResult().Apply(target)
+	require.Len(t, target.Files, 1)
+	require.NotEmpty(t, loseBlocks(n, target, 0))
+	n.RequireContent(n.SalvageManifest(target, n.BuildRuns(entries[:3]), nil), enginetest.ComputeContent(entries))
+}

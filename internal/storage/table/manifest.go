@@ -100,11 +100,12 @@ func LoseRanges(manifest *model.Manifest, accepted []model.LostBlock, id model.F
 }
 
 // FillGap returns a copy of manifest in which files, which hold every live key of gaps, replace those. gaps are
-// consecutive layers. The result has one accepted gap for each of their joined ranges that overlaps an older layer.
+// consecutive layers. The result has one accepted gap for each of their joined ranges that overlaps the span of the older layers.
+// That gap is the only record of its deletes: a merge of older layers covers their whole span, with a Through before those deletes.
 func FillGap(manifest *model.Manifest, gaps []model.Gap, files []model.TableFile) *model.Manifest {
 	layers := slices.Collect(iterateLayers(manifest))
 	index := slices.IndexFunc(layers, func(l layer) bool { return l.gap != nil && l.gap.Lost.Compare(gaps[0].Lost) == 0 })
-	replacement, olderKeys := newFileLayers(files), joinLayerKeys(layers[index+len(gaps):])
+	replacement, olderKeys := newFileLayers(files), computeKeySpan(layers[index+len(gaps):])
 	for gapIndex, keys := range model.JoinGapKeys(gaps) {
 		if filled := gaps[gapIndex]; olderKeys.Overlaps(keys) {
 			filled.Accepted = true // It still hides the older values of the keys that were deleted.
@@ -117,7 +118,8 @@ func FillGap(manifest *model.Manifest, gaps []model.Gap, files []model.TableFile
 	return result
 }
 
-func joinLayerKeys(layers []layer) model.KeyRangeSet {
+// computeKeySpan returns the keys from the smallest to the largest of layers.
+func computeKeySpan(layers []layer) model.KeyRangeSet {
 	blocks := make([]model.LostBlock, len(layers))
 	for index, l := range layers {
 		if l.file != nil {
@@ -126,7 +128,11 @@ func joinLayerKeys(layers []layer) model.KeyRangeSet {
 			blocks[index] = l.gap.Lost
 		}
 	}
-	return model.JoinBlockKeys(blocks)
+	keys := model.JoinBlockKeys(blocks)
+	if len(keys) == 0 {
+		return nil
+	}
+	return model.KeyRangeSet{{Start: keys[0].Start, End: keys[len(keys)-1].End}}
 }
 
 // TrackDeletes sets ErasedBelow and KeepsDeletes in the copy of a manifest from which a flush starts.

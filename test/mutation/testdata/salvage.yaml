@@ -244,3 +244,9 @@
   replacement: ' && false {'
   package: storage/table
   test: TestBadCachedPageDoesNotHideAnIntactBlock
+- name: salvage_keeps_gap_between_older_layers
+  file: storage/table/manifest.go
+  text: 'return model.KeyRangeSet{{Start: keys[0].Start, End: keys[len(keys)-1].End}}'
+  replacement: 'return keys'
+  package: storage/engine
+  test: TestSecondSalvageDoesNotRestoreAKeyThatTheFirstFoundDeleted
