@@ -1,4 +1,4 @@
-# Cluster clients kept a node that was cut off or decommissioned
+# Cluster clients kept a node that was cut off or decommissioned (open for redis-py and go-redis)
 
 **Found by** an independent test of the cluster clients.
 
@@ -7,16 +7,14 @@ After all nodes had been replaced, redis-py knew none of the new ones.
 
 **Cause.** redis-py and go-redis reload the slots after a failed connection or `MOVED`, and got neither. A node that reached no other advertised itself for all slots.
 
-**Fix.** A node without slots sends their connections `MOVED`, once the keys have shown a cluster client. It does so before a command starts, so no write of unknown
-outcome is resent. A node has no slots if it knows no leader, completes no call and cannot reach most servers. It then refuses `CLUSTER SLOTS`.
+**Fix.** A node has no slots if it knows no leader, completes no call and cannot reach most servers. It then refuses `CLUSTER SLOTS`, and ioredis gets its `MOVED`.
 
 Options that lost: `CLUSTERDOWN` and a closed connection make go-redis repeat a whole pipeline, and change the answers of standalone clients. A map
 without the isolated node would make redis-py forget that node for good, even if it is the only survivor.
 
-**Tests.** `TestNodeWithoutSlotsRedirectsOnlyClusterClients`, `TestIsolatedNodeGivesUpItsSlots`, `TestNodeThatIsCutFromAllServersDoesNotAdvertiseItself`.
+**Tests.** `TestIsolatedNodeGivesUpItsSlots`, `TestNodeThatIsCutFromAllServersDoesNotAdvertiseItself`.
 
-**Cost.** One CRC-16 for each command of these libraries. go-redis with `MaxRedirects: -1` reports the `MOVED`. A node cannot tell its isolation from the death
-of the members and most nodes, so cluster clients then get connection errors or `MOVED` beside `UNAVAILABLE`.
+**Cost.** A node cannot tell its isolation from the death of the members and most nodes, so cluster clients then get connection errors or `MOVED` beside `UNAVAILABLE`.
 
-**Open (270).** A connection that has sent too few different keys looks like a standalone client's, for which `MOVED` is an error, and stays
-(`TestNodeWithoutSlotsKeepsAClusterClientOfFewKeys`). Both kinds send the same handshake.
+**Open (270).** redis-py and go-redis stay (`TestNodeWithoutSlotsKeepsAClusterClient`). Sending them `MOVED` worked, but
+[lost writes](moved-reorders-pipeline.md) and was undone.

@@ -54,29 +54,25 @@ func (s *Server) getClientAddress() string {
 	return s.cluster.Nodes[id].ClientAddress
 }
 
-// ownedSlots is a result of getOwnedSlots.
+// ownedSlots is a result of listOwnedSlots.
 type ownedSlots struct {
-	ranges []slotRange
-	// routedRanges is the result of listRoutedSlots.
-	routedRanges []slotRange
-	// successors holds the owners of all slots if ranges is empty.
-	successors []shard
-	expiresAt  time.Duration
+	ranges    []slotRange
+	expiresAt time.Duration
 }
 
-// getOwnedSlots returns this node's slots, as of at most ownedSlotsLifetime before now.
-func (s *Server) getOwnedSlots(now time.Duration) *ownedSlots {
+// listOwnedSlots returns this node's slots, as of at most ownedSlotsLifetime before now.
+func (s *Server) listOwnedSlots(now time.Duration) []slotRange {
 	owned := s.ownedSlots.Load()
 	if owned == nil || now >= owned.expiresAt {
-		owned = &ownedSlots{routedRanges: s.listRoutedSlots(), successors: s.listKnownShards(), expiresAt: now + ownedSlotsLifetime}
-		for _, shard := range owned.successors {
+		owned = &ownedSlots{expiresAt: now + ownedSlotsLifetime}
+		for _, shard := range s.listKnownShards() {
 			if shard.isSelf {
-				owned.ranges, owned.successors = shard.ranges, nil
+				owned.ranges = shard.ranges
 			}
 		}
 		s.ownedSlots.Store(owned)
 	}
-	return owned
+	return owned.ranges
 }
 
 // listKnownShards returns the nodes that serve a partition, or else this node. It omits one that this node has just lost,

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,45 +24,26 @@ func (c *rawClient) waitForReply(key, prefix string) {
 	})
 }
 
-func TestNodeWithoutSlotsRedirectsOnlyClusterClients(t *testing.T) {
-	for _, library := range []string{"redis-py", "go-redis"} {
-		t.Run(library, func(t *testing.T) {
-			f, keys := startFixture(t), listOwnedKeys()
-			f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-			client, standalone := f.dialWithKeys(library, keys), f.dialWithKeys(library, append([]string{"foo"}, keys...))
-			f.cluster.SetRoute(0, wire.RouteWritable, 1)
-			f.cluster.SetRoute(3, wire.RouteWritable, 1)
-			client.waitForReply("foo", "-MOVED 12182 127.0.0.1:6")
-			client.sendInput("SET foo a\nSET foo b\n")
-			client.requireLines(slices.Repeat([]string{"-MOVED 12182 127.0.0.1:6"}, 2)...)
-			standalone.sendInput("EXISTS foo\n")
-			standalone.requireLines(":0")
-			f.dialWithKeys(library, append([]string{"foo"}, keys...))
-
-			f.cluster.SetRoute(0, wire.RouteWritable, 0)
-			client.waitForReply("foo", ":0")
-		})
-	}
-}
-
-func TestNodeWithoutSlotsKeepsAClusterClientOfFewKeys(t *testing.T) {
+func TestNodeWithoutSlotsKeepsAClusterClient(t *testing.T) {
 	f, keys := startFixture(t), listOwnedKeys()
-	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-	unrecognized, recognized := f.dialWithKeys("redis-py", keys[:3]), f.dialWithKeys("redis-py", keys)
+	observer := f.newRedisClient()
+	f.waitForSlotOwners(observer, 0, 1, 2)
+	client, redirected := f.dialWithKeys("redis-py", keys), f.dialWithKeys("ioredis", keys)
 	f.cluster.SetRoute(0, wire.RouteWritable, 1)
 	f.cluster.SetRoute(3, wire.RouteWritable, 1)
-	recognized.waitForReply(keys[0], "-MOVED")
-	unrecognized.sendInput("EXISTS %s\n", keys[0])
-	reply, err := unrecognized.reader.ReadString('\n')
+	f.waitForSlotOwners(observer, 1, 2)
+	redirected.waitForReply(keys[0], "-MOVED")
+	client.sendInput("EXISTS %s\n", keys[0])
+	reply, err := client.reader.ReadString('\n')
 	require.NoError(t, err)
-	knownbug.ExpectSymptom(t, 270, !strings.HasPrefix(reply, "-MOVED"), "a node without slots keeps a connection that has sent few keys")
+	knownbug.ExpectSymptom(t, 270, !strings.HasPrefix(reply, "-"), "a node without slots keeps the cluster client of redis-py")
 }
 
 func TestIsolatedNodeGivesUpItsSlots(t *testing.T) {
 	f := startFixture(t)
 	observer := f.newRedisClient()
 	f.waitForSlotOwners(observer, 0, 1, 2)
-	client, standalone := f.dialWithKeys("redis-py", listOwnedKeys()), f.dialWithKeys("redis-py", []string{"foo"})
+	standalone := f.dialWithKeys("redis-py", []string{"foo"})
 	for _, member := range f.cluster.Members {
 		member.Freeze()
 	}
@@ -77,7 +57,6 @@ func TestIsolatedNodeGivesUpItsSlots(t *testing.T) {
 
 	f.cluster.Nodes[2].Stop()
 	failRequest(2)
-	client.waitForReply(string(f.cluster.FindKey(2)), "-MOVED")
 	routertest.WaitUntil(t, func() bool {
 		failRequest(1)
 		return observer.ClusterShards(t.Context()).Err() != nil

@@ -47,8 +47,6 @@ type slotTracker struct {
 	awaited *redirection
 	// seenSlots holds the distinct slots of slotUseUnknown.
 	seenSlots []int
-	// successors is ownedSlots.successors, until nextCheckAt.
-	successors []shard
 }
 
 // redirection identifies a command that was answered with MOVED.
@@ -103,16 +101,13 @@ func (t *slotTracker) noteSlot(slot int) (isOutdated bool) {
 	return false
 }
 
-// checkSlot returns the redirection, to this same node, that makes ioredis ask for the slots, that of checkHandover, or nil.
+// checkSlot returns the redirection, to this same node, that makes ioredis ask for the slots, or nil.
 func (c *connection) checkSlot(command *command) error {
-	if command.spec.handle == nil && command.resendRule != resendsSafely {
-		return c.checkHandover(command)
-	}
 	if command.spec.handle != nil || !strings.HasPrefix(c.labels.libraryName, "ioredis") {
 		return nil
 	}
 	if command.arrivalTime >= c.slots.nextCheckAt {
-		c.slots.setOwnedSlots(c.server.getOwnedSlots(command.arrivalTime).ranges, command.arrivalTime)
+		c.slots.setOwnedSlots(c.server.listOwnedSlots(command.arrivalTime), command.arrivalTime)
 	}
 	isAlone := !command.arrivedWithPrevious && c.parser.reader.Buffered() == 0
 	if slot := computeSlot(command.arguments[0]); c.slots.noteCommand(command, slot, isAlone) {

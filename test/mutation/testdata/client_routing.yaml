@@ -1,15 +1,3 @@
-- name: handover_redirects_cluster_clients
-  file: network/resp/slot_refresh.go
-  text: 'return c.checkHandover(command)'
-  replacement: 'return nil'
-  package: network/resp
-  test: TestNodeWithoutSlotsRedirectsOnlyClusterClients
-- name: handover_spares_standalone_clients
-  file: network/resp/slot_handover.go
-  text: 'tracker.use != slotUseProven'
-  replacement: 'false'
-  package: network/resp
-  test: TestNodeWithoutSlotsRedirectsOnlyClusterClients
 - name: handover_follows_isolation
   file: network/router/isolation.go
   text: '2*unreachableCount > servingCount'
