@@ -50,9 +50,13 @@ func (s *Store) StartFullMerge(manifest *model.Manifest) *FullMerge {
 func listOldestFiles(files []model.TableFile) []model.TableFile {
 	last := files[len(files)-1]
 	oldest, smallestKey := []model.TableFile{last}, last.SmallestKey
-	for _, file := range slices.Backward(files[:len(files)-1]) {
+	for index, file := range slices.Backward(files[:len(files)-1]) {
 		if file.SmallestKey > last.LargestKey {
-			break // The last step rewrites this file, and EstimateStepSize would spread its size over all steps.
+			if len(oldest) > 1 || sumSizes(files[index+1:]) > max(file.Size, minStepSize) {
+				break // The last step rewrites this file, and EstimateStepSize would spread its size over all steps.
+			}
+			// The older files are small, such as the salvaged first keys of file. Its step, which is the last, rewrites them too.
+			last, oldest[0] = file, file
 		}
 		if file.LargestKey < smallestKey {
 			oldest = append(oldest, file)

@@ -122,3 +122,17 @@ func TestGarbageEstimateIsCloseToWhatAFullMergeFrees(t *testing.T) {
 	require.InDelta(t, manifest.GetSize()-merged.GetSize(), estimate, float64(manifest.GetSize())/10)
 	require.Zero(t, store.EstimateGarbageSize(testPartition, merged))
 }
+
+// A salvage of the first block of the last table puts a small file below the rest of that table.
+func TestFullMergeHasStepsAfterASalvageOfTheLastTablesFirstKeys(t *testing.T) {
+	store := openStore(t, vfs.NewMemory(), Options{})
+	manifest := &model.Manifest{Files: []model.TableFile{
+		{SmallestKey: "a", LargestKey: "b", Size: minStepSize},
+		{SmallestKey: "c", LargestKey: "d", Size: minStepSize},
+		{SmallestKey: "g", LargestKey: "h", Size: minStepSize},
+		{SmallestKey: "e", LargestKey: "f", Size: 4096},
+	}}
+	full := store.StartFullMerge(manifest)
+	require.Equal(t, manifest.Files[:3], full.remaining)
+	require.Less(t, full.EstimateStepSize(), int64(minStepSize+4096))
+}
