@@ -115,6 +115,9 @@ func (n *Node) startScrub(started *task) {
 			lostCount, damage := n.findQuarantineDamage()
 			started.reply.Scrub.Unrepairable += lostCount
 			started.finish(errors.Join(fileErr, tables.GetError(), quarantined.GetError(), damage))
+			if tables.GetCounts().Unrepairable > 0 {
+				n.trackSalvages(started, tables)
+			}
 		}
 	}
 }

@@ -89,10 +89,13 @@ func (r *Replica) RequestCheckpoint() {
 // maybeReplaceDivergedTables has the primary flush if a follower has lost a block of a checkpoint from before an approved
 // loss. That loss may include the install entry, so the primary may hold the keys in its log, and know of no such table.
 func (r *Replica) maybeReplaceDivergedTables() {
-	if (r.env.TickCount+uint64(r.partition))%damageTickPeriod == 0 && r.follower != nil &&
-		r.log.manifest.Position.Decree < r.record.LostThrough && r.hasLostBlocks() {
+	if (r.env.TickCount+uint64(r.partition))%damageTickPeriod == 0 && r.mayHaveDivergedTables() && r.hasLostBlocks() {
 		r.RequestCheckpoint()
 	}
+}
+
+func (r *Replica) mayHaveDivergedTables() bool {
+	return r.follower != nil && r.log.manifest.Position.Decree < r.record.LostThrough
 }
 
 // HasUnflushedWrites reports whether a write up to the decree through is in no table.

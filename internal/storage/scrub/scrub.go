@@ -42,6 +42,13 @@ type Pass struct {
 	counts      wire.ScrubCounts
 	err         error
 	done        func()
+	losses      map[model.PartitionID]partitionLoss
+}
+
+// partitionLoss is the number of a partition's lost blocks that a pass has counted, and its manifest at the first.
+type partitionLoss struct {
+	blockCount int64
+	manifest   *model.Manifest
 }
 
 // scrubWorker checks one partition at a time, chunk by chunk.
@@ -63,6 +70,7 @@ func Start(
 	m *transfer.Manager, getManifest func(model.PartitionID) *model.Manifest, partitions []model.PartitionID, throttled bool, done func(),
 ) *Pass {
 	s := &Pass{manager: m, getManifest: getManifest, queue: partitions, workerCount: unthrottledWorkerCount, done: done}
+	s.losses = map[model.PartitionID]partitionLoss{}
 	if throttled {
 		s.workerCount, s.rate, s.readTime = 1, MinRate, m.Host.Now()
 	}
@@ -81,6 +89,20 @@ func (s *Pass) SetRate(rate int64) { s.rate = max(rate, MinRate) }
 
 // GetCounts returns the progress so far. Checked equals Total at the end, unless GetError is not nil.
 func (s *Pass) GetCounts() wire.ScrubCounts { return s.counts }
+
+// CountReplacedBlocks returns how many fewer lost blocks partition has than the pass counted as unrepairable. It returns 0 if an
+// approved deletion may be the cause.
+func (s *Pass) CountReplacedBlocks(partition model.PartitionID) int64 {
+	loss, hasLoss := s.losses[partition]
+	if !hasLoss {
+		return 0
+	}
+	manifest := s.getManifest(partition)
+	if manifest == nil || len(loss.manifest.ListMissedApprovals(manifest)) > 0 {
+		return 0
+	}
+	return max(0, loss.blockCount-int64(s.manager.CountLostBlocks(partition, manifest)))
+}
 
 // GetError returns the first local error that kept a block from being checked or repaired.
 func (s *Pass) GetError() error { return s.err }
@@ -122,9 +144,19 @@ func (w *scrubWorker) startPartition() {
 	w.queue, w.blockCounts = w.queue[1:], w.blockCounts[1:]
 	for _, gap := range manifest.Gaps {
 		if !gap.Accepted {
-			w.counts.Unrepairable++
+			w.countLostBlock()
 		}
 	}
+}
+
+func (w *scrubWorker) countLostBlock() {
+	loss := w.losses[w.partition]
+	if loss.manifest == nil {
+		loss.manifest = transfer.ReplaceNil(w.getManifest(w.partition))
+	}
+	loss.blockCount++
+	w.losses[w.partition] = loss
+	w.counts.Unrepairable++
 }
 
 func (w *scrubWorker) finishFile() {
@@ -195,7 +227,7 @@ func (w *scrubWorker) countResult(layout table.Layout, span table.Span, result t
 			repeat = repeat || layout.IsPage(block)
 		} else if !w.unrepairable[block] {
 			w.unrepairable[block] = true
-			w.counts.Unrepairable++
+			w.countLostBlock()
 		}
 	}
 	return repeat

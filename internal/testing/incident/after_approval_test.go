@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -54,7 +53,7 @@ func TestPrimaryReplacesADamagedTableThatOnlyItsBackupsHave(t *testing.T) {
 		file := s.getManifest().Files[0]
 		s.approveDroppedCopy()
 		s.damageBlock(file, 1)
-		knownbug.AllowSymptom(s.t, 271, s.runTask(wire.TaskScrub).BlocksUnrepairable > 0, "scrub counts a block that is about to be replaced")
+		require.Zero(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
 		s.Run(observationPeriod)
 		require.Zero(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
 		s.requireValues(writes...)
