@@ -16,3 +16,6 @@ After a closed connection a library resends the redirected and the unanswered co
 **Cost.** These libraries keep an isolated or decommissioned node, as they did before (270).
 
 **Test.** `TestSlowPipelineKeepsItsOrderWhileItsNodeLosesAndRegainsSlots`.
+
+**The same change broke standalone clients.** The same test found that 30 consecutive identifiers can all lie in one node's slots, because CRC-16 is linear. That node took the
+connection for a cluster client's, and answered every command with `MOVED` while it was drained. This fix ends that too. By reading, the older recognition of ioredis can be deceived in the same way.

@@ -67,7 +67,10 @@ func (a *Archive) readHistory(partition model.PartitionID, known *model.Record, 
 		start, hasMore = b.findNextStart(end.Position.Decree)
 	}
 	for _, object := range l.objects {
-		b.lastUploadAt = max(b.lastUploadAt, object.StoredAt)
+		// An operator's command stores a tombstone, so it shows no upload of the server.
+		if key, isRecord := parseName[recordKey](object.Name); !isRecord || !key.isTombstone() {
+			b.lastUploadAt = max(b.lastUploadAt, object.StoredAt)
+		}
 	}
 	return &b.history, nil
 }
