@@ -18,4 +18,4 @@ After a closed connection a library resends the redirected and the unanswered co
 **Test.** `TestSlowPipelineKeepsItsOrderWhileItsNodeLosesAndRegainsSlots`.
 
 **The same change broke standalone clients.** The same test found that 30 consecutive identifiers can all lie in one node's slots, because CRC-16 is linear. That node took the
-connection for a cluster client's, and answered every command with `MOVED` while it was drained. This fix ends that too. By reading, the older recognition of ioredis can be deceived in the same way.
+connection for a cluster client's, and answered every command with `MOVED` while it was drained. This fix ends that too. It [stays open for ioredis](row-241-standalone-ioredis-gets-moved.md).
