@@ -33,6 +33,7 @@ func TestExpiringCertificateIsAConditionEverywhere(t *testing.T) {
 	require.Regexp(t, "n1: its certificate expires at", diagnosis.Conditions)
 	_, samples := c.sendHTTP("reader", http.MethodGet, c.Metas[0].Address, metrics.PathMetrics, "")
 	require.Contains(t, samples, `salvor_conditions{kind="certificate_expires"} 1`)
+	c.waitForState(c.Nodes[1].Address, metrics.StateReady) // A partition can be healthy before a node's first lease renewal.
 	code, readiness := c.sendHTTP("reader", http.MethodGet, c.Nodes[1].Address, metrics.PathReadiness+"?verbose", "")
 	require.Equal(t, http.StatusOK, code)
 	require.Contains(t, readiness, "warning: n1: its certificate expires at")

@@ -110,10 +110,24 @@ func TestCommandsOnFailingKeyShareOneTimeout(t *testing.T) {
 	}
 }
 
+// A busy machine can delay the write until it is late, and then it must be refused. The second requestTimeout excludes that.
 func TestHalfClosedConnectionReceivesAllReplies(t *testing.T) {
-	client := startFixture(t).dialServer()
-	client.sendInput("SET key value\nGET key\n")
-	require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
-	client.requireLines(`\+OK`, `\$5`, "value")
-	client.requireEOF()
+	const kernelTick = 10 * time.Millisecond // The resolution of the times in TCP_INFO.
+	t.Parallel()
+	for _, requestTimeout := range []time.Duration{defaultLimits.requestTimeout, time.Hour} {
+		limits := defaultLimits
+		limits.requestTimeout = requestTimeout
+		client := startServer(t, routertest.Start(t, 6), limits).dialServer()
+		start := time.Now()
+		client.sendInput("SET key value\nGET key\n")
+		require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
+		prefix, err := client.reader.Peek(1)
+		require.NoError(t, err)
+		if prefix[0] == '-' && time.Since(start) >= limits.getLateAge()-kernelTick {
+			client.requireLines("-TRYAGAIN .*"+errAbandoned.Error(), `\$-1`)
+		} else {
+			client.requireLines(`\+OK`, `\$5`, "value")
+		}
+		client.requireEOF()
+	}
 }

@@ -57,6 +57,13 @@ func (e *requestError) Is(target error) bool { return target == e.class }
 
 func (e *requestError) Unwrap() error { return e.cause }
 
+// retryTimeoutError is errNoResponse for a call whose previous attempt has failed with previousCause.
+type retryTimeoutError struct{ previousCause error }
+
+func (e retryTimeoutError) Error() string {
+	return fmt.Sprintf("%v; the previous attempt: %v", errNoResponse, e.previousCause)
+}
+
 // classifyStatus returns the error class of a refused request that has had no effect.
 func classifyStatus(status wire.Status) error {
 	switch status {

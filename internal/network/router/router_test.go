@@ -105,6 +105,23 @@ func TestFinalStatusIsNotRetried(t *testing.T) {
 	}
 }
 
+func TestTimeoutOfARetryKeepsThePreviousCause(t *testing.T) {
+	cluster, router := startRouter(t)
+	var attemptCount atomic.Int64
+	cluster.Nodes[0].Intercept(func(*wire.Request) *wire.Response {
+		if attemptCount.Add(1) > 1 {
+			<-t.Context().Done()
+		}
+		return &wire.Response{Status: wire.StatusTryAgain, Detail: "detail"}
+	})
+	outcome := submitRequest(t, router, newGet(cluster.FindKey(0)))
+	routertest.WaitUntil(t, func() bool { return attemptCount.Load() > 1 })
+	router.mutex.Lock()
+	router.expireCall(router.timers[0].call)
+	router.unlockAndNotify()
+	require.ErrorContains(t, routertest.Receive(t, outcome), "detail")
+}
+
 func TestRefusedWriteIsRetriedUntilAppliedOnce(t *testing.T) {
 	cluster, router := startRouter(t)
 	node := cluster.Nodes[0]

@@ -112,6 +112,8 @@ func (r *Router) expireCall(call *Call) {
 		r.failCall(call, call.newError(ErrUnavailable, errLeaderless))
 	case call.link != nil && call.connection == nil && call.link.dialErr != nil:
 		r.abortCall(call, call.link.dialErr)
+	case call.link != nil && errors.Unwrap(call.err) != nil: // The last retry may have had almost no time.
+		r.abortCall(call, retryTimeoutError{errors.Unwrap(call.err)})
 	case call.link != nil:
 		r.abortCall(call, errNoResponse)
 	case call.err != nil && call.attempts.MayHaveEffect():
