@@ -279,6 +279,9 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 	for index := range state.Nodes {
 		stored, isNamed := &state.Nodes[index], index < len(dumps) && definition.NodeNames[index] != ""
 		if isNamed && isWholeDisk(dumps[index], definition) && stored.Generation >= stored.HighestGeneration && !images[model.NodeID(index)] {
+			if dump := dumps[index]; dump.UnchangedRun != 0 {
+				stored.UnchangedDisk = metastate.FormerDisk{Generation: stored.Generation, LastRun: dump.UnchangedRun, MinEnd: dump.UnchangedRunEnd}
+			}
 			continue
 		}
 		// A node that is wiped, gone or on an earlier disk is of no generation that a write set names.

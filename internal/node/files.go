@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -34,8 +35,15 @@ type fileState struct {
 	checkWaiters []func()
 	isChecking   bool
 	checkAt      time.Duration
-	// stalledTickCount counts the ticks of the running check since a group commit last finished.
+	// stalledTickCount counts the ticks of the running check since a group commit or one of its reads last finished.
+	// Invariant: it measures one read, or those of the catalog's two copies, however many files the check reads.
 	stalledTickCount int
+	// hasFinishedRead is set by the running check, and cleared by each tick.
+	hasFinishedRead atomic.Bool
+	// isCheckOverdue is set fileCheckInterval after checkStartedAt. The check then leaves the remaining log files to the
+	// next one, because tasks, the log's reclamation and a stop wait for it.
+	isCheckOverdue atomic.Bool
+	checkStartedAt time.Duration
 
 	reserve startReserve
 	// lacksReserve is set while the disk has no space for the reserve file.
@@ -97,11 +105,15 @@ func (n *Node) tickFiles(now time.Duration) {
 	if state.isChecking {
 		state.stalledTickCount++
 	}
+	if state.hasFinishedRead.Swap(false) {
+		state.stalledTickCount = 0
+	}
+	state.isCheckOverdue.Store(state.isChecking && now >= state.checkStartedAt+fileCheckInterval)
 	waiters := state.checkWaiters
 	if state.isChecking || now < state.checkAt && len(waiters) == 0 {
 		return
 	}
-	state.isChecking, state.checkWaiters = true, nil
+	state.isChecking, state.checkStartedAt, state.checkWaiters = true, now, nil
 	var result fileCheck
 	releasesReserve := n.quarantine.lacksSpace && len(n.quarantine.queue) > 0
 	n.driver.Go(func() { result = n.checkFiles(releasesReserve) }, func() {
@@ -130,6 +142,7 @@ func (n *Node) checkFiles(releasesReserve bool) (result fileCheck) {
 	} else if identityErr == nil {
 		// A node that only serves reads has no other way to find its device stalled. The result does not matter.
 		_, _ = file.ReadDeviceAt(vfs.NewAlignedBuffer(vfs.SectorSize), 0)
+		n.files.hasFinishedRead.Store(true)
 		identityErr = file.Close()
 	}
 	_, quarantineErr := quarantine.List(n.options.FS)
@@ -142,9 +155,16 @@ func (n *Node) checkFiles(releasesReserve bool) (result fileCheck) {
 		result.lacksReserve, result.restoreErr = lacksSpace, cmp.Or(result.restoreErr, err)
 	}
 	result.lacksLogFile = identityErr == nil && isLocalError(logErr) && !errors.Is(logErr, fs.ErrPermission)
-	result.lacksLogFile = result.lacksLogFile || logErr == nil && n.log.HasLostFrames()
+	result.lacksLogFile = result.lacksLogFile || logErr == nil && n.hasLostFrames()
 	result.err = cmp.Or(identityErr, logErr, quarantineErr)
 	return result
+}
+
+// hasLostFrames is the last step of checkFiles.
+func (n *Node) hasLostFrames() bool {
+	noteRead := func() { n.files.hasFinishedRead.Store(true) }
+	noteRead() // That of the catalog.
+	return n.log.HasLostFrames(noteRead, func() bool { return !n.files.isCheckOverdue.Load() })
 }
 
 func (n *Node) handleFileCheck(result fileCheck) {

@@ -110,7 +110,7 @@ func (n *Node) sendRegistration() {
 		Stored: n.identity.phase == phaseCompleting, Newest: n.identity.newest, Startup: n.identity.startup,
 		Software: model.GetSoftware(), PartitionCount: n.options.PartitionCount, Origin: identity.Definition.GetOrigin(),
 		FollowsStop: n.identity.stored.Stopped && n.identity.phase == phaseRegistering,
-		IsUnstored:  n.identity.isUnconfirmed && !n.identity.isStored,
+		IsUnstored:  n.isRunUnstored(),
 	}
 	request.Address.Run, request.LastRunEnd = identity.Run, identity.LastRunEnd
 	if identity.Definition.HasVersion(3) {

@@ -156,6 +156,9 @@ func (n *Node) dumpRecords() *wire.RecordDump {
 	case n.mayLackRecords():
 	case identity.Registered:
 		dump.Address.Run = identity.Run
+		if n.isRunUnstored() {
+			dump.UnchangedRun, dump.UnchangedRunEnd = identity.LastRun, identity.LastRunEnd
+		}
 	case identity.Generation != 0: // A disk without a generation continues no registered run, however often it has started.
 		dump.Address.Run = identity.LastRun
 	}

@@ -13,6 +13,9 @@ func (n *Node) beginUnstoredRun() {
 	n.identity.isUnconfirmed, n.log.isOutOfSpace = true, true
 }
 
+// isRunUnstored reports whether the disk may still name the previous run.
+func (n *Node) isRunUnstored() bool { return n.identity.isUnconfirmed && !n.identity.isStored }
+
 // awaitsStoreConfirmation reports whether the run repeats its registration to report that it is stored.
 func (n *Node) awaitsStoreConfirmation() bool {
 	return n.isActive() && n.identity.isUnconfirmed && n.identity.isStored

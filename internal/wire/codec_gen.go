@@ -4936,8 +4936,8 @@ func (z *RebuildReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -5001,6 +5001,12 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o, err = z.UnchangedRun.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UnchangedRun")
+		return
+	}
+	o = msgp.AppendUint64(o, z.UnchangedRunEnd)
 	return
 }
 
@@ -5154,6 +5160,22 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.UnchangedRun.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnchangedRun")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnchangedRunEnd, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnchangedRunEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -5189,6 +5211,7 @@ func (z *RecordDump) Msgsize() (s int) {
 	for za0003 := range z.Runs {
 		s += z.Runs[za0003].Msgsize()
 	}
+	s += z.UnchangedRun.Msgsize() + msgp.Uint64Size
 	return
 }
 

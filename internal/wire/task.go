@@ -100,6 +100,10 @@ type RecordDump struct {
 	Newest model.Revision
 	// Runs lists the runs that the disk's identity names.
 	Runs []model.RunID
+	// UnchangedRun and UnchangedRunEnd are Register.LastRun and Register.LastRunEnd while Address.Run is unstored, and
+	// otherwise 0. They need cluster version 3.
+	UnchangedRun    model.RunID
+	UnchangedRunEnd uint64
 }
 
 // TaskReply is the state of a Task.

@@ -19,6 +19,8 @@ type logFile struct {
 	damaged bool
 	// checkedCopyCount is the number of sectors of copies that HasLostFrames has found valid. Log.reclaimMutex guards it.
 	checkedCopyCount int
+	// checkedDataEnd is gap.start as of that check.
+	checkedDataEnd int
 	// inode is that of the file that this process has written or first seen under name, or 0. Log.mutex guards it.
 	inode uint64
 }
@@ -53,6 +55,8 @@ type Log struct {
 	// The lock order is reclaimMutex, allocationMutex, mutex.
 	// reclaimMutex keeps Reclaim from removing a file that Verify reads.
 	reclaimMutex sync.Mutex
+	// uncheckedFiles is the rest of an interrupted pass of HasLostFrames. reclaimMutex guards it.
+	uncheckedFiles []*logFile
 	// allocationMutex serializes the changes to the catalog, so that spares are used in number order. It
 	// guards the fields from catalogLayout to pendingRepair.
 	allocationMutex sync.Mutex

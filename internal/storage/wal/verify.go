@@ -97,18 +97,36 @@ func (l *Log) CheckFiles() error {
 // shows nothing, and neither does a call during a Reclaim or a Verify.
 //
 // An older version lacks the newest copy that the file had at the overwrite. So it suffices to read the copies that are new
-// since the last call, and the newest one that it has read.
-func (l *Log) HasLostFrames() bool {
+// since the last call, and the newest one that it has read. An interrupted overwrite does not reach the copies, so it also
+// reads the last data sector, now and as of the last call. Only Verify finds an overwrite that has changed none of these.
+//
+// noteRead is called after each read, and shouldContinue after each file. If that returns false, the next call resumes
+// with the remaining files.
+func (l *Log) HasLostFrames(noteRead func(), shouldContinue func() bool) bool {
 	if l.isOpenUnfinished() || !l.reclaimMutex.TryLock() {
 		return false
 	}
 	defer l.reclaimMutex.Unlock()
-	return slices.ContainsFunc(l.getUsedFiles(), l.lacksNewestCopies)
+	files := l.getUsedFiles()
+	if len(l.uncheckedFiles) > 0 {
+		files = slices.DeleteFunc(files, func(used *logFile) bool { return !slices.Contains(l.uncheckedFiles, used) })
+		l.uncheckedFiles = nil
+	}
+	for index, used := range files {
+		if l.lacksNewestSectors(used, noteRead) {
+			return true
+		}
+		if !shouldContinue() {
+			l.uncheckedFiles = files[index+1:]
+			break
+		}
+	}
+	return false
 }
 
-func (l *Log) lacksNewestCopies(used *logFile) (isLacking bool) {
+func (l *Log) lacksNewestSectors(used *logFile, noteRead func()) (isLacking bool) {
 	l.mutex.Lock()
-	start, sectorCount := used.gap.end, used.name.sectorCount
+	dataEnd, start, sectorCount := used.gap.start, used.gap.end, used.name.sectorCount
 	l.mutex.Unlock()
 	if start == sectorCount {
 		return false
@@ -120,13 +138,20 @@ func (l *Log) lacksNewestCopies(used *logFile) (isLacking bool) {
 	defer file.Close()
 	end := min(sectorCount-used.checkedCopyCount+1, sectorCount)
 	reader := newDeviceReader(l.id, end-start)
-	err = reader.readSectors(file.ReadDeviceAt, start, end, func(index int, sector []byte) error {
-		_, kind, err := reader.classifySector(sector, used.name, index)
-		isLacking = isLacking || kind != sectorValid
-		return err
-	})
+	checkSectors := func(start, end int) error {
+		defer noteRead()
+		return reader.readSectors(file.ReadDeviceAt, start, end, func(index int, sector []byte) error {
+			_, kind, err := reader.classifySector(sector, used.name, index)
+			isLacking = isLacking || kind != sectorValid
+			return err
+		})
+	}
+	err = cmp.Or(checkSectors(start, end), checkSectors(dataEnd-1, dataEnd))
+	if checkedEnd := used.checkedDataEnd; checkedEnd != 0 && checkedEnd != dataEnd {
+		err = cmp.Or(err, checkSectors(checkedEnd-1, checkedEnd))
+	}
 	if used.damaged = used.damaged || isLacking; err == nil && !isLacking {
-		used.checkedCopyCount = sectorCount - start
+		used.checkedCopyCount, used.checkedDataEnd = sectorCount-start, dataEnd
 	}
 	return isLacking
 }

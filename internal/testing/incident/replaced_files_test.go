@@ -164,6 +164,32 @@ func TestLogThatIsOverwrittenAfterItsCheckIsRewritten(t *testing.T) {
 	})
 }
 
+func TestInterruptedOverwriteOfASegmentIsRewritten(t *testing.T) {
+	type variant struct {
+		delay           time.Duration
+		laterWriteCount int
+	}
+	variants := map[string]variant{"before the check": {0, 0}, "between the check and a write": {fileCheckPeriod, 1}}
+	runVariants(t, withoutRemoteMarks, variants, func(s *scenario, variant variant) {
+		s.Run(fileCheckPeriod)
+		older := []fileTree{s.readTree(s.Nodes[0]), s.readTree(s.Nodes[1]), s.readTree(s.Nodes[2])}
+		write := s.writeKey()
+		s.waitForIdleDisks()
+		s.Run(variant.delay)
+		for index, target := range s.Nodes {
+			sector := s.findLogSectors(target, write.Key)[0]
+			current, end := s.readFile(target, sector.File), 0
+			for end < len(current) && !vfs.IsZero(current[end:end+vfs.SectorSize]) { // The copies follow the unused sectors.
+				end += vfs.SectorSize
+			}
+			require.NoError(s.t, overwriteInPlace(target.Disk.FS(), sector.File, older[index][sector.File][:end]))
+		}
+		s.writeKeys(variant.laterWriteCount)
+		s.Run(fileCheckPeriod)
+		s.verifyRecoveryFromPowerCut()
+	})
+}
+
 func TestUnsyncedCopyOfAnIdleSegmentIsRewritten(t *testing.T) {
 	runScript(t, withoutRemoteMarks, func(s *scenario) {
 		s.Run(fileCheckPeriod)

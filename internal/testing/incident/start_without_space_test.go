@@ -124,6 +124,38 @@ func TestImageFromBeforeAnUnstoredRunIsNoWitnessOfItsWrites(t *testing.T) {
 	})
 }
 
+func TestMetadataRebuildKeepsAnUnstoredRun(t *testing.T) {
+	variants := map[string]string{"unchanged disk": "", "shorter image": "before", "image that lacks later writes": "after"}
+	runVariants(t, withoutRemoteMarks, variants, func(s *scenario, lostWrite string) {
+		s.Run(fileCheckPeriod)
+		image, generation := s.a.Disk.Snapshot(), s.getGeneration(s.a)
+		s.writeKey()
+		s.stopNodes(s.a)
+		if lostWrite != "before" {
+			image = s.a.Disk.Snapshot()
+		}
+		s.startWithoutSpace(s.a)
+		s.Run(fileCheckPeriod)
+		s.RollBack(0)
+		s.ElectLeader()
+		s.Run(fileCheckPeriod)
+		s.rebuildMetadata()
+		s.Run(fileCheckPeriod)
+		if lostWrite == "after" {
+			s.provideSpace()
+			s.waitUntilHealthy()
+			s.writeKey()
+		}
+		s.cutPower(s.a)
+		s.provideSpace()
+		if lostWrite != "" {
+			s.a.Restore(image)
+		}
+		s.startNodes(s.a)
+		require.Equal(s.t, lostWrite == "", generation == s.getGeneration(s.a))
+	})
+}
+
 func TestShorterImageContinuesNoUnstoredRun(t *testing.T) {
 	runScript(t, withoutRemoteMarks, func(s *scenario) {
 		s.Run(fileCheckPeriod)

@@ -18,10 +18,34 @@
   test: TestImageFromBeforeAnUnstoredRunIsNoWitnessOfItsWrites
 - name: overwritten_segment_is_found
   file: node/files.go
-  text: 'logErr == nil && n.log.HasLostFrames()'
+  text: 'logErr == nil && n.hasLostFrames()'
   replacement: 'false'
   package: testing/incident
   test: TestSegmentThatIsOverwrittenInPlaceIsRewritten
+- name: rebuild_keeps_the_end_of_an_unchanged_log
+  file: node/tasks.go
+  text: 'identity.LastRunEnd'
+  replacement: '0'
+  package: testing/incident
+  test: TestMetadataRebuildKeepsAnUnstoredRun
+- name: overwritten_checked_data_is_found
+  file: storage/wal/verify.go
+  text: 'checkedEnd != 0 &&'
+  replacement: 'false &&'
+  package: testing/incident
+  test: TestInterruptedOverwriteOfASegmentIsRewritten
+- name: finished_read_ends_a_stall
+  file: node/files.go
+  text: 'state.hasFinishedRead.Swap(false)'
+  replacement: 'false'
+  package: node
+  test: TestSlowDiskWithManyLogFilesIsNotStalled
+- name: interrupted_frame_check_resumes
+  file: storage/wal/verify.go
+  text: 'files[index+1:]'
+  replacement: 'files[index:index]'
+  package: node
+  test: TestSlowDiskWithManyLogFilesIsNotStalled
 - name: overwritten_checked_copy_is_found
   file: storage/wal/verify.go
   text: 'used.checkedCopyCount+1'

@@ -1,0 +1,15 @@
+# An interrupted overwrite of a log file was not repaired
+
+**Found by** an independent test of the [check for overwritten logs](log-overwritten-in-place.md).
+
+**Symptom.** The first half of an older segment was written over the current one on all three running nodes. After a restart, 20 acknowledged
+writes were intact nowhere. The partition stopped as `damaged`.
+
+**Cause.** The check read only the header copies, which are at the end of the file.
+
+**Fix.** It also reads the last data sector, and that of the previous check, since a write may follow the overwrite. An overwrite that changes
+neither is a range of bad sectors. Only a read of the whole log finds that, which a scrub does and a check every 2 s cannot.
+
+**Test.** `TestInterruptedOverwriteOfASegmentIsRewritten`, and a mutant.
+
+**Cost.** Two reads for each log file in a check instead of one, and three for a file that has grown.
