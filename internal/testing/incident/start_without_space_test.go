@@ -9,6 +9,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -153,6 +154,22 @@ func TestMetadataRebuildKeepsAnUnstoredRun(t *testing.T) {
 		}
 		s.startNodes(s.a)
 		require.Equal(s.t, lostWrite == "", generation == s.getGeneration(s.a))
+	})
+}
+
+func TestReadOnlyRunAfterAnUnstoredRun(t *testing.T) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
+		write, generation := s.writeUntilReclamation(), s.getGeneration(s.a)
+		s.stopNodes(s.Nodes...)
+		s.startWithoutSpace(s.a)
+		s.stopNodes(s.a)
+		s.provideSpace()
+		logFileDamages["unreadable segment"](s, write)
+		s.startNodes(s.a)
+		knownbug.ExpectSymptom(s.t, 221, s.getGeneration(s.a) != generation, "the disk gets a new generation, and is no witness once its sectors return")
+		s.startNodes(s.b, s.c)
+		s.waitForWriteSet(s.b, s.c)
+		s.requireValues(write)
 	})
 }
 
