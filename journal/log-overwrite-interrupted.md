@@ -10,6 +10,6 @@ writes were intact nowhere. The partition stopped as `damaged`.
 **Fix.** It also reads the last data sector, and that of the previous check, since a write may follow the overwrite. An overwrite that changes
 neither is a range of bad sectors. Only a read of the whole log finds that, which a scrub does and a check every 2 s cannot.
 
-**Test.** `TestInterruptedOverwriteOfASegmentIsRewritten`, and a mutant.
+**Test.** `TestInterruptedOverwriteOfASegmentIsRewritten`, and two mutants.
 
-**Cost.** Two reads for each log file in a check instead of one, and three for a file that has grown.
+**Cost.** Three reads instead of one in each check of a file that has grown.

@@ -121,13 +121,13 @@ func TestHalfClosedConnectionReceivesAllReplies(t *testing.T) {
 		start := time.Now()
 		client.sendInput("SET key value\nGET key\n")
 		require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
-		prefix, err := client.reader.Peek(1)
+		replies, err := io.ReadAll(client.reader)
 		require.NoError(t, err)
-		if prefix[0] == '-' && time.Since(start) >= limits.getLateAge()-kernelTick {
-			client.requireLines("-TRYAGAIN .*"+errAbandoned.Error(), `\$-1`)
-		} else {
-			client.requireLines(`\+OK`, `\$5`, "value")
+		expected := `\+OK\r\n\$5\r\nvalue\r\n`
+		if time.Since(start) >= limits.getLateAge()-kernelTick { // A command that is read late ends the connection with its refusal.
+			refusal := "-TRYAGAIN .*" + errAbandoned.Error() + `\r\n`
+			expected += `|\+OK\r\n` + refusal + "|" + refusal + `(\$-1\r\n|` + refusal + ")?"
 		}
-		client.requireEOF()
+		require.Regexp(t, "^("+expected+")$", string(replies))
 	}
 }

@@ -96,9 +96,9 @@ func (l *Log) CheckFiles() error {
 // changes neither its inode nor its size. The caller repairs that with Rotate and Reclaim. A file that cannot be read
 // shows nothing, and neither does a call during a Reclaim or a Verify.
 //
-// An older version lacks the newest copy that the file had at the overwrite. So it suffices to read the copies that are new
-// since the last call, and the newest one that it has read. An interrupted overwrite does not reach the copies, so it also
-// reads the last data sector, now and as of the last call. Only Verify finds an overwrite that has changed none of these.
+// An older version lacks the newest frame that the file had at the overwrite. So it suffices to read the copies that are new
+// since the last call, and the last data sector as of that call. An interrupted overwrite does not reach the copies, so it
+// also reads the present last data sector. Only Verify finds a partial overwrite that has changed none of these.
 //
 // noteRead is called after each read, and shouldContinue after each file. If that returns false, the next call resumes
 // with the remaining files.
@@ -136,8 +136,8 @@ func (l *Log) lacksNewestSectors(used *logFile, noteRead func()) (isLacking bool
 		return false
 	}
 	defer file.Close()
-	end := min(sectorCount-used.checkedCopyCount+1, sectorCount)
-	reader := newDeviceReader(l.id, end-start)
+	end := sectorCount - used.checkedCopyCount
+	reader := newDeviceReader(l.id, max(1, end-start))
 	checkSectors := func(start, end int) error {
 		defer noteRead()
 		return reader.readSectors(file.ReadDeviceAt, start, end, func(index int, sector []byte) error {

@@ -46,10 +46,10 @@
   replacement: 'files[index:index]'
   package: node
   test: TestSlowDiskWithManyLogFilesIsNotStalled
-- name: overwritten_checked_copy_is_found
+- name: overwritten_last_data_is_found
   file: storage/wal/verify.go
-  text: 'used.checkedCopyCount+1'
-  replacement: 'used.checkedCopyCount'
+  text: 'checkSectors(dataEnd-1, dataEnd)'
+  replacement: 'nil'
   package: testing/incident
   test: TestLogThatIsOverwrittenAfterItsCheckIsRewritten
 - name: overwritten_catalog_is_found
