@@ -34,9 +34,12 @@ func runLoneSurvivorBelowItsMark(c *cluster) {
 // waitForMarkHolders exceeds the second in which a run of a node gets its holders. A scenario that needs one also calls waitForOutsideHolder.
 func (c *cluster) waitForMarkHolders() { c.runLoadFor(2500, 3000) }
 
-// waitForOutsideHolder waits until node has a mark holder that is not one of replicas. On a busy machine, nodes drop holders that were slow.
+// markHolderTimeout is what docs/recovery.md allows: one lease until a slow holder is dropped, and a second to get a holder.
+const markHolderTimeout = lease + time.Second
+
+// waitForOutsideHolder requires that node has a mark holder that is not one of replicas, within markHolderTimeout.
 func (c *cluster) waitForOutsideHolder(node string, replicas []string) {
-	c.waitUntil(fmt.Sprint(node, " has a mark holder outside ", replicas), func() (bool, any) {
+	c.waitWithTimeout(markHolderTimeout, fmt.Sprint(node, " has a mark holder outside ", replicas), func() (bool, any) {
 		for _, status := range c.getStatus().Nodes {
 			if status.Name == node {
 				return slices.ContainsFunc(status.MarkHolders, func(holder string) bool { return !slices.Contains(replicas, holder) }), status.MarkHolders

@@ -6,13 +6,10 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 func TestGoldenDirectoriesOpenWhole(t *testing.T) {
@@ -33,11 +30,8 @@ func verifyRelease(t *testing.T, binary, commit string) {
 				c, restartProcesses := startGoldenDirectory(t, binary, golden, archive)
 				if runsBootstrap {
 					var bootstrap struct{ Created bool }
-					c.waitUntil("bootstrap reaches a leader", func() string {
-						exitCode, output := c.runCommand(&bootstrap, "bootstrap")
-						require.True(t, exitCode == 0 || strings.Contains(output, admin.ErrNoLeader.Error()), "exit code %d: %s", exitCode, output)
-						return describeUnless(exitCode == 0, output)
-					})
+					c.waitForReadyMembers()
+					c.requireSuccess(&bootstrap, "bootstrap")
 					require.False(t, bootstrap.Created, "bootstrap created the partitions of an existing cluster")
 				}
 				c.verifyGoldenDirectory(restartProcesses)

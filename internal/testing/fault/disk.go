@@ -135,6 +135,12 @@ func (d *Disk) SetFreeBytes(freeBytes *int64) {
 	mustSucceed(d.run.quota.setCapacity(d.getDevice(), capacityBytes))
 }
 
+// HasReturnedNoSpace reports whether the current run has got ENOSPC for the top-level file name, or for a file below that directory.
+func (d *Disk) HasReturnedNoSpace(name string) bool {
+	_, found := d.run.noSpaceNames.Load(name)
+	return found
+}
+
 // SetDenial replaces what the disk denies, across runs. The zero Denial restores all access.
 func (d *Disk) SetDenial(denial Denial) {
 	mustSucceed(denial.Validate())

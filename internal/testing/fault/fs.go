@@ -7,6 +7,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -28,6 +29,8 @@ type faultFS struct {
 	// runMutex is read-locked during each operation, so that stop can wait for them.
 	runMutex  sync.RWMutex
 	isStopped bool
+	// noSpaceNames has, as keys, the first path element of each name whose operation has failed with ENOSPC.
+	noSpaceNames sync.Map
 
 	// nameMutex makes a name change and its record atomic. Lock it before an inodeState's mutex.
 	nameMutex  sync.Mutex
@@ -60,7 +63,16 @@ func (f *faultFS) runOperation(kind operation, name string, action func() error)
 	if err := f.admitOperation(kind, name); err != nil {
 		return err
 	}
-	return action()
+	return f.recordNoSpace(name, action())
+}
+
+// recordNoSpace adds name to noSpaceNames if err is ENOSPC, and returns err.
+func (f *faultFS) recordNoSpace(name string, err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		first, _, _ := strings.Cut(path.Clean(name), "/")
+		f.noSpaceNames.Store(first, true)
+	}
+	return err
 }
 
 // admitOperation returns the injected error of an operation, if any. It requires runMutex.
@@ -70,7 +82,7 @@ func (f *faultFS) admitOperation(kind operation, name string) error {
 		err = f.admit(kind, name)
 	}
 	if err != nil {
-		return &fs.PathError{Op: string(kind), Path: name, Err: err}
+		return f.recordNoSpace(name, &fs.PathError{Op: string(kind), Path: name, Err: err})
 	}
 	return nil
 }

@@ -63,8 +63,18 @@ func TestDeletesFreeAFullClusterThatHasNoRoomForAMerge(t *testing.T) {
 		require.Equal(s.t, wire.StatusOK, expireKey(writes[0]))
 		runWithFullDisks()
 		status := expireKey(writes[1]) // The outcome is unknown if the client's timeout ends an attempt.
-		knownbug.ExpectSymptom(s.t, 180, status == wire.StatusTryAgain || status == wire.StatusUnknown, "EXPIRE waits for a merge that has no room")
+		if status == wire.StatusUnknown {
+			s.WithArguments(history.Arguments{TTL: time.Hour}, func() {
+				attempt := s.Request(s.a.ID, wire.OperationExpire, writes[1].Key)
+				require.True(s.t, attempt.Answered, "the primary does not answer an EXPIRE")
+				status = attempt.Response.Status
+			})
+		}
+		knownbug.ExpectSymptom(s.t, 180, status == wire.StatusTryAgain, "EXPIRE waits for a merge that has no room")
 		s.runWithFreeBytes(1<<20, 8*time.Second)
+		read := s.requestWith(history.Arguments{}, wire.OperationTimeToLive, writes[1].Key)
+		require.True(s.t, read.IsOK() && read.Response.Found, "TTL answered %+v", read.Response)
+		require.EqualValues(s.t, wire.NoExpiry, read.Response.TimeToLive, "TTL of the key whose EXPIRE was refused")
 		require.True(s.t, s.Request(s.a.ID, wire.OperationDelete, "parcel-00001").IsOK(), "the delete of a small value waits forever")
 
 		for _, write := range writes {

@@ -6,7 +6,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// checkRegister requires that a run is stored on its disk before it asks to be registered.
+// checkRegister requires that a run is stored on its disk before it asks to be registered. The exception is a run that
+// says it is unstored, and whose disk has had no space for the identity, or for the log, which must be durable first.
 func (m *monitor) checkRegister(run *observedRun, request *wire.Register) {
 	m.onTransition(transitionPromise, run.machine)
 	if request.Stored || run.replacedRuns[request.Replaces] {
@@ -15,8 +16,10 @@ func (m *monitor) checkRegister(run *observedRun, request *wire.Register) {
 	run.replacedRuns[request.Replaces] = true
 	m.onTransition(transitionRegistration, run.machine)
 	var stored model.Identity
-	data, _, err := vfs.ReadMirrored(run.machine.Disk.FS(), "identity")
-	if err == nil && model.Decode(data, &stored) == nil && stored.Run != run.id && !request.IsUnstored {
+	disk := run.machine.Disk
+	mayBeUnstored := request.IsUnstored && (disk.HasReturnedNoSpace("identity") || disk.HasReturnedNoSpace("log"))
+	data, _, err := vfs.ReadMirrored(disk.FS(), "identity")
+	if err == nil && model.Decode(data, &stored) == nil && stored.Run != run.id && !mayBeUnstored {
 		m.failf("I5: %v registers run %d, and its disk has run %d", run.address, run.id, stored.Run)
 	}
 }

@@ -198,8 +198,8 @@
   test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables
 - name: flush_hides_an_inapplicable_deletion
   file: storage/engine/deleted_keys.go
-  text: 'return decree <= d.Through &&'
-  replacement: 'return false &&'
+  text: 'return missed.coversWrite(entry.Key, entry.Decree) })'
+  replacement: 'return false })'
   package: testing/incident
   test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables
 - name: last_repair_before_a_deletion
