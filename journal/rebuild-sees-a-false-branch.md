@@ -15,6 +15,4 @@ record also has every entry that the old write set holds.
 A node restarted twice, and a rollback erased both registrations. Its disk no longer named the run that the halted service knew, so all its partitions needed an
 approval. A disk that has seen an entry since that run's registration is no image from before it, and is now heard (`TestRebuildHearsADiskWhoseLaterRegistrationsWereLost`).
 
-A disk whose runs all ended before they stored a revision is still taken for an image. The rebuild has the same evidence for both. The approval keeps the longest copy.
-
-A partition also still stops if no member has stored a seal that voids entries which they all hold. That took two stalled disks, once in 8,000 schedules.
+Two cases remain open, as [row 256](row-256-approval-over-intact-disks.md).

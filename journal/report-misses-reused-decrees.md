@@ -13,7 +13,7 @@ are usually acknowledged. Dropping them was the other option: it would lose writ
 **Test.** `TestReportAfterARebuildCoversTheDecreesThatALostSealHasReused`.
 
 **Cost.** The range has a few more decrees, and `from_time` can be as early as the last checkpoint. `first_decree` can be at or below `best_copy`;
-there only the receipts with a higher ballot are at risk. A first version called the kept writes lost too, which the promise check refused. A kept entry may be one whose client was told that it failed.
+there only the receipts with a higher ballot are at risk. A first version called the kept writes lost too, which the promise check refused. A kept entry may be one whose client was told that it failed (row 255).
 
 ## It also ended below them
 

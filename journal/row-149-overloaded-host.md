@@ -31,15 +31,18 @@ In 120 simulated seconds with 2 s for each operation and a restart of the primar
 **Wrong guess:** that a wiped node syncs slowly because its new log has unwritten extents. The log is filled with zeros first.
 
 `long_outage_during_merges` once found no remote mark, presumably because stalls had made its survivor drop its holders. The scenarios that need a holder now
-wait for one, which `status --json` lists as `mark_holders`.
+wait for one, which `status --json` lists as `mark_holders`, but only for the documented lease and second. A review found that a longer wait let a late holder pass.
+A node is not given a holder again for 10 s after it has dropped it, so a scenario still fails if stalls make its survivor drop every holder outside the write set.
 
-`TestGoldenDirectoriesOpenWhole` ran `bootstrap` once, which waits 10 s for a leader. It now repeats that while there is none. That this caused its failure is a guess:
+`TestGoldenDirectoriesOpenWhole` ran `bootstrap` once, which waits 10 s for a leader. It now waits for `/readyz` of each member first; a review rejected repeating the command. That this caused its failure is a guess:
 it passed on two cores beside six busy loops.
 
 `mass_recovery`, `single_node_faults`, `partial_cuts_of_one_node` and `expiry_after_approval` had each failed on an overloaded machine. Before these fixes,
 each passed once on three cores beside nine busy loops, at a load average of 120. Their causes are unknown.
 
-**Limit.** From about 3 s for each operation, a group commit takes 6 s, so every disk counts as stalled. The partition then still reopens repeatedly, with that alarm.
+**Open.** From about 3 s for each operation, a group commit takes 6 s, so every disk counts as stalled. The partition then still reopens repeatedly, with that alarm.
+`TestPartitionReopensRepeatedlyWhileEveryDiskCountsAsStalled` shows it. A node judges its own disk, against a fixed time. A fix must keep such a node in its write sets
+while its peers are as slow, and still remove one whose disk hangs. None was tried.
 
 **Cost.** After a slow sync of its own, a primary waits up to 9 s for a backup, and less with each second. A node that is slow for under three seconds in eight gets its
 roles back. Up to three idle nodes sync a few times a second for each impaired one.

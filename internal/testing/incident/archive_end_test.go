@@ -187,6 +187,27 @@ func TestKillOfEveryCopyAfterAFlushLeavesAnArchiveGap(t *testing.T) {
 	})
 }
 
+func TestFullyArchivedDeadPartitionShowsAnArchiveGap(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4, Configure: configureDonor}, func(s *scenario) {
+		write := s.writeKey()
+		require.NoError(s.t, s.SyncArchive())
+		s.killNodes(s.a, s.b, s.c)
+		require.True(s.t, s.verifyArchive(false).IsIntact())
+		s.Run(30 * time.Second) // The fourth node goes on uploading.
+		verification := s.verifyArchive(false)
+		require.Empty(s.t, verification.Problems)
+		knownbug.ExpectSymptom(s.t, 257, !verification.IsIntact(), "a dead partition has a gap, although the archive has all of its writes")
+
+		request, _, err := s.openArchive().PlanRestore(archive.Latest)
+		require.NoError(s.t, err)
+		require.Equal(s.t, write.Response.Decree, request.Partitions[0].Position.Decree)
+		s.startNodes(s.a, s.b, s.c)
+		s.waitUntilHealthy()
+		require.NoError(s.t, s.SyncArchive())
+		require.True(s.t, s.verifyArchive(false).IsIntact())
+	})
+}
+
 func TestRecoverAwaitsNoArchiveReadWithoutALiveNode(t *testing.T) {
 	runScript(t, donorOptions, func(s *scenario) {
 		s.writeKey()

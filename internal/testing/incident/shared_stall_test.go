@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -22,22 +23,36 @@ func TestDiskStallThatThePrimarySharesDropsNoBackup(t *testing.T) {
 	})
 }
 
+// countBallotsWithSlowDisks restarts the primary and writes for a minute, while each disk operation takes latency. It returns the
+// number of new ballots.
+func (s *scenario) countBallotsWithSlowDisks(latency time.Duration) int {
+	ballot := s.GetRecord(0).Ballot
+	for _, node := range s.Nodes {
+		node.SlowDisk(latency)
+	}
+	s.a.Kill()
+	s.a.Start()
+	for key, count := s.newKey(0), 0; count < 600; count++ {
+		s.RouteWrite(wire.OperationSet, key, 4*time.Second)
+		s.Run(100 * time.Millisecond)
+	}
+	for _, node := range s.Nodes {
+		node.EndSlowness()
+	}
+	return int(s.GetRecord(0).Ballot - ballot)
+}
+
 func TestPartitionRecoversFromSyncsThatOutlastTheStallTimeout(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		ballot := s.GetRecord(0).Ballot
-		for _, node := range s.Nodes {
-			node.SlowDisk(2 * time.Second)
-		}
-		s.a.Kill()
-		s.a.Start()
-		for key, count := s.newKey(0), 0; count < 600; count++ {
-			s.RouteWrite(wire.OperationSet, key, 4*time.Second)
-			s.Run(100 * time.Millisecond)
-		}
-		require.LessOrEqual(s.t, s.GetRecord(0).Ballot, ballot+4, "a partition whose disks are all very slow reopens repeatedly")
-		for _, node := range s.Nodes {
-			node.EndSlowness()
-		}
+		require.LessOrEqual(s.t, s.countBallotsWithSlowDisks(2*time.Second), 4, "a partition whose disks are all very slow reopens repeatedly")
+		s.verifyLosslessRecovery()
+	})
+}
+
+// With 4 s for each operation, a group commit outlasts the 6 s after which a disk counts as stalled.
+func TestPartitionReopensRepeatedlyWhileEveryDiskCountsAsStalled(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		knownbug.ExpectSymptom(s.t, 149, s.countBallotsWithSlowDisks(4*time.Second) > 4, "a partition whose disks are all very slow reopens repeatedly")
 		s.verifyLosslessRecovery()
 	})
 }

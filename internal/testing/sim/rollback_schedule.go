@@ -13,6 +13,12 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
+// These keys of Coverage count the two excuses for known bug 256, in which a rebuild asks for an approval over intact disks.
+const (
+	falseImageSymptom   = "known bug 256: intact disk taken for an image"
+	unstoredSealSymptom = "known bug 256: stop over an unstored seal"
+)
+
 // losslessFaults lists faults after which a rebuild of the metadata must need no approval.
 var losslessFaults = []func(*schedule, *Node){
 	(*schedule).killNode, (*schedule).stopNode, (*schedule).cutPower, (*schedule).cutPowerDuringIO, (*schedule).pauseNode,
@@ -132,7 +138,7 @@ func (s *rollbackSchedule) observeState() {
 }
 
 // checkUnheardNodes requires that a rebuild keeps the generation of each intact disk, unless that has no entry, like a
-// replaced disk, or may resemble an image.
+// replaced disk, or may resemble an image (known bug 256).
 func (s *rollbackSchedule) checkUnheardNodes() {
 	for _, node := range s.Nodes {
 		stored, truth := s.GetState().GetNode(node.ID), &s.machines[node.ID]
@@ -140,7 +146,9 @@ func (s *rollbackSchedule) checkUnheardNodes() {
 			continue
 		}
 		hasEntry := slices.ContainsFunc(node.lastDump.Evidence, func(evidence model.Evidence) bool { return evidence.GetPrepared().Decree > 0 })
-		if hasEntry && !s.mayResembleImage(node) {
+		if hasEntry && s.mayResembleImage(node) {
+			s.Coverage[falseImageSymptom]++
+		} else if hasEntry {
 			s.failf("the rebuild does not hear the intact disk of %v", node.Address())
 		}
 		truth.wasUnheard = true
@@ -148,7 +156,7 @@ func (s *rollbackSchedule) checkUnheardNodes() {
 }
 
 // findUnstoredSeals leaves only the check of the clients' history, if the rebuild has stopped a partition over a seal that no
-// member of the sealed write set has stored. It cannot tell that seal from one of a restored service.
+// member of the sealed write set has stored. It cannot tell that seal from one of a restored service (known bug 256).
 func (s *rollbackSchedule) findUnstoredSeals() {
 	records := s.listDumpedRecords(s.Nodes...)
 	for _, earlier := range records {
@@ -160,7 +168,7 @@ func (s *rollbackSchedule) findUnstoredSeals() {
 		}
 		isUnstored := len(earlier.WriteSet) > 0 && slices.ContainsFunc(records, isLater) && !slices.ContainsFunc(earlier.WriteSet, hasLater)
 		if isUnstored && s.GetRecord(earlier.Partition).IsStopped() {
-			s.Coverage["stop over an unstored seal"]++
+			s.Coverage[unstoredSealSymptom]++
 			s.LeaveFaultModel()
 		}
 	}

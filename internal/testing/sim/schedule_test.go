@@ -43,7 +43,7 @@ func TestRandomSchedules(t *testing.T) { runSchedules(t, *scheduleCount, RunSche
 // TestArchiveSchedules runs a tenth of -schedules.
 func TestArchiveSchedules(t *testing.T) { runSchedules(t, (*scheduleCount+9)/10, RunArchiveSchedule) }
 
-func runSchedules(t *testing.T, count uint64, run func(uint64, func(string)) ScheduleResult) {
+func runSchedules(t *testing.T, count uint64, run func(uint64, func(string)) ScheduleResult) map[string]int {
 	var mutex sync.Mutex
 	var started, failureCount atomic.Uint64
 	var workers sync.WaitGroup
@@ -70,6 +70,7 @@ func runSchedules(t *testing.T, count uint64, run func(uint64, func(string)) Sch
 	for _, name := range slices.Sorted(maps.Keys(coverage)) {
 		t.Logf("%10d %s", coverage[name], name)
 	}
+	return coverage
 }
 
 func TestSeedReplaysItsSchedule(t *testing.T) {
