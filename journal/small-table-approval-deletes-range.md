@@ -11,6 +11,7 @@ so that copies with different damage would delete the same keys. It had overlook
 
 **Test.** `TestApprovalUsesAnIntactFilterInTheLostBlock`. The first case deletes only the 10 keys.
 
-**Limit.** A copy that was rebuilt after the damage has no part of the block. If it is the primary, the whole range answers `DAMAGED`, and is deleted.
+**Limit.** A copy that was rebuilt after the damage had no part of the block. As the primary, it deleted the whole range, until
+[segments were repaired on their own](filter-intact-on-some-copies.md).
 
 **Cost.** Up to 128 KiB in the record for each deletion, from cluster version 3 on.

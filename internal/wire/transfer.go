@@ -37,7 +37,7 @@ type BlockRequest struct {
 type Extent struct {
 	First int64
 	Data  []byte `msg:",zerocopy"`
-	// Unverified is set when the holder cannot read the digests of these blocks.
+	// Unverified is set when the holder cannot read the digests of these blocks, or has only filter segments of them.
 	Unverified bool
 }
 
@@ -50,7 +50,7 @@ type BlockReply struct {
 	Count    int64
 	Presence Presence
 	// Extents is in ascending order. A holder of the complete file reports a block as damaged by
-	// leaving it out.
+	// leaving it out, or by sending only its filter segments.
 	Extents []Extent
 	// Declined is set when the holder's budget did not admit the request. It says nothing about the blocks.
 	Declined bool

@@ -35,7 +35,7 @@ func (h *handle) checkSpan(span Span) error {
 
 // ReadExtents returns the readable blocks of span for another node, and the bad blocks that it met. A
 // complete file's blocks below a bad page are returned as unverified, because the receiver may have the
-// page. The extents refer to buffer, which has the size of span.
+// page. So are the intact filter segments of a bad block. The extents refer to buffer, which has the size of span.
 func (s *Store) ReadExtents(
 	partition model.PartitionID, file *model.TableFile, span Span, buffer []byte,
 ) (extents []wire.Extent, bad []int64, err error) {
@@ -51,9 +51,10 @@ func (s *Store) ReadExtents(
 			if corruption != nil {
 				bad = append(bad, corruption.Block)
 				if corruption.Block == block || !complete {
-					return nil
-				}
-				if count, badOffsets, err := v.readRaw(data, block*file.BlockSize); err != nil || count < len(data) || len(badOffsets) > 0 {
+					if !h.extractSegments(block, data) {
+						return nil
+					}
+				} else if count, badOffsets, err := v.readRaw(data, block*file.BlockSize); err != nil || count < len(data) || len(badOffsets) > 0 {
 					return err
 				}
 			}
@@ -70,8 +71,9 @@ func (s *Store) ReadExtents(
 	return extents, slices.Compact(bad), err
 }
 
-// WriteExtent stores those blocks of extent that match their digests, and returns a verdict for each
-// block. It creates an absent file as partial. Writes to a complete file are durable on return.
+// WriteExtent stores those blocks of extent that match their digests, and the valid filter segments of the others.
+// It returns a verdict for each block, and may change extent.Data. It creates an absent file as partial.
+// Writes to a complete file are durable on return.
 func (s *Store) WriteExtent(partition model.PartitionID, file *model.TableFile, extent wire.Extent) (verdicts []Verdict, err error) {
 	key := GetKey(partition, file)
 	isRepair := s.getState(key) == stateComplete
@@ -90,6 +92,15 @@ func (s *Store) WriteExtent(partition model.PartitionID, file *model.TableFile, 
 		}
 		if verdicts, err = h.checkBlocks(span, extent.Data); err != nil {
 			return err
+		}
+		for index := range span.Count {
+			if block := span.First + index; verdicts[index] != BlockStored && HoldsFilterSegment(file, block) {
+				if isIntact, err := h.mergeBlock(block, extent.Data[index*file.BlockSize:][:file.BlockSize]); err != nil {
+					return err
+				} else if isIntact {
+					verdicts[index] = BlockStored
+				}
+			}
 		}
 		start := int64(0)
 		for end := range span.Count + 1 {

@@ -58,6 +58,10 @@ func computeSegmentChecksum(segment []byte, seed uint64, index int64) uint64 {
 	return xxh3.Hash(input[:])
 }
 
+func isSegmentValid(file *model.TableFile, index int64, segment []byte) bool {
+	return binary.LittleEndian.Uint64(segment[filterBitsSize:]) == computeSegmentChecksum(segment, file.FilterSeed, index)
+}
+
 // appendFilter appends the filter of keyHashes to payload, which ends with the sstable of file, and updates file.
 func appendFilter(payload []byte, file *model.TableFile, keyHashes []uint64) []byte {
 	file.SSTableSize, file.RecordCount = file.PayloadSize, int64(len(keyHashes))
@@ -122,6 +126,9 @@ func (s *Store) getFilterSegment(file *model.TableFile, index int64, readSegment
 	if segment, isCached := s.filterSegments.Get(key); isCached {
 		return segment, nil
 	}
+	if segment, isReceived := s.receivedSegments.Get(key); isReceived {
+		return segment, nil
+	}
 	segment, err := readSegment(index)
 	if err == nil {
 		s.filterSegments.Add(key, segment)
@@ -145,7 +152,7 @@ func (h *handle) readFilterSegment(index int64) ([]byte, error) {
 	offset, _ := getFilterExtent(file)
 	offset += index * filterSegmentSize
 	_, err := h.file.ReadAt(segment, offset)
-	if err == nil && binary.LittleEndian.Uint64(segment[filterBitsSize:]) == computeSegmentChecksum(segment, file.FilterSeed, index) {
+	if err == nil && isSegmentValid(file, index, segment) {
 		return segment, nil
 	}
 	return segment, payload{h}.ReadAt(context.Background(), segment, offset)

@@ -55,6 +55,8 @@ type Store struct {
 	readerOptions         sstable.ReaderOptions
 	hasVersion            func(model.ClusterVersion) bool
 	pages, filterSegments *lru.Cache[pageKey, []byte]
+	// receivedSegments holds the repaired filter segments of unreadable sectors, which lookups of other files must not evict.
+	receivedSegments *lru.Cache[pageKey, []byte]
 
 	// descriptorCount counts the files of handles and writers. It rises only under mutex.
 	descriptorCount    atomic.Int64
@@ -104,6 +106,7 @@ func Open(fileSystem vfs.FS, options Options) (*Store, error) {
 	pageBytes, filterBytes := cacheSize/8, cacheSize/4
 	// The constructors fail only for a capacity below 1.
 	s.filterSegments, _ = lru.New[pageKey, []byte](int(max(filterBytes/(filterSegmentSize+cacheEntryOverhead), minPageCount)))
+	s.receivedSegments, _ = lru.New[pageKey, []byte](maxReceivedSegmentCount)
 	s.pages, _ = lru.New[pageKey, []byte](int(max(pageBytes/s.blockSize, minPageCount)))
 	s.handles, _ = simplelru.NewLRU(fileCount, func(_ FileKey, evicted *handle) { evicted.release() })
 	cache := pebble.NewCache(cacheSize - pageBytes - filterBytes)

@@ -37,11 +37,13 @@ func (m *Manager) runWithRetries(pool *WorkerPool, repair repairFunc, work func(
 			return
 		}
 		key := blockKey{table.GetKey(corruption.Partition, &corruption.File), corruption.Block}
+		wasLost := m.isLost(key)
 		retry := func(err error) {
 			switch {
 			case err != nil:
 				done(err)
-			case m.isLost(key):
+			// A failed repair may still have restored the filter segment that work needs.
+			case wasLost || m.isLost(key) && !table.HoldsFilterSegment(&corruption.File, key.block):
 				done(fmt.Errorf("%w: %w", table.ErrDamaged, corruption))
 			default:
 				pool.Submit(work, handleResult)
@@ -52,7 +54,7 @@ func (m *Manager) runWithRetries(pool *WorkerPool, repair repairFunc, work func(
 		}
 		repairCounts[key]++
 		switch {
-		case m.isLost(key):
+		case wasLost:
 			retry(nil)
 		case repairCounts[key] > maxRepairCount:
 			done(fmt.Errorf("after %d repairs: %w", maxRepairCount, corruption))

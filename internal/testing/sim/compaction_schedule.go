@@ -36,7 +36,7 @@ func RunCompactionSchedule(seed uint64, trace func(string)) ScheduleResult {
 		s.finalizeUpgrade() // Before that, an approval takes the whole range of its block.
 		for round := range 1 + s.random.IntN(2) {
 			s.writeTables(round == 0)
-			s.damageSharedBlocks(nil, fault.ModeZero) // A flipped bit can leave the block's filter intact on only some copies.
+			s.damageSharedBlocks(nil, fault.ModeFlip)
 			s.findDamagedKeys(isDamaged)
 			firstIndex := len(s.clients.calls)
 			s.runFaultPhase(s.drawDuration(time.Second, 5*time.Second))

@@ -1,7 +1,7 @@
 - name: filter_segment_checksum
   file: storage/table/filter.go
-  text: 'if err == nil && binary.LittleEndian'
-  replacement: 'if err == nil || binary.LittleEndian'
+  text: 'if err == nil && isSegmentValid'
+  replacement: 'if err == nil || isSegmentValid'
   package: storage/table
   test: TestDamagedFilterNeverHidesAKey
 - name: table_format_follows_cluster_version
