@@ -127,5 +127,6 @@ Rollbacks of entries that no node has stored were tried too, and removed, becaus
 Three left a partition dead; in one of them a node had lost its registration, and so its generation.
 
 With 60 seeds instead of 4, 13 scripts failed on 771fefd. Ten assumed something that a seed can break, such as no mark holder at their start, and were corrected. Two concern
-full disks. `TestIncident77SlowNodeLosesItsRolesUntilItIsWell` is unchanged: at two seeds its worst latency is 100 ms, against a bound of 80 ms. The likely cause is
-the simulation's random latency, since a cluster without a fault reaches 80 ms at 3 of 60 seeds.
+full disks. `TestIncident77SlowNodeLosesItsRolesUntilItIsWell` [measured the simulation's own latency spikes](slow-node-test-measures-spikes.md).
+
+The compaction schedules found [an approval that deleted readable keys](filter-intact-on-some-copies.md).

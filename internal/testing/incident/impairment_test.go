@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,8 +33,13 @@ func runVariantsWithLeases[Variant any](t *testing.T, otherLease time.Duration, 
 	}
 }
 
-// runLoad writes to all partitions in turn, open loop, and returns the age of the oldest unanswered write at its worst.
-func (s *scenario) runLoad(duration time.Duration) (worst time.Duration) {
+// runLoad returns the maximum of sampleLoad.
+func (s *scenario) runLoad(duration time.Duration) time.Duration {
+	return slices.Max(s.sampleLoad(duration))
+}
+
+// sampleLoad writes to all partitions in turn, open loop, and returns the age of the oldest unanswered write after each loadInterval.
+func (s *scenario) sampleLoad(duration time.Duration) (ages []time.Duration) {
 	var writes []*sim.Call
 	var keys []string
 	for partition := range model.PartitionID(s.Config.Partitions) {
@@ -45,9 +51,9 @@ func (s *scenario) runLoad(duration time.Duration) (worst time.Duration) {
 		for len(writes) > 0 && writes[0].Answered {
 			writes = writes[1:]
 		}
-		worst = max(worst, time.Duration(len(writes))*loadInterval)
+		ages = append(ages, time.Duration(len(writes))*loadInterval)
 	}
-	return worst
+	return ages
 }
 
 func (s *scenario) countRoles(node *sim.Node) (count int) {
@@ -140,18 +146,39 @@ func TestIncident77SlowNodeLosesItsRolesUntilItIsWell(t *testing.T) {
 			return "it pauses"
 		},
 	}
-	runVariants(t, sixNodes, variants, func(s *scenario, inject func(*scenario) string) {
-		healthyLatency := max(s.runLoad(5*time.Second), 2*loadInterval)
-		cause := inject(s)
-		s.runLoad(10 * time.Second)
-		require.LessOrEqual(s.t, s.runLoad(20*time.Second), 2*healthyLatency)
-		require.Zero(s.t, s.countRoles(s.a))
-		s.requireImpairment(s.a, cause)
-		s.a.EndSlowness()
-		require.True(s.t, s.RunUntil(2*waitTimeout, s.IsHealthy))
-		require.Empty(s.t, s.listAlarms())
-		s.verifyLosslessRecovery()
-	})
+	// The simulation's own spikes can add up to more than the limit in one write, so the maximum is checked without them.
+	latencyChecks := map[string]func(s *scenario, limit time.Duration){
+		"steady latency": func(s *scenario, _ time.Duration) {
+			s.HasSteadyLatency = true
+			ages := s.sampleLoad(20 * time.Second)
+			s.HasSteadyLatency = false
+			require.LessOrEqual(s.t, slices.Max(ages), 2*loadInterval) // A spike that has begun may delay the first writes.
+			require.Zero(s.t, slices.Max(ages[2:]))
+		},
+		"spikes": func(s *scenario, limit time.Duration) {
+			ages := slices.Sorted(slices.Values(s.sampleLoad(20 * time.Second)))
+			require.LessOrEqual(s.t, ages[len(ages)*995/1000], limit)
+		},
+	}
+	t.Parallel()
+	for name, checkLatency := range latencyChecks {
+		t.Run(name, func(t *testing.T) {
+			runVariants(t, sixNodes, variants, func(s *scenario, inject func(*scenario) string) {
+				healthyLatency := max(s.runLoad(5*time.Second), 2*loadInterval)
+				cause := inject(s)
+				s.runLoad(10 * time.Second)
+				epochSum := s.sumEpochs()
+				checkLatency(s, 2*healthyLatency)
+				require.Equal(s.t, epochSum, s.sumEpochs())
+				require.Zero(s.t, s.countRoles(s.a))
+				s.requireImpairment(s.a, cause)
+				s.a.EndSlowness()
+				require.True(s.t, s.RunUntil(2*waitTimeout, s.IsHealthy))
+				require.Empty(s.t, s.listAlarms())
+				s.verifyLosslessRecovery()
+			})
+		})
+	}
 }
 
 func TestImpairmentOutlastsTheLeader(t *testing.T) {

@@ -54,6 +54,8 @@ type Cluster struct {
 	Nodes []*Node
 	// Filter, if not nil, decides the fate of each message between nodes or to and from the metadata leader.
 	Filter func(from, to Address, message wire.Message) Fate
+	// HasSteadyLatency suppresses the random latency spikes of disks, links and commits.
+	HasSteadyLatency bool
 	// Store is unused unless the setting archive is ArchiveURL.
 	Store *ObjectStore
 	// Coverage counts the faults injected and the decisions reached, by name.
@@ -153,7 +155,7 @@ func (c *Cluster) drawDuration(low, high time.Duration) time.Duration {
 
 // drawLatency returns about typical, and now and then up to a hundred times that.
 func (c *Cluster) drawLatency(typical time.Duration) time.Duration {
-	if c.random.IntN(50) == 0 {
+	if c.random.IntN(50) == 0 && !c.HasSteadyLatency {
 		return c.drawDuration(typical, 100*typical)
 	}
 	return c.drawDuration(typical/2, 2*typical)
