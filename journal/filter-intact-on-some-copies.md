@@ -13,7 +13,7 @@ checksum holds into its own copy, or keeps it in memory if that sector is unread
 deletion. If the block then matches its digest, it is repaired. No message or file format changes.
 
 **Tests.** `TestFilterOfALostBlockIsRepairedFromAnyHolder`, `TestReceivedFilterSegmentCompletesABlock`, `TestReceivedFilterSegmentNeedsItsChecksum`.
-The case on real processes now loses no key. With the records bad on every copy too, it loses the 2.
+Of 2,000 compaction schedules on c992270, seeds 773, 1883 and 2406 fail without the fix and pass with it. The case on real processes now loses no key. With the records bad on every copy too, it loses the 2.
 
 **Wrong step.** The schedules were first changed to zero the block, which hid the bug. They flip a bit again.
 
