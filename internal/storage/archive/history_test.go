@@ -39,3 +39,24 @@ func TestTombstoneCountsAsNoUpload(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, listed.records[1].StoredAt, index.GetLastUploadTime())
 }
+
+// The batches of a node without a lease list no partition, and so do not state until when one is complete.
+func TestSweepKeepsTheLastBatchWithServedPartitionsUntilItExpires(t *testing.T) {
+	now := int64(0)
+	archive := New(NewMemoryStore(func() int64 { return now }), "cluster", 1)
+	for sequence, served := range [][]model.PartitionID{{testPartition}, {testPartition}, nil, nil} {
+		now += 10
+		require.NoError(t, archive.PutBatch(1, 1, uint64(sequence), &LogHeader{Served: served}, nil))
+	}
+	sweepBatches := func(cutoff int64) (sequences []uint64) {
+		require.NoError(t, archive.SweepBatches(&Sweep{Cutoff: cutoff}, 1, 0))
+		batches, err := archive.listBatches(1)
+		require.NoError(t, err)
+		for _, batch := range batches {
+			sequences = append(sequences, batch.key.Sequence)
+		}
+		return sequences
+	}
+	require.Equal(t, []uint64{1, 3}, sweepBatches(0))
+	require.Equal(t, []uint64{3}, sweepBatches(now))
+}

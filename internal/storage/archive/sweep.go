@@ -76,7 +76,7 @@ func (c *coverage) needsChunk(chunk *ChunkHeader) (bool, error) {
 }
 
 // SweepBatches deletes those of node's batches that are at least minAge nanoseconds old, and that no position needs. It keeps the
-// newest, which has the node's cluster time.
+// newest, which has the node's cluster time, and that of findLastServingBatch.
 func (a *Archive) SweepBatches(sweep *Sweep, node model.NodeID, minAge int64) error {
 	batches, err := a.listBatches(node)
 	if len(batches) == 0 {
@@ -86,6 +86,10 @@ func (a *Archive) SweepBatches(sweep *Sweep, node model.NodeID, minAge int64) er
 	if sweep.coverages == nil {
 		sweep.coverages = map[model.PartitionID]*coverage{}
 	}
+	lastServingName, err := a.findLastServingBatch(batches, sweep.Cutoff)
+	if err != nil {
+		return err
+	}
 	var garbage []string
 	for _, batch := range batches[:len(batches)-1] {
 		if batch.StoredAt > sweep.StoreTime-minAge {
@@ -93,12 +97,25 @@ func (a *Archive) SweepBatches(sweep *Sweep, node model.NodeID, minAge int64) er
 		}
 		if isNeeded, err := a.isBatchNeeded(sweep, batch); err != nil {
 			return err
-		} else if !isNeeded {
+		} else if !isNeeded && batch.Name != lastServingName {
 			garbage = append(garbage, batch.Name)
 			a.batchHeaders.Remove(batch.Name)
 		}
 	}
 	return a.deleteObjects(garbage)
+}
+
+// findLastServingBatch returns the name of the newest of batches after cutoff that lists a served partition, or "". Only that
+// batch states until when those partitions are complete.
+func (a *Archive) findLastServingBatch(batches []keyedObject[batchKey], cutoff int64) (string, error) {
+	for index := len(batches) - 1; index >= 0 && batches[index].StoredAt > cutoff; index-- {
+		if header, err := a.readBatchHeader(batches[index]); ignoreDamage(err) != nil {
+			return "", err
+		} else if err == nil && len(header.Served) > 0 {
+			return batches[index].Name, nil
+		}
+	}
+	return "", nil
 }
 
 func (a *Archive) isBatchNeeded(sweep *Sweep, batch keyedObject[batchKey]) (bool, error) {
