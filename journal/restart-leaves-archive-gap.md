@@ -6,7 +6,10 @@
 
 **Fix.** A stopping node collects its last batches before it gives up its roles, and waits for the upload only before its exit.
 
-**Tests.** `TestCleanStopArchivesEveryAcknowledgedWrite`, `TestHungStoreDelaysNoFailoverOfACleanStop`.
+A test of that fix still found a gap after about one stop in ten: a primary lost its role when its backups stopped first, and uploaded nothing. A stopping node now also
+uploads the replaced entries of the partitions that it has just ceased to serve.
+
+**Tests.** `TestStaggeredCleanStopLeavesNoArchiveGap`, `TestCleanStopArchivesEveryAcknowledgedWrite`, `TestHungStoreDelaysNoFailoverOfACleanStop`.
 
 **Cost.** A hung store delays the exit by about 2 s, but not the failover.
 

@@ -64,6 +64,7 @@ func (a *Archiver) Tick(replicas []*replica.Replica, clusterTime model.ClusterTi
 	a.batches.clusterTime = clusterTime
 	a.updateStreams(replicas)
 	a.trimBacklog()
+	a.trimFormerStreams()
 	a.maybeStartBatch()
 	a.releasePinsIfSpaceIsLow()
 	a.startJobs()

@@ -29,6 +29,8 @@ type batchState struct {
 	failure   failure
 	// isEnded is set by UploadLastBatches, which takes the following sequences.
 	isEnded bool
+	// formerStreams holds the last ended stream of each partition that has a backlog.
+	formerStreams map[model.PartitionID]*stream
 	// announcedNodeCount is that of the last descriptor.
 	announcedNodeCount             int
 	clusterTime, storedClusterTime model.ClusterTime
@@ -184,6 +186,9 @@ func (a *Archiver) UploadLastBatches(done func(error)) {
 		for _, part := range parts {
 			part.stream.cursor = part.entries[len(part.entries)-1].Position()
 		}
+	}
+	for _, parts := range a.collectFormerBatches() {
+		batches, headers = append(batches, parts), append(headers, &archive.LogHeader{ClusterTime: a.batches.clusterTime})
 	}
 	node, run, firstSequence := a.env.Node, a.env.Identity.Run, a.batches.sequence+1
 	a.runRequests(func() (err error) {

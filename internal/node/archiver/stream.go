@@ -74,6 +74,7 @@ func (a *Archiver) updateStreams(replicas []*replica.Replica) {
 		if partition := s.replica.GetPartition(); s.isEnded {
 			if s.checkpoints.releasePin(); a.byPartition[partition] == s {
 				delete(a.byPartition, partition)
+				a.keepFormerStream(s)
 			}
 		}
 	}
