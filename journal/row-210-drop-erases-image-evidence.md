@@ -1,10 +1,20 @@
-# A drop erases the run that would expose an image (open)
+# A drop erased the run that would expose an image (row 210)
 
 **Found by** an independent test of the rebuild. Two nodes failed, were dropped, and were restored from cold backups before the metadata was lost. The third copy
 had been off since the backup. The rebuild heard every node, and 40 to 48 of 300 acknowledged writes read nil.
 
-**Cause.** Peers know a node's run only from its grants, and a drop clears those.
+**Cause.** Peers knew a node's run only from its grants, and a drop or a seal clears those.
 
-**Fix.** None was attempted yet. Peers must retain each node's last run, in the dropped copy or in the definition, which changes a format.
+**Fix.** A change that leaves a copy without a grant, or removes it, stores the node's registered run and the revision of that registration in `Record.FormerRuns`.
+A disk that has neither the run nor a later revision is an image, whether it is heard or returns later.
 
-**Test.** `TestDropErasesTheRunThatExposesAnImage` shows the missed image as an expected failure.
+The first version took an intact disk for an image if it restarted several times while it was full, because such runs log no revision. The identity now
+lists 16 more runs.
+
+**The option that lost.** Every node's run in the definition would reach more peers, but each restart would make every node sync its identity.
+
+**Test.** `TestRebuildFindsTheImageOfADroppedNode` and the other tests in its file. On real processes both images are found, and all 300 reads are refused.
+
+**Cost.** A record has one more element for each copy without a grant, and for up to three removed copies. An identity grows by up to 16 run IDs.
+
+**Limits.** An intact disk counts as an image after 18 consecutive registered runs that logged no revision, if no change of the record came between.

@@ -179,5 +179,8 @@ func (l *Leader) completeChange(change *metastate.Change) {
 			change.Event.Complete(record, next, l.driver.GetWallTime())
 		}
 		l.stampCopying(next)
+		if l.state.Definition.HasVersion(3) {
+			next.FormerRuns = l.state.ListFormerRuns(record, next)
+		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 // summarizeDisk returns what the disk of node knows. copies lists those of dump.
 func summarizeDisk(node model.NodeID, dump *wire.RecordDump, copies []*heldCopy) metastate.HeardDisk {
-	disk := metastate.HeardDisk{Generation: dump.Generation, Newest: dump.Newest, Runs: slices.Clone(dump.Runs)}
+	disk := metastate.HeardDisk{Generation: dump.Generation, Newest: dump.Newest, Runs: slices.Clone(dump.Runs), EarlierRuns: dump.EarlierRuns}
 	for _, held := range copies {
 		for _, grant := range held.record.Copies {
 			if grant.Node == node {
@@ -72,6 +72,11 @@ func (l *Leader) findExposedImages(node model.NodeID, dump *wire.RecordDump) (im
 			// A disk that has seen the record's entry may have forgotten the run since.
 			isUnseen := record.Revision.IsAfter(disk.Newest) || unheard.HaltedLog.Contains(disk.Newest) && !unheard.HaltedLog.Contains(record.Revision)
 			if found && lacksRun && isUnseen {
+				images = append(images, id)
+			}
+		}
+		for _, former := range record.FormerRuns {
+			if id, disk, found := findDisk(former.Member.Node); found && predatesFormerRun(id, disk, former, l.cluster, unheard.HaltedLog.Contains) {
 				images = append(images, id)
 			}
 		}

@@ -42,11 +42,36 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 				images[grant.Node] = images[grant.Node] || dumps[grant.Node].Generation <= grant.Generation
 			}
 		}
+		for _, held := range chosen.copies {
+			for _, former := range held.record.FormerRuns {
+				if node := former.Member.Node; knownRuns[node] != nil && !knownRuns[node][former.Run] {
+					disk := summarizeDisk(node, dumps[node], nil)
+					images[node] = images[node] || predatesFormerRun(node, disk, former, definition, l.state.Contains)
+				}
+			}
+		}
 		for _, node := range chosen.listMembersWithoutBallot() {
 			images[node] = true
 		}
 	}
 	return images
+}
+
+// predatesFormerRun reports whether disk, of node, has neither the run of former nor an entry since its registration, after
+// which later runs may have replaced it. isInHaltedLog is State.Contains of the halted service.
+func predatesFormerRun(
+	node model.NodeID, disk metastate.HeardDisk, former model.FormerRun, definition *model.Definition, isInHaltedLog func(model.Revision) bool,
+) bool {
+	endsItsGeneration := disk.Generation != former.Member.Generation && slices.ContainsFunc(definition.Retained.FormerDisks, func(ended model.RetainedDisk) bool {
+		return ended.Member == model.Member{Node: node, Generation: disk.Generation} && slices.Contains(disk.Runs, ended.LastRun)
+	})
+	if disk.Generation > former.Member.Generation || slices.Contains(slices.Concat(disk.Runs, disk.EarlierRuns), former.Run) || endsItsGeneration {
+		return false
+	}
+	if isLost := !isInHaltedLog(former.Registration); isLost == isInHaltedLog(disk.Newest) {
+		return isLost // The revisions of two branches have no order.
+	}
+	return former.Registration.IsAfter(disk.Newest)
 }
 
 // haveSameLastLeader reports whether every node was heard, and one leadership wrote the newest entry that each has seen. No
@@ -108,6 +133,9 @@ func (l *Leader) listKnownRuns(definition *model.Definition, unheard []model.Nod
 		for _, grant := range held.record.Copies {
 			addRun(grant.GetMember(), grant.Run, held.record.Revision)
 		}
+		for _, former := range held.record.FormerRuns {
+			addRun(former.Member, former.Run, former.Registration)
+		}
 	}
 	return runs
 }
@@ -117,7 +145,8 @@ func (l *Leader) listKnownRuns(definition *model.Definition, unheard []model.Nod
 func (l *Leader) predatesKnownRun(node model.NodeID, dump *wire.RecordDump) bool {
 	member, runs := model.Member{Node: node, Generation: dump.Generation}, collectRuns(node, dump, len(l.partitions))
 	return slices.ContainsFunc(l.state.Unheard.KnownRuns, func(known metastate.KnownRun) bool {
-		return known.Member == member && !runs[known.Run] && dump.Newest.Term <= known.Term && dump.Newest.Index < known.Index
+		hasRun := runs[known.Run] || slices.Contains(dump.EarlierRuns, known.Run)
+		return known.Member == member && !hasRun && dump.Newest.Term <= known.Term && dump.Newest.Index < known.Index
 	})
 }
 

@@ -151,6 +151,9 @@ func (l *Leader) indexReturnedRecords(node model.NodeID, dump *wire.RecordDump) 
 		for index := range record.LeaseHolders {
 			translateID(&record.LeaseHolders[index].Member.Node)
 		}
+		for index := range record.FormerRuns {
+			translateID(&record.FormerRuns[index].Member.Node)
+		}
 	}
 	for _, partition := range l.state.Partitions {
 		record := partition.Record

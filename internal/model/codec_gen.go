@@ -2537,6 +2537,114 @@ func (z Finding) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FormerRun) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Member.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Member")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Run))
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Registration.Term)
+	o = msgp.AppendUint64(o, z.Registration.Index)
+	o = msgp.AppendUint64(o, z.Registration.Stamp)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FormerRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Member.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Member")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Run")
+				return
+			}
+			z.Run = RunID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Registration")
+			return
+		}
+		for zb0003 > 0 {
+			z.Registration.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Registration", "Term")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Registration.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Registration", "Index")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Registration.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Registration", "Stamp")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = SkipZeroField(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FormerRun) Msgsize() (s int) {
+	s = 1 + z.Member.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Gap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -2788,8 +2896,8 @@ func (z HolderCount) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendInt(o, z.Version)
 	o = msgp.AppendString(o, z.ClusterID)
 	o = msgp.AppendString(o, z.Name)
@@ -2817,6 +2925,10 @@ func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.ShortLSN)
 	o = msgp.AppendUint64(o, z.LogID)
 	o = msgp.AppendUint64(o, z.LastRunEnd)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierRuns)))
+	for za0001 := range z.EarlierRuns {
+		o = msgp.AppendUint64(o, uint64(z.EarlierRuns[za0001]))
+	}
 	return
 }
 
@@ -3012,6 +3124,31 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierRuns")
+			return
+		}
+		if cap(z.EarlierRuns) >= int(zb0007) {
+			z.EarlierRuns = (z.EarlierRuns)[:zb0007]
+		} else {
+			z.EarlierRuns = make([]RunID, zb0007)
+		}
+		for za0001 := range z.EarlierRuns {
+			{
+				var zb0008 uint64
+				zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierRuns", za0001)
+					return
+				}
+				z.EarlierRuns[za0001] = RunID(zb0008)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -3032,7 +3169,7 @@ func (z *Identity) Msgsize() (s int) {
 	} else {
 		s += z.Definition.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size))
 	return
 }
 
@@ -4777,8 +4914,8 @@ func (z *ReceiptTable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 3
@@ -4875,6 +5012,14 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, uint64(z.FailoversSince))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerRuns)))
+	for za0010 := range z.FormerRuns {
+		o, err = z.FormerRuns[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerRuns", za0010)
+			return
+		}
+	}
 	return
 }
 
@@ -5245,6 +5390,27 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0019 uint32
+		zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerRuns")
+			return
+		}
+		if cap(z.FormerRuns) >= int(zb0019) {
+			z.FormerRuns = (z.FormerRuns)[:zb0019]
+		} else {
+			z.FormerRuns = make([]FormerRun, zb0019)
+		}
+		for za0010 := range z.FormerRuns {
+			bts, err = z.FormerRuns[za0010].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerRuns", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -5300,7 +5466,10 @@ func (z *Record) Msgsize() (s int) {
 	for za0009 := range z.LostEntries {
 		s += z.LostEntries[za0009].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0010 := range z.FormerRuns {
+		s += z.FormerRuns[za0010].Msgsize()
+	}
 	return
 }
 

@@ -38,7 +38,12 @@ type Identity struct {
 	LogID uint64
 	// LastRunEnd is the LSN at which the start of Run found the records of LastRun to end. It is 0 before MarkVersion.
 	LastRunEnd uint64
+	// EarlierRuns lists, oldest first, the last runs that LastRun continues. It needs cluster version 3.
+	EarlierRuns []RunID
 }
+
+// MaxEarlierRunCount bounds Identity.EarlierRuns.
+const MaxEarlierRunCount = 16
 
 // GetTail returns the tail state of a replica whose ReplicaState has tailEpoch.
 func (i *Identity) GetTail(tailEpoch uint64) Tail {

@@ -1,6 +1,6 @@
 package model
 
-//msgp:vartuple Copy LeaseHolder Record
+//msgp:vartuple Copy LeaseHolder Record FormerRun
 
 // Role is what the metadata service allows one run of one node to do with its copy (I3).
 type Role uint8
@@ -94,6 +94,15 @@ type Record struct {
 	LostEntries []DecreeRange
 	// FailoversSince, if nonzero, is a ballot after which a witness that never stopped has decided every seal. It needs cluster version 3.
 	FailoversSince Ballot
+	// FormerRuns lists, oldest first, a run of each node whose copy has lost its grant or was recently removed. It needs cluster version 3.
+	FormerRuns []FormerRun
+}
+
+// FormerRun is a run that the disk Member has stored. Registration is the entry that registered it, or a later one.
+type FormerRun struct {
+	Member       Member
+	Run          RunID
+	Registration Revision
 }
 
 // FindCopy returns node's element of Copies, or nil.

@@ -13,6 +13,7 @@ func (n *Node) createDump(task *wire.Task) *wire.RecordDump {
 	}
 	stored, current := &n.identity.stored, &n.identity.current
 	dump.Runs = []model.RunID{stored.LoggedRun, stored.LastRun, stored.Run, current.Run}
+	dump.EarlierRuns = stored.EarlierRuns
 	if dump.Newest = n.identity.newest; n.lease.applied.IsAfter(dump.Newest) {
 		dump.Newest = n.lease.applied
 	}

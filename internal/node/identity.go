@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
@@ -77,6 +78,11 @@ func deriveIdentity(stored, logged *model.Identity, options *Options, replay wal
 		identity.Generation = 0 // Later runs continue this one, and inherit that it has no generation.
 	} else if logged.Run == stored.Run {
 		identity.Generation = logged.Generation // The identity file may not have been stored since the registration.
+	}
+	if identity.LastRun != 0 && stored.LastRun != 0 && stored.Definition.HasVersion(3) {
+		// A run on a full disk logs no revision, so nothing else shows a rebuild that the disk follows an earlier run.
+		runs := append(slices.Clip(stored.EarlierRuns), stored.LastRun)
+		identity.EarlierRuns = runs[max(0, len(runs)-model.MaxEarlierRunCount):]
 	}
 	if isShort && expected.IsEndKnown {
 		recordKnownEnd(&identity, stored, uint64(expected.MinLastLSN))

@@ -4936,8 +4936,8 @@ func (z *RebuildReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -5007,6 +5007,14 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.UnchangedRunEnd)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierRuns)))
+	for za0004 := range z.EarlierRuns {
+		o, err = z.EarlierRuns[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierRuns", za0004)
+			return
+		}
+	}
 	return
 }
 
@@ -5176,6 +5184,27 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierRuns")
+			return
+		}
+		if cap(z.EarlierRuns) >= int(zb0005) {
+			z.EarlierRuns = (z.EarlierRuns)[:zb0005]
+		} else {
+			z.EarlierRuns = make([]model.RunID, zb0005)
+		}
+		for za0004 := range z.EarlierRuns {
+			bts, err = z.EarlierRuns[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierRuns", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -5211,7 +5240,10 @@ func (z *RecordDump) Msgsize() (s int) {
 	for za0003 := range z.Runs {
 		s += z.Runs[za0003].Msgsize()
 	}
-	s += z.UnchangedRun.Msgsize() + msgp.Uint64Size
+	s += z.UnchangedRun.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0004 := range z.EarlierRuns {
+		s += z.EarlierRuns[za0004].Msgsize()
+	}
 	return
 }
 

@@ -104,6 +104,8 @@ type RecordDump struct {
 	// otherwise 0. They need cluster version 3.
 	UnchangedRun    model.RunID
 	UnchangedRunEnd uint64
+	// EarlierRuns is that of the stored identity.
+	EarlierRuns []model.RunID
 }
 
 // TaskReply is the state of a Task.

@@ -94,6 +94,8 @@ type HeardDisk struct {
 	// Copies is emptied once IsImage is set and each of the partitions has a loss report.
 	Copies  []HeardCopy
 	IsImage bool
+	// EarlierRuns is that of its identity.
+	EarlierRuns []model.RunID
 }
 
 // HeardCopy is what a HeardDisk held of one partition.

@@ -1070,8 +1070,8 @@ func (z *HeardCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HeardDisk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o, err = z.Newest.MarshalMsg(o)
 	if err != nil {
@@ -1095,6 +1095,10 @@ func (z *HeardDisk) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsImage)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierRuns)))
+	for za0004 := range z.EarlierRuns {
+		o = msgp.AppendUint64(o, uint64(z.EarlierRuns[za0004]))
+	}
 	return
 }
 
@@ -1206,6 +1210,31 @@ func (z *HeardDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierRuns")
+			return
+		}
+		if cap(z.EarlierRuns) >= int(zb0008) {
+			z.EarlierRuns = (z.EarlierRuns)[:zb0008]
+		} else {
+			z.EarlierRuns = make([]model.RunID, zb0008)
+		}
+		for za0004 := range z.EarlierRuns {
+			{
+				var zb0009 uint64
+				zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierRuns", za0004)
+					return
+				}
+				z.EarlierRuns[za0004] = model.RunID(zb0009)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1224,7 +1253,7 @@ func (z *HeardDisk) Msgsize() (s int) {
 	for za0003 := range z.Copies {
 		s += z.Copies[za0003].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size))
 	return
 }
 

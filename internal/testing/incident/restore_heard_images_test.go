@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -195,5 +196,20 @@ func TestReturnedImageLacksTheRunThatAnEarlierReturnedDiskKnew(t *testing.T) {
 		s.startNodes(exclusive[0])
 		s.requireOnlyCurrentDisksResume(1, shared, images)
 		s.requireValues(write)
+	})
+}
+
+func TestImagesWhoseHeardPeersWereOffServeUntilTheGoneNodeReturns(t *testing.T) {
+	runScript(t, connectedNodes, func(s *scenario) {
+		restored, others := []*sim.Node{s.a, s.b}, s.listNodesExcept(s.a, s.b, s.c)
+		images, lost := s.writeAfterImages(0, restored, s.c, others[1])
+		s.LeaveFaultModel() // No heard disk tells the images from current disks.
+		s.restoreMetadata(restoreVariant{}, 0)
+		swapDisks(restored, images)
+		s.haltMetadata(restoreVariant{}, others[0])
+		s.rebuildMetadata(others[0])
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		read := s.Get(lost.Key)
+		knownbug.ExpectSymptom(s.t, 185, read.IsOK() && len(read.Response.Value) == 0, "an acknowledged write reads as absent")
 	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -63,18 +62,5 @@ func TestReportCoversAnApprovalAfterARebuildThatHeardEveryNode(t *testing.T) {
 		s.rebuildMetadata(s.a, s.b, s.c)
 		s.Run(time.Second)
 		require.GreaterOrEqual(s.t, s.diagnosePartition(0).Loss.LastDecree, write.Response.Decree)
-	})
-}
-
-func TestDropErasesTheRunThatExposesAnImage(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
-		s.stopNodes(s.b)
-		image := s.b.Disk.Snapshot()
-		s.startNodes(s.b)
-		s.waitUntilHealthy()
-		s.replaceMembers(s.b)
-		s.b.Restore(image)
-		s.loseMetadata()
-		knownbug.ExpectSymptom(s.t, 210, len(s.rebuildMetadata().Unheard) == 0, "the peers have forgotten the run of a dropped node")
 	})
 }

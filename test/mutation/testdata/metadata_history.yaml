@@ -167,3 +167,45 @@
   replacement: ''
   package: meta/consensus
   test: TestCommitJustBeforeAPowerCutRevealsARestore
+- name: former_run_outlasts_a_drop
+  file: meta/plan.go
+  text: 'l.state.ListFormerRuns(record, next)'
+  replacement: 'nil'
+  package: testing/incident
+  test: TestRebuildFindsTheImageOfADroppedNode
+- name: former_run_of_a_lost_branch
+  file: meta/restore_images.go
+  text: 'return isLost //'
+  replacement: 'return false //'
+  package: testing/incident
+  test: TestRebuildFindsADroppedImageThatARestoredServiceHasRegistered
+- name: former_run_on_a_returned_disk
+  file: meta/restore_heard_disks.go
+  text: 'found && predatesFormerRun'
+  replacement: 'found && false && predatesFormerRun'
+  package: testing/incident
+  test: TestReturnedDiskExposesTheImageOfADroppedNode
+- name: former_run_of_a_gone_node
+  file: meta/restore_images.go
+  text: 'former.Run, former.Registration)'
+  replacement: '0, former.Registration)'
+  package: testing/incident
+  test: TestReturnedImageOfADroppedNodeStaysUnheard
+- name: former_run_may_be_forgotten
+  file: meta/restore_images.go
+  text: 'former.Registration.IsAfter(disk.Newest)'
+  replacement: 'true'
+  package: testing/incident
+  test: TestRebuildHearsTheIntactDiskOfADroppedNode
+- name: former_run_of_a_substitute
+  file: meta/restore_images.go
+  text: '|| endsItsGeneration {'
+  replacement: '|| endsItsGeneration && false {'
+  package: testing/incident
+  test: TestRebuildHearsAnIntactDiskWhoseSubstituteWasDropped
+- name: former_run_of_a_full_disk
+  file: node/dump.go
+  text: '= stored.EarlierRuns'
+  replacement: '= nil'
+  package: testing/incident
+  test: TestRebuildHearsADroppedNodeThatRestartedOnAFullDisk
