@@ -8,7 +8,7 @@ had been off since the backup. The rebuild heard every node, and 40 to 48 of 300
 **Fix.** A change that leaves a copy without a grant, or removes it, stores the node's registered run and the revision of that registration in `Record.FormerRuns`.
 A disk that has neither the run nor a later revision is an image, whether it is heard or returns later.
 
-The first version took an intact disk for an image if it restarted several times while it was full, because such runs log no revision. The identity now
+A missing run also made the rebuild take an intact disk for an image after a crash loop, whose runs log no revision. The identity now
 lists 16 more runs.
 
 **The option that lost.** Every node's run in the definition would reach more peers, but each restart would make every node sync its identity.

@@ -33,7 +33,8 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 			continue
 		}
 		for _, grant := range chosen.head.record.Copies {
-			if runs := knownRuns[grant.Node]; runs == nil || runs[grant.Run] || grant.Role == model.RoleRetired {
+			if runs := knownRuns[grant.Node]; runs == nil || runs[grant.Run] || grant.Role == model.RoleRetired ||
+				slices.Contains(dumps[grant.Node].EarlierRuns, grant.Run) {
 				continue
 			}
 			// A disk on another branch may have forgotten the run there, unless it has never left the halted log.

@@ -51,14 +51,9 @@ func TestRebuildFindsADroppedImageThatARestoredServiceHasRegistered(t *testing.T
 
 func TestReturnedDiskExposesTheImageOfADroppedNode(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
-		images, _ := s.writeAfterImages(0, []*sim.Node{s.b}, s.c)
-		s.stopNodes(s.listNodesExcept(s.a, s.b, s.c)...)
-		s.killNodes(s.b)
-		s.waitUntil("b has no grant", func() bool { return s.GetRecord(0).FindCopy(s.b.ID).Run == 0 })
-		s.Run(quietPeriod)
-		s.b.Restore(images[0])
-		s.loseMetadata(s.a)
-		require.NotContains(s.t, s.rebuildMetadata(s.a).Unheard, getName(s.b))
+		s.b.Restore(s.dropAfterImage(s.b))
+		s.loseMetadata(s.a, s.c)
+		require.NotContains(s.t, s.rebuildMetadata(s.a, s.c).Unheard, getName(s.b))
 		s.a.Start()
 		s.waitUntil("only b is exposed", func() bool { return slices.Equal(s.GetState().Unheard.ListImages(), []model.NodeID{s.b.ID}) })
 	})
@@ -102,7 +97,6 @@ func TestRebuildHearsAnIntactDiskWhoseSubstituteWasDropped(t *testing.T) {
 	})
 }
 
-// No run on the full disk logs a revision, so only its identity shows that it follows the run that its peers have kept.
 func TestRebuildHearsADroppedNodeThatRestartedOnAFullDisk(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		s.replaceMembers(s.b)
@@ -119,6 +113,34 @@ func TestRebuildHearsADroppedNodeThatRestartedOnAFullDisk(t *testing.T) {
 		}
 		s.killNodes(s.b)
 		freeDisk()
+		s.loseMetadata()
+		require.Empty(s.t, s.rebuildMetadata().Unheard)
+	})
+}
+
+// Each run of b ends before it logs a revision.
+func TestRebuildHearsADroppedNodeAfterACrashLoop(t *testing.T) {
+	type variant struct{ crashCountBeforeChange, crashCountAfterChange int }
+	variants := map[string]variant{"the identity lists the run": {1, 4}, "the log has a later revision": {0, model.MaxEarlierRunCount + 4}}
+	runVariants(t, sim.Options{}, variants, func(s *scenario, variant variant) {
+		crashAfterRegistration := func(count int) {
+			for range count {
+				previous := s.GetState().GetNode(s.b.ID).Address.Run
+				s.b.Start()
+				s.waitUntil("b has registered", func() bool { return s.GetState().GetNode(s.b.ID).Address.Run != previous })
+				s.cutPower(s.b)
+			}
+		}
+		s.replaceMembers(s.b)
+		crashAfterRegistration(variant.crashCountBeforeChange)
+		s.stopNodes(s.c)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		s.stopNodes(s.a)
+		crashAfterRegistration(variant.crashCountAfterChange)
+		if variant.crashCountBeforeChange == 0 { // A logged run replaces Identity.LoggedRun and the record.
+			s.startNodes(s.b)
+			s.Run(quietPeriod)
+		}
 		s.loseMetadata()
 		require.Empty(s.t, s.rebuildMetadata().Unheard)
 	})

@@ -196,16 +196,16 @@
   text: 'former.Registration.IsAfter(disk.Newest)'
   replacement: 'true'
   package: testing/incident
-  test: TestRebuildHearsTheIntactDiskOfADroppedNode
+  test: TestRebuildHearsADroppedNodeAfterACrashLoop
 - name: former_run_of_a_substitute
   file: meta/restore_images.go
   text: '|| endsItsGeneration {'
   replacement: '|| endsItsGeneration && false {'
   package: testing/incident
   test: TestRebuildHearsAnIntactDiskWhoseSubstituteWasDropped
-- name: former_run_of_a_full_disk
+- name: former_run_of_a_crash_loop
   file: node/dump.go
   text: '= stored.EarlierRuns'
   replacement: '= nil'
   package: testing/incident
-  test: TestRebuildHearsADroppedNodeThatRestartedOnAFullDisk
+  test: TestRebuildHearsADroppedNodeAfterACrashLoop
