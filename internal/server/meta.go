@@ -14,6 +14,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/meta/consensus"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
@@ -95,7 +96,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	raftConfig := consensus.Config{
 		ClusterID: cluster.ID, Name: options.Name, FS: options.FS, GetWallTime: s.GetWallTime,
 		Listener: raftListener, Restored: options.Restored, Logger: options.Logger, CountClients: s.contacts.getCount,
-		GetFirstOwnIndex: s.firstOwnIndex.Load,
+		GetFirstOwnIndex: s.firstOwnIndex.Load, IsRebuild: metastate.IsRebuildCommand,
 		Dial: func(ctx context.Context, name string) (net.Conn, error) {
 			return endpoint.Dial(ctx, name, addresses[name], transport.ChannelRaft)
 		},

@@ -135,5 +135,6 @@ func (m *Member) saveCommit(committed position) (isSaved bool, err error) {
 	if !m.log.covers(committed) {
 		return false, nil
 	}
+	m.recordUnappliedRebuilds(committed.Index)
 	return true, m.state.saveProgress(committed, committed)
 }

@@ -80,10 +80,23 @@ func (m *Member) replacesCommitted(request *raft.AppendEntriesRequest) bool {
 	return m.contradictsLog(committed, entryID{Position: position{Term: request.PrevLogTerm, Index: request.PrevLogEntry}})
 }
 
-// SetRebuildEntry names the last applied entry that replaced the whole state. The state machine may call it.
+// SetRebuildEntry names the last committed entry that replaced the whole state. The state machine may call it.
 func (m *Member) SetRebuildEntry(term, index uint64) {
-	if entry := (position{Term: term, Index: index}); comparePositions(entry, *m.state.rebuild.Load()) > 0 {
-		m.state.rebuild.Store(&entry)
+	entry := position{Term: term, Index: index}
+	for known := m.state.rebuild.Load(); comparePositions(entry, *known) > 0; known = m.state.rebuild.Load() {
+		m.state.rebuild.CompareAndSwap(known, &entry)
+	}
+}
+
+// recordUnappliedRebuilds calls SetRebuildEntry for the rebuilds up to committedIndex. Invariant: a rebuild is saved no
+// later than its commit, because a restarted member compares histories before it applies its log.
+func (m *Member) recordUnappliedRebuilds(committedIndex uint64) {
+	var entry raft.Log
+	knownIndex := max(m.machine.getApplied().Index, m.state.getSaved().Committed.Index)
+	for index := max(knownIndex+1, m.log.getFirst().Index); index <= committedIndex; index++ {
+		if m.log.GetLog(index, &entry) == nil && isCommand(&entry) && m.config.IsRebuild(entry.Data) {
+			m.SetRebuildEntry(entry.Term, entry.Index)
+		}
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const rebuildCommand = "rebuild"
+
 // forkGroup returns a group in which m0 and m1 run on images and have committed a command. The stopped m2 has committed
 // another at the same index. With hasElection, both commands also have the same term.
 func forkGroup(t *testing.T, hasElection bool) *testGroup {
@@ -65,6 +67,44 @@ func TestRebuildSupersedesTheEntriesOfALateMember(t *testing.T) {
 	}
 	g.start("m2")
 	g.waitForConvergence()
+	g.commit("with the late member")
+	g.waitForConvergence()
+}
+
+// commitUnappliedRebuild blocks Apply until every running member has saved the commit of rebuildCommand. It returns false
+// if the leadership ends first.
+func (g *testGroup) commitUnappliedRebuild() bool {
+	leader, term := g.waitForLeader()
+	for _, process := range g.getProcesses() {
+		process.Member.machine.mutex.Lock()
+		defer process.Member.machine.mutex.Unlock()
+	}
+	leader.Propose(term, []byte(rebuildCommand))
+	isSaved := func() bool {
+		for _, process := range g.getProcesses() {
+			var entry raft.Log
+			if process.log.GetLog(process.state.getSaved().Committed.Index, &entry) != nil || string(entry.Data) != rebuildCommand {
+				return false
+			}
+		}
+		return true
+	}
+	waitUntil(g.t, "the commit is saved or its term ends", func() bool {
+		elected := leader.Member.machine.elected.Load()
+		return isSaved() || elected == nil || elected.term != term
+	})
+	return isSaved()
+}
+
+// The test's state machine never calls SetRebuildEntry, as if each member had crashed before it applied the rebuild.
+func TestRebuildIsSavedWithItsCommit(t *testing.T) {
+	g := forkGroup(t, true)
+	waitUntil(t, "the rebuild is committed", g.commitUnappliedRebuild)
+	for _, process := range g.getProcesses() {
+		require.NotZero(t, process.state.getSaved().Rebuild)
+	}
+	g.kill("m0", "m1")
+	g.start(g.names...)
 	g.commit("with the late member")
 	g.waitForConvergence()
 }

@@ -149,6 +149,8 @@ func (g *testGroup) createConfig(name string) Config {
 		ClusterID: "test", Name: name, Members: g.names, FS: g.disks[name].FS(), Listener: listener,
 		Dial:   func(ctx context.Context, peer string) (net.Conn, error) { return g.dial(ctx, name, peer) },
 		Logger: slog.New(slog.NewTextHandler(g, nil)).With("member", name),
+
+		IsRebuild: func(command []byte) bool { return string(command) == rebuildCommand },
 	}
 }
 

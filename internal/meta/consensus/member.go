@@ -42,6 +42,8 @@ type Config struct {
 	GetWallTime func() int64
 	// GetFirstOwnIndex, if not nil, returns the result of a peer's ReadPeerOwnIndex. It must not block.
 	GetFirstOwnIndex func() uint64
+	// IsRebuild, if not nil, reports whether command replaces the whole state. It must be safe for concurrent use.
+	IsRebuild func(command []byte) bool
 	// Logger defaults to slog.Default. The Raft library's messages have level debug.
 	Logger *slog.Logger
 }
@@ -95,6 +97,9 @@ func Start(config Config, machine StateMachine) (*Member, error) {
 	}
 	if config.GetFirstOwnIndex == nil {
 		config.GetFirstOwnIndex = func() uint64 { return 0 }
+	}
+	if config.IsRebuild == nil {
+		config.IsRebuild = func([]byte) bool { return false }
 	}
 	if config.GetWallTime == nil {
 		config.GetWallTime = func() int64 { return 0 }

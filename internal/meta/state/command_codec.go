@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
@@ -27,9 +28,11 @@ func (c *Command) Encode(definition *model.Definition) []byte {
 }
 
 // Decode decodes a result of Encode.
-func (c *Command) Decode(data []byte) error {
+func (c *Command) Decode(data []byte) error { return decodeCommand(data, c) }
+
+func decodeCommand(data []byte, value msgp.Unmarshaler) error {
 	if len(data) == 0 || data[0] != compressedFormatVersion {
-		return DecodeVersioned(data, c)
+		return DecodeVersioned(data, value)
 	}
 	if size, _ := s2.DecodedLen(data[1:]); size > maxCompressedSize { // s2.Decode repeats the error.
 		return fmt.Errorf("compressed command has %d bytes, limit is %d", size, maxCompressedSize)
@@ -38,5 +41,5 @@ func (c *Command) Decode(data []byte) error {
 	if err != nil {
 		return fmt.Errorf("decompress a command: %w", err)
 	}
-	return DecodeVersioned(data, c)
+	return DecodeVersioned(data, value)
 }

@@ -118,3 +118,9 @@
   replacement: 's.log.raiseOlderEnd(position{})'
   package: meta/consensus
   test: TestIncident45LogFromBeforeAShortRunIsRecognised
+- name: member_saves_a_rebuild_with_its_commit
+  file: meta/consensus/commit_barrier.go
+  text: 'm.recordUnappliedRebuilds(committed.Index)'
+  replacement: ''
+  package: meta/consensus
+  test: TestRebuildIsSavedWithItsCommit
