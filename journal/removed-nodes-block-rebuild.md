@@ -1,14 +1,14 @@
-# Two removed nodes left every partition of a rebuild unproven
+# Two removed nodes leave every partition of a rebuild unproven
+
+Open, as known issue 280.
 
 **Found by** an independent test of the operator's tools. After two of six nodes had been removed as documented, `meta rebuild` proved 0 of 8 intact partitions.
 
-**Cause.** Names are never removed, and each unheard one counted toward the relocation quorum that could hide a later history. That was necessary, because
-a decommissioned node also counted when a relocation was synced.
+**Cause.** Names are never removed, and each unheard one counts toward the relocation quorum that could hide a later history. A decommissioned
+node can be recommissioned and take over a partition while every heard node is off, so the rebuild cannot simply ignore it.
 
-**Fix.** The definition lists the nodes that count on neither side. A recommissioned node counts again only once a quorum of the others has synced the shorter
-list. Simply ignoring decommissioned nodes in the rebuild was rejected: they could be recommissioned and take over a partition while every heard node is off.
+**Failed fix.** The definition listed the nodes that counted on neither side, and a recommissioned node counted again once a quorum of the others had
+synced that. That [lost writes](restored-definition-hides-relocation.md) after a restore of the members, and was reverted. Intersecting the lists
+of all heard disks was rejected: a restored service can decommission the nodes that hold the later history, and overwrite the list on every heard disk.
 
-**Test.** `TestRemovedNodesCostARebuildNoProof`, `TestRecommissionThatNoQuorumKnowsPermitsNoRelocation`, `TestRecommissionedNodesMayHoldALaterHistory`.
-
-**Cost.** Two fields in the definition of cluster version 3. If only recommissioned nodes are left, a partition that moves to them accepts no write until two
-other nodes are started or added.
+**Test.** `TestRemovedNodesCostARebuildNoProof`, an expected failure, and `TestRecommissionedNodesMayHoldALaterHistory`.

@@ -12,7 +12,6 @@ import (
 // A partition that continues without any member of its last write set leaves copies behind whose records look current.
 // If the metadata is then lost, only the other nodes can tell that those records are stale. So a relocation takes effect
 // only once Definition.RelocationQuorum nodes have synced it, and a rebuild that lacks fewer nodes than that learns of it.
-// Removed nodes count on neither side. Like a lower quorum, a node counts again only once the former quorum has synced that.
 
 const (
 	// relocationQuorumDivisor makes the quorum a quarter of the nodes that are not decommissioned.
@@ -37,8 +36,7 @@ func (l *Leader) tickRelocations() {
 		return
 	}
 	quorum := l.getTargetRelocationQuorum()
-	isSizeCurrent := quorum == stored.GetRelocationQuorum() && stored.FormerRelocationQuorum == 0
-	isQuorumCurrent := isSizeCurrent && slices.Equal(stored.UncountedNodes, stored.Retained.Decommissioned) && len(stored.FormerUncountedNodes) == 0
+	isQuorumCurrent := quorum == stored.GetRelocationQuorum() && stored.FormerRelocationQuorum == 0
 	if isQuorumCurrent && len(state.pending) == 0 || !l.isDefinitionSynced() {
 		return
 	}
@@ -59,10 +57,6 @@ func (l *Leader) tickRelocations() {
 	next.Relocations, next.RelocationQuorum, next.FormerRelocationQuorum = model.MergeRelocations(stored.Relocations, added), quorum, 0
 	if quorum < stored.RelocationQuorum {
 		next.FormerRelocationQuorum = stored.RelocationQuorum
-	}
-	// Decommissioned nodes first help to sync the lower quorum, which the remaining ones may be too few for.
-	if next.FormerUncountedNodes = nil; isSizeCurrent && !slices.Equal(stored.UncountedNodes, stored.Retained.Decommissioned) {
-		next.UncountedNodes, next.FormerUncountedNodes = stored.Retained.Decommissioned, stored.UncountedNodes
 	}
 	l.proposeDefinition(&next)
 }
@@ -94,11 +88,7 @@ func (l *Leader) getRequiredSyncCount() int {
 
 // countDefinitionSyncs counts the nodes that have synced the stored definition, and the live ones that still can.
 func (l *Leader) countDefinitionSyncs() (syncedCount, expectedCount int) {
-	uncounted := slices.Concat(l.state.Definition.UncountedNodes, l.state.Definition.FormerUncountedNodes)
 	for _, session := range l.sessions {
-		if slices.Contains(uncounted, session.node) {
-			continue
-		}
 		if session.stats.SyncedDefinition == l.state.Definition.Revision {
 			syncedCount++
 		} else if session.isLive() && !session.stats.DiskUnusable {

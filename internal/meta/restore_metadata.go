@@ -80,14 +80,10 @@ func (l *Leader) describeStoredRebuild() (result admin.MetaRebuild) {
 		}
 	}
 	for _, node := range l.state.Unheard.Nodes {
-		result.Unheard, result.MaxUnheardCount = append(result.Unheard, l.GetNodeName(node)), getMaxUnheardCount(&l.state.Unheard)
+		result.Unheard, result.MaxUnheardCount = append(result.Unheard, l.GetNodeName(node)), l.state.Unheard.Quorum-1
 	}
 	result.Complete, result.Incomplete = len(l.state.Partitions)-len(result.Unproven), len(result.Unproven)
 	return result
-}
-
-func getMaxUnheardCount(unheard *metastate.UnheardDisks) int {
-	return unheard.Quorum - 1 + len(unheard.Nodes) - unheard.CountQuorumNodes()
 }
 
 func needsApproval(rebuilt *model.Record) bool {
@@ -238,6 +234,18 @@ func isWholeDisk(dump *wire.RecordDump, definition *model.Definition) bool {
 	return dump != nil && dump.Address.Run != 0 && (len(dump.Records) > 0 || dump.Definition.GetOrigin() == definition.Origin)
 }
 
+// getMinRelocationQuorum returns the lowest quorum of definition and of the dumps of its bootstrap. The newest definition
+// may be of a restored branch, so it does not bound the quorum that a relocation has used.
+func getMinRelocationQuorum(definition *model.Definition, dumps []*wire.RecordDump) int {
+	quorum := definition.GetRelocationQuorum()
+	for _, dump := range dumps {
+		if dump != nil && dump.Definition.GetOrigin() == definition.Origin {
+			quorum = min(quorum, dump.Definition.GetRelocationQuorum())
+		}
+	}
+	return quorum
+}
+
 // mergeDumps builds a state from the dumps, which are indexed by node and nil for a node that is gone.
 func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDump) (*metastate.State, admin.MetaRebuild) {
 	state := &metastate.State{
@@ -272,9 +280,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 		branches[partition] = chooseBranch(copies[partition], definition, gone...)
 	}
 	images := l.findImages(definition, dumps, branches)
-	unheard := metastate.UnheardDisks{
-		Quorum: definition.GetRelocationQuorum(), DefinitionRevision: definition.Revision, UncountedNodes: definition.UncountedNodes,
-	}
+	unheard := metastate.UnheardDisks{Quorum: getMinRelocationQuorum(definition, dumps), DefinitionRevision: definition.Revision}
 	var result admin.MetaRebuild
 	for index := range state.Nodes {
 		stored, isNamed := &state.Nodes[index], index < len(dumps) && definition.NodeNames[index] != ""
@@ -293,7 +299,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 	restoreRetainedState(state)
 	if len(unheard.Nodes) > 0 {
 		state.TermOffset += unknownTermLead
-		result.MaxUnheardCount = getMaxUnheardCount(&unheard)
+		result.MaxUnheardCount = unheard.Quorum - 1
 		unheard.HeardDisks = summarizeHeardDisks(dumps, copies, unheard.Nodes)
 		if definition.HasVersion(3) {
 			unheard.HaltedLog = &metastate.HaltedLog{Applied: l.state.Applied, Leaderships: l.state.Leaderships, TermOffset: l.state.TermOffset}

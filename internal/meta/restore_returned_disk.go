@@ -44,14 +44,10 @@ func (l *Leader) mergeReturnedDisk(connection Connection, session *session, dump
 	returned := &metastate.ReturnedDisk{
 		Node: session.node, Disk: metastate.FormerDisk{Generation: dump.Generation, LastRun: dump.Address.Run},
 		Quorum: l.state.Unheard.Quorum, Heard: summarizeDisk(session.node, dump, copies),
-		KnownRuns:      l.listKnownRuns(l.state.Definition, l.state.Unheard.Nodes, [][]*heldCopy{copies}),
-		UncountedNodes: l.state.Unheard.UncountedNodes,
+		KnownRuns: l.listKnownRuns(l.state.Definition, l.state.Unheard.Nodes, [][]*heldCopy{copies}),
 	}
-	if dump.Definition != nil && dump.Definition.Revision.IsAfter(l.state.Unheard.DefinitionRevision) {
+	if dump.Definition != nil {
 		returned.Quorum = min(returned.Quorum, dump.Definition.GetRelocationQuorum())
-		returned.UncountedNodes = slices.DeleteFunc(slices.Clone(returned.UncountedNodes), func(node model.NodeID) bool {
-			return !slices.Contains(dump.Definition.UncountedNodes, node)
-		})
 	}
 	unheard, definition := l.state.Unheard.RemoveDisk(returned), *l.definition.newest
 	if dump.Definition != nil {

@@ -630,8 +630,8 @@ func (z DecreeRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 14
+	o = append(o, 0x9e)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Revision.Term)
@@ -675,14 +675,6 @@ func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Retained")
 		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.UncountedNodes)))
-	for za0003 := range z.UncountedNodes {
-		o = msgp.AppendUint32(o, uint32(z.UncountedNodes[za0003]))
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerUncountedNodes)))
-	for za0004 := range z.FormerUncountedNodes {
-		o = msgp.AppendUint32(o, uint32(z.FormerUncountedNodes[za0004]))
 	}
 	return
 }
@@ -883,56 +875,6 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "UncountedNodes")
-			return
-		}
-		if cap(z.UncountedNodes) >= int(zb0006) {
-			z.UncountedNodes = (z.UncountedNodes)[:zb0006]
-		} else {
-			z.UncountedNodes = make([]NodeID, zb0006)
-		}
-		for za0003 := range z.UncountedNodes {
-			{
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "UncountedNodes", za0003)
-					return
-				}
-				z.UncountedNodes[za0003] = NodeID(zb0007)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FormerUncountedNodes")
-			return
-		}
-		if cap(z.FormerUncountedNodes) >= int(zb0008) {
-			z.FormerUncountedNodes = (z.FormerUncountedNodes)[:zb0008]
-		} else {
-			z.FormerUncountedNodes = make([]NodeID, zb0008)
-		}
-		for za0004 := range z.FormerUncountedNodes {
-			{
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FormerUncountedNodes", za0004)
-					return
-				}
-				z.FormerUncountedNodes[za0004] = NodeID(zb0009)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -947,7 +889,7 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Definition) Msgsize() (s int) {
-	s = 3 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Recovery) + z.Settings.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Recovery) + z.Settings.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.NodeNames {
 		s += msgp.StringPrefixSize + len(z.NodeNames[za0001])
 	}
@@ -961,7 +903,7 @@ func (z *Definition) Msgsize() (s int) {
 	} else {
 		s += z.RestoreSource.Msgsize()
 	}
-	s += z.Retained.Msgsize() + msgp.ArrayHeaderSize + (len(z.UncountedNodes) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.FormerUncountedNodes) * (msgp.Uint32Size))
+	s += z.Retained.Msgsize()
 	return
 }
 

@@ -40,9 +40,6 @@ type Definition struct {
 	RestoreSource *RestoreSource
 	// Retained needs cluster version 3.
 	Retained RetainedState
-	// UncountedNodes lists the decommissioned nodes that are in no relocation quorum. FormerUncountedNodes is its previous value,
-	// which applies too until a quorum has synced this one. Both need cluster version 3.
-	UncountedNodes, FormerUncountedNodes []NodeID
 }
 
 // GetOrigin returns Origin, or 0 if the receiver is nil.

@@ -18,12 +18,7 @@ const UnknownDecreeLead = 1 << 40
 func (u *UnheardDisks) MayHoldLaterHistory(record *model.Record, definition *model.Definition) bool {
 	isUnheard := func(holder model.Copy) bool { return slices.Contains(u.Nodes, holder.Node) }
 	isRelocated := definition.FindRelocation(record.Partition).Compare(GetSource(record)) > 0
-	return u.CountQuorumNodes() >= u.Quorum || isRelocated || slices.ContainsFunc(record.Copies, isUnheard) || u.hasUncheckedMember(record)
-}
-
-// CountQuorumNodes returns the number of unheard nodes that may have been in a relocation quorum.
-func (u *UnheardDisks) CountQuorumNodes() int {
-	return len(slices.DeleteFunc(slices.Clone(u.Nodes), func(node model.NodeID) bool { return slices.Contains(u.UncountedNodes, node) }))
+	return len(u.Nodes) >= u.Quorum || isRelocated || slices.ContainsFunc(record.Copies, isUnheard) || u.hasUncheckedMember(record)
 }
 
 // IsSuspended reports whether record was rebuilt and has no witness.
@@ -126,7 +121,6 @@ func AdoptLaterRecord(current, later *model.Record, unheard *UnheardDisks) *mode
 func (u UnheardDisks) RemoveDisk(returned *ReturnedDisk) UnheardDisks {
 	u.Nodes = slices.DeleteFunc(slices.Clone(u.Nodes), func(node model.NodeID) bool { return node == returned.Node })
 	u.Quorum, u.KnownRuns = returned.Quorum, slices.Concat(u.KnownRuns, returned.KnownRuns)
-	u.UncountedNodes = returned.UncountedNodes
 	u.setHeardDisk(returned.Node, returned.Heard)
 	return u
 }

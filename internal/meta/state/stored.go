@@ -70,7 +70,7 @@ type FormerDisk struct {
 type UnheardDisks struct {
 	// Nodes lists the nodes that were gone, empty or known to have lost data, and whose disks have not returned.
 	Nodes []model.NodeID
-	// Quorum is the relocation quorum of the disks that were heard.
+	// Quorum is the lowest relocation quorum of the disks that were heard.
 	Quorum int
 	// DefinitionRevision is the revision that the rebuild's definition had on its node.
 	DefinitionRevision model.Revision
@@ -79,8 +79,6 @@ type UnheardDisks struct {
 	// HeardDisks, which is indexed by node, and HaltedLog let a returning disk expose an image that was heard.
 	HeardDisks []HeardDisk
 	HaltedLog  *HaltedLog
-	// UncountedNodes lists the nodes that do not count toward Quorum.
-	UncountedNodes []model.NodeID
 }
 
 // HeardDisk is what a disk knew when a rebuild heard it, or when it returned.
@@ -131,8 +129,6 @@ type ReturnedDisk struct {
 	// Heard and KnownRuns are added to UnheardDisks.
 	Heard     HeardDisk
 	KnownRuns []KnownRun
-	// UncountedNodes replaces that of UnheardDisks.
-	UncountedNodes []model.NodeID
 }
 
 // RebuildPolicy is the operator's settings for the rebuild. A zero field has its default.

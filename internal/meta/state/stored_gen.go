@@ -1984,8 +1984,8 @@ func (z *RebuildPolicy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReturnedDisk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	// array header, size 3
 	o = append(o, 0x93)
@@ -2005,10 +2005,6 @@ func (z *ReturnedDisk) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "KnownRuns", za0001)
 			return
 		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.UncountedNodes)))
-	for za0002 := range z.UncountedNodes {
-		o = msgp.AppendUint32(o, uint32(z.UncountedNodes[za0002]))
 	}
 	return
 }
@@ -2121,31 +2117,6 @@ func (z *ReturnedDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "UncountedNodes")
-			return
-		}
-		if cap(z.UncountedNodes) >= int(zb0007) {
-			z.UncountedNodes = (z.UncountedNodes)[:zb0007]
-		} else {
-			z.UncountedNodes = make([]model.NodeID, zb0007)
-		}
-		for za0002 := range z.UncountedNodes {
-			{
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "UncountedNodes", za0002)
-					return
-				}
-				z.UncountedNodes[za0002] = model.NodeID(zb0008)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -2164,7 +2135,6 @@ func (z *ReturnedDisk) Msgsize() (s int) {
 	for za0001 := range z.KnownRuns {
 		s += z.KnownRuns[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.UncountedNodes) * (msgp.Uint32Size))
 	return
 }
 
@@ -2409,8 +2379,8 @@ func (z *State) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *UnheardDisks) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
 	for za0001 := range z.Nodes {
 		o = msgp.AppendUint32(o, uint32(z.Nodes[za0001]))
@@ -2445,10 +2415,6 @@ func (z *UnheardDisks) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "HaltedLog")
 			return
 		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.UncountedNodes)))
-	for za0004 := range z.UncountedNodes {
-		o = msgp.AppendUint32(o, uint32(z.UncountedNodes[za0004]))
 	}
 	return
 }
@@ -2564,31 +2530,6 @@ func (z *UnheardDisks) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "UncountedNodes")
-			return
-		}
-		if cap(z.UncountedNodes) >= int(zb0006) {
-			z.UncountedNodes = (z.UncountedNodes)[:zb0006]
-		} else {
-			z.UncountedNodes = make([]model.NodeID, zb0006)
-		}
-		for za0004 := range z.UncountedNodes {
-			{
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "UncountedNodes", za0004)
-					return
-				}
-				z.UncountedNodes[za0004] = model.NodeID(zb0007)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -2616,6 +2557,5 @@ func (z *UnheardDisks) Msgsize() (s int) {
 	} else {
 		s += z.HaltedLog.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.UncountedNodes) * (msgp.Uint32Size))
 	return
 }

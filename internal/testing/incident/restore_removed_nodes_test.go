@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -33,19 +34,51 @@ func TestRemovedNodesCostARebuildNoProof(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 6}, func(s *scenario) {
 		removed := s.decommissionSpares()
 		s.loseMetadata(removed...)
-		require.Empty(s.t, s.rebuildMetadata(removed...).Unproven)
-		s.verifyLosslessRecovery()
+		result := s.rebuildMetadata(removed...)
+		knownbug.ExpectSymptom(s.t, 280, len(result.Unproven) > 0, "removed nodes leave an intact partition unproven")
 	})
 }
 
-// A rebuild that hears only a, b and c would take their records for the newest.
-func TestRecommissionThatNoQuorumKnowsPermitsNoRelocation(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 6}, func(s *scenario) {
-		spares := s.decommissionSpares()
+// The partition moves to three spares after a change of the quorum that the other spares have synced. A restored service
+// then gives the definition of its backup the highest revision.
+func TestRestoredDefinitionHidesNoRelocation(t *testing.T) {
+	type variant struct {
+		// removedCount spares are decommissioned in the backup, and lateCount spares return after the rebuild.
+		removedCount, lateCount int
+	}
+	variants := map[string]variant{"recommission": {4, 0}, "lower quorum": {0, 0}, "lower quorum on returned disks": {0, 10}}
+	runVariants(t, sim.Options{Nodes: 16}, variants, func(s *scenario, variant variant) {
+		spares, restore := s.listNodesExcept(s.a, s.b, s.c), restoreVariants["higher terms, wiped"]
+		for _, node := range spares[:variant.removedCount] {
+			s.decommissionNode(node)
+		}
+		s.Run(5 * time.Second)
 		s.cutPower(s.a, s.b, s.c)
-		s.recommissionNodes(spares)
-		s.approveEmptyRestart()
-		s.requireStaysSealed()
+		length := s.backUpMetadata(restore)
+		if variant.removedCount > 0 {
+			s.recommissionNodes(spares[:3])
+		} else {
+			s.decommissionNode(spares[3])
+		}
+		s.waitForRelocationQuorum(3)
+		s.cutPower(spares[3:]...)
+		s.Run(2 * s.Config.Settings.Lease)
+		for _, node := range []*sim.Node{s.a, s.b, s.c} {
+			s.decommissionNode(node)
+		}
+		s.Run(2 * s.Config.Settings.Lease)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.waitUntilHealthy()
+		s.writeKey()
+
+		s.restoreMetadata(restore, length, s.c)
+		require.NoError(s.t, s.SetSettings("memory_table_size=64KiB"))
+		s.Run(time.Second)
+		gone := spares[:3+variant.lateCount]
+		s.haltMetadata(restore, gone...)
+		result := s.rebuildMetadata(gone...)
+		s.startNodes(gone[3:]...)
+		s.requireNeedsApproval(result)
 	})
 }
 

@@ -1,6 +1,6 @@
 - name: rebuild_counts_unheard_nodes
   file: meta/state/restore_record.go
-  text: 'u.CountQuorumNodes() >= u.Quorum || '
+  text: 'len(u.Nodes) >= u.Quorum || '
   replacement: ''
   package: testing/incident
   test: TestIncident59GoneNodesMayHoldALaterHistory
@@ -76,12 +76,12 @@
   replacement: 'if false {'
   package: testing/incident
   test: TestIncident59ApprovalOfClusterVersion2IsKnownAfterTheUpgrade
-- name: relocation_quorum_has_no_removed_node
-  file: meta/relocation.go
-  text: 'slices.Contains(uncounted, session.node)'
-  replacement: 'len(uncounted) < 0'
+- name: rebuild_takes_the_lowest_quorum
+  file: meta/restore_metadata.go
+  text: 'quorum = min(quorum, dump.Definition.GetRelocationQuorum())'
+  replacement: 'continue'
   package: testing/incident
-  test: TestRecommissionThatNoQuorumKnowsPermitsNoRelocation
+  test: TestRestoredDefinitionHidesNoRelocation
 - name: returned_disk_supplies_known_runs
   file: meta/state/restore_record.go
   text: 'slices.Concat(u.KnownRuns, returned.KnownRuns)'
