@@ -7,7 +7,7 @@ copies: 20 of 20 acknowledged writes read nil, without a report.
 **Cause.** The rebuild took the relocation quorum, and the nodes that did not count toward it, from the definition with the highest revision. A restored
 service can give an old definition that revision.
 
-**Fix.** Every unheard node counts again. The quorum is the lowest one on any disk that is heard or returns, whatever its revision.
+**Fix.** Every unheard node counts again. The quorum is the lowest one of cluster version 3 on any disk that is heard or returns, whatever its revision.
 
 **Test.** `TestRestoredDefinitionHidesNoRelocation`.
 

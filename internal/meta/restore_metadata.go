@@ -235,11 +235,11 @@ func isWholeDisk(dump *wire.RecordDump, definition *model.Definition) bool {
 }
 
 // getMinRelocationQuorum returns the lowest quorum of definition and of the dumps of its bootstrap. The newest definition
-// may be of a restored branch, so it does not bound the quorum that a relocation has used.
+// may be of a restored branch, so it does not bound the quorum that a relocation has used. Cluster version 2 stored no quorum.
 func getMinRelocationQuorum(definition *model.Definition, dumps []*wire.RecordDump) int {
 	quorum := definition.GetRelocationQuorum()
 	for _, dump := range dumps {
-		if dump != nil && dump.Definition.GetOrigin() == definition.Origin {
+		if dump != nil && dump.Definition != nil && dump.Definition.HasVersion(3) && dump.Definition.Origin == definition.Origin {
 			quorum = min(quorum, dump.Definition.GetRelocationQuorum())
 		}
 	}
@@ -354,7 +354,6 @@ func restorePartitions(state *metastate.State, branches []*branch, unheard *meta
 // getMinDecreeLimit bounds the decrees of a history that the rebuild of state has not heard.
 func getMinDecreeLimit(state *metastate.State) model.Decree {
 	// Only the unheard copies may know of the approvals after earlier rebuilds. Each rebuild without a node has skipped terms.
-	// One more lead covers the rebuilds that heard every node, and skipped none.
-	earlierRebuildCount := max(state.TermOffset/unknownTermLead, 1) - 1
-	return model.Decree(earlierRebuildCount+1)*rebuildDecreeLead + metastate.UnknownDecreeLead
+	// Invariant: each skip adds a lead, so the limit exceeds that of every earlier rebuild, even one that skipped none.
+	return model.Decree(state.TermOffset/unknownTermLead)*rebuildDecreeLead + metastate.UnknownDecreeLead
 }

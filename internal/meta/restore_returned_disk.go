@@ -46,7 +46,7 @@ func (l *Leader) mergeReturnedDisk(connection Connection, session *session, dump
 		Quorum: l.state.Unheard.Quorum, Heard: summarizeDisk(session.node, dump, copies),
 		KnownRuns: l.listKnownRuns(l.state.Definition, l.state.Unheard.Nodes, [][]*heldCopy{copies}),
 	}
-	if dump.Definition != nil {
+	if dump.Definition != nil && (dump.Definition.HasVersion(3) || dump.Definition.Revision.IsAfter(l.state.Unheard.DefinitionRevision)) {
 		returned.Quorum = min(returned.Quorum, dump.Definition.GetRelocationQuorum())
 	}
 	unheard, definition := l.state.Unheard.RemoveDisk(returned), *l.definition.newest

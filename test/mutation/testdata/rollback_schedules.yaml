@@ -37,7 +37,7 @@
   test: TestRebuildHearsADiskWhoseLaterRegistrationsWereLost
 - name: rebuilt_limit_exceeds_earlier_rebuilds
   file: meta/restore_metadata.go
-  text: 'earlierRebuildCount+1'
-  replacement: 'earlierRebuildCount*0+1'
+  text: 'model.Decree(state.TermOffset/unknownTermLead)'
+  replacement: 'model.Decree(1)'
   package: testing/incident
   test: TestSecondRebuildReportsTheDecreesAboveTheFirstApproval
