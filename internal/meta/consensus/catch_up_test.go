@@ -26,6 +26,14 @@ func TestIncident58MemberIsNotCurrentUntilItHasCaughtUp(t *testing.T) {
 	waitUntil(t, "m2 cannot store the snapshot", func() bool { return g.hasLogged("m2", "write raft/snapshot.*no space left") })
 	waitUntil(t, "m2 knows the leader", func() bool { return process.GetLeader() != "" })
 	require.False(t, process.IsCurrent())
+	// The library restarts after each failed snapshot, so the other conditions of IsCurrent hold only at times.
+	wasCurrent := false
+	waitUntil(t, "m2 lacks only the entries", func() bool {
+		isFollowing := process.GetLeader() != "" && process.progress.requiredIndex.Load() != 0 && !process.isBelowFloor()
+		wasCurrent = wasCurrent || process.IsCurrent()
+		return isFollowing && process.GetLeader() != ""
+	})
+	require.False(t, wasCurrent)
 
 	g.disks["m2"].SetFreeBytes(nil)
 	waitUntil(t, "m2 is current", process.IsCurrent)

@@ -121,6 +121,9 @@ func TestHalfClosedConnectionReceivesAllReplies(t *testing.T) {
 		start := time.Now()
 		client.sendInput("SET key value\nGET key\n")
 		require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
+		first, err := client.reader.Peek(1)
+		require.NoError(t, err)
+		require.True(t, first[0] == '+' || time.Since(start) >= limits.getLateAge()-kernelTick, "SET was refused before the late age")
 		replies, err := io.ReadAll(client.reader)
 		require.NoError(t, err)
 		expected := `\+OK\r\n\$5\r\nvalue\r\n`
