@@ -13,3 +13,6 @@ neither is a range of bad sectors. Only a read of the whole log finds that, whic
 **Test.** `TestInterruptedOverwriteOfASegmentIsRewritten`, and two mutants.
 
 **Cost.** Three reads instead of one in each check of a file that has grown.
+
+**Still open (row 222).** A later independent test overwrote frames between two writes of one check period. The check reads neither of their sectors
+(`TestInterruptedOverwriteBetweenTwoWritesIsMissed`). A fix would read the whole log back; it was not tried.

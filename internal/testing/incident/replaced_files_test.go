@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -176,14 +177,7 @@ func TestInterruptedOverwriteOfASegmentIsRewritten(t *testing.T) {
 		write := s.writeKey()
 		s.waitForIdleDisks()
 		s.Run(variant.delay)
-		for index, target := range s.Nodes {
-			sector := s.findLogSectors(target, write.Key)[0]
-			current, end := s.readFile(target, sector.File), 0
-			for end < len(current) && !vfs.IsZero(current[end:end+vfs.SectorSize]) { // The copies follow the unused sectors.
-				end += vfs.SectorSize
-			}
-			require.NoError(s.t, overwriteInPlace(target.Disk.FS(), sector.File, older[index][sector.File][:end]))
-		}
+		s.overwriteFrames(older, write.Key)
 		s.writeKeys(variant.laterWriteCount)
 		s.Run(fileCheckPeriod)
 		s.verifyRecoveryFromPowerCut()
@@ -203,5 +197,33 @@ func TestUnsyncedCopyOfAnIdleSegmentIsRewritten(t *testing.T) {
 		})
 		s.Run(fileCheckPeriod)
 		s.verifyRecoveryFromPowerCut()
+	})
+}
+
+// overwriteFrames puts back, on each node, the older frames of the segment that has key, and leaves the header copies.
+func (s *scenario) overwriteFrames(older []fileTree, key string) {
+	for index, target := range s.Nodes {
+		sector := s.findLogSectors(target, key)[0]
+		current, end := s.readFile(target, sector.File), 0
+		for end < len(current) && !vfs.IsZero(current[end:end+vfs.SectorSize]) { // The copies follow the unused sectors.
+			end += vfs.SectorSize
+		}
+		require.NoError(s.t, overwriteInPlace(target.Disk.FS(), sector.File, older[index][sector.File][:end]))
+	}
+}
+
+func TestInterruptedOverwriteBetweenTwoWritesIsMissed(t *testing.T) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
+		s.Run(fileCheckPeriod)
+		older := []fileTree{s.readTree(s.Nodes[0]), s.readTree(s.Nodes[1]), s.readTree(s.Nodes[2])}
+		write := s.writeKey()
+		s.waitForIdleDisks()
+		s.overwriteFrames(older, write.Key)
+		s.writeKey()
+		s.Run(fileCheckPeriod)
+		s.cutPower(s.Nodes...)
+		s.startNodes(s.Nodes...)
+		s.Run(time.Second)
+		knownbug.ExpectSymptom(s.t, 222, s.diagnosePartition(0).Loss != nil, "no node has rewritten its log")
 	})
 }
