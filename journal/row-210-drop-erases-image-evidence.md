@@ -18,3 +18,7 @@ lists 16 more runs.
 **Cost.** A record has one more element for each copy without a grant, and for up to three removed copies. An identity grows by up to 16 run IDs.
 
 **Limits.** An intact disk counts as an image after 18 consecutive registered runs that logged no revision, if no change of the record came between.
+
+**Still open.** A second independent test lost 38 to 40 of 300 writes in two ways. A rebuild clears the grants of gone nodes without keeping their runs
+(`TestEarlierRebuildErasesTheRunThatExposesAnImage`). And an image that has registered with a restored service has a later revision, of another branch.
+No fix of either has been tried. By reading, a drop also erases the ballot that would expose an image from within a run.

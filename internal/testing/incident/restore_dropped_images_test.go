@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -143,5 +144,40 @@ func TestRebuildHearsADroppedNodeAfterACrashLoop(t *testing.T) {
 		}
 		s.loseMetadata()
 		require.Empty(s.t, s.rebuildMetadata().Unheard)
+	})
+}
+
+func TestEarlierRebuildErasesTheRunThatExposesAnImage(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.stopNodes(s.b)
+		image := s.b.Disk.Snapshot()
+		s.startNodes(s.b)
+		s.waitUntilHealthy()
+		s.writeKey()
+		s.cutPower(s.a, s.b, s.c)
+		s.b.Restore(image)
+		s.loseMetadata(s.b)
+		s.rebuildMetadata(s.b)
+		s.Run(quietPeriod)
+		s.loseMetadata()
+		knownbug.ExpectSymptom(s.t, 210, len(s.rebuildMetadata().Unheard) == 0, "the second rebuild takes the image for the current disk")
+	})
+}
+
+func TestRebuildFindsImagesOfTheCurrentRunsByTheirBallot(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.waitForIdleDisks()
+		images := map[*sim.Node]fault.Image{s.b: s.b.Disk.Snapshot(), s.c: s.c.Disk.Snapshot()}
+		s.dropReplica(s.a)
+		s.writeKey()
+		s.startNodes(s.a)
+		s.waitUntilHealthy()
+		s.writeKey()
+		s.Run(quietPeriod)
+		s.cutPower(s.a, s.b, s.c)
+		s.b.Restore(images[s.b])
+		s.c.Restore(images[s.c])
+		s.loseMetadata()
+		require.ElementsMatch(s.t, getNames(s.b, s.c), s.rebuildMetadata().Unheard)
 	})
 }

@@ -40,7 +40,7 @@
   text: 'len(nodes) < 2 && !isVerified'
   replacement: 'true'
   package: testing/incident
-  test: TestRebuildTakesNoImageAsAWitness
+  test: TestRebuildFindsImagesOfTheCurrentRunsByTheirBallot
 - name: history_returned_image_lacks_its_grant
   file: meta/restore_returned_disk.go
   text: ' && returned.record.Epoch >= holder.Since'
