@@ -4,8 +4,7 @@ import (
 	"context"
 	"net"
 
-	"github.com/stretchr/testify/require"
-
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 )
 
@@ -20,7 +19,7 @@ type process struct {
 }
 
 func startProcess(cluster *Cluster, name string, handle func(conn *transport.Conn)) *process {
-	p := &process{cluster: cluster, name: name, address: "127.0.0.1:0", handle: handle}
+	p := &process{cluster: cluster, name: name, address: porttest.ReserveAddress(cluster.t), handle: handle}
 	p.Start()
 	cluster.t.Cleanup(p.Stop)
 	return p
@@ -28,8 +27,7 @@ func startProcess(cluster *Cluster, name string, handle func(conn *transport.Con
 
 // Start listens on the address that the process had before.
 func (p *process) Start() {
-	listener, err := net.Listen("tcp", p.address)
-	require.NoError(p.cluster.t, err)
+	listener := porttest.OpenListenerAt(p.cluster.t, p.address)
 	ctx, cancel := context.WithCancel(context.Background())
 	p.address, p.stop = listener.Addr().String(), func() { _ = listener.Close(); cancel() }
 	endpoint := &transport.Endpoint{ClusterID: p.cluster.Config.ID, Name: p.name}
