@@ -15,6 +15,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
@@ -39,7 +40,7 @@ func newTestCluster(t *testing.T, usesTLS bool) *testCluster {
 	t.Cleanup(func() { _ = c.logFile.Close() })
 	c.Settings.LogSize, c.Settings.MemoryTableSize = 16<<20, 4<<20
 	c.AddLoopbackProcesses(1, 3, 3, func(int) int {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = listener.Close() })
 		c.listeners[listener.Addr().String()] = listener

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/resp"
 )
 
@@ -44,7 +45,7 @@ func TestAmpleLimitGivesEveryUseItsMaximum(t *testing.T) {
 }
 
 func TestHTTPRequestBeyondTheLimitIsToldOfIt(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 	require.NoError(t, err)
 	process := &Process{Cluster: config.NewCluster(1), Name: "m0", Descriptors: DescriptorBudget{HTTPCount: 4}, Logger: slog.Default()}
 	started := make(chan struct{})

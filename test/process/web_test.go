@@ -2,6 +2,7 @@ package process
 
 import (
 	"encoding/json"
+	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/operator/web/webtest"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 )
@@ -70,7 +72,8 @@ var advancingTimePattern = regexp.MustCompile(`\.\d{3}Z|silent by \d`)
 
 func TestPageAgreesWithTheCommandsThroughAPowerEvent(t *testing.T) {
 	c := startZonedCluster(t, 3)
-	server, address := c.startWebServer("0")
+	_, port, _ := strings.Cut(porttest.ReserveAddress(t), ":")
+	server, address := c.startWebServer(port)
 	page := webtest.OpenPage(t, address.String()+"#0")
 	requireAgreement := func(id, expected string) {
 		t.Helper()
@@ -99,4 +102,10 @@ func TestPageAgreesWithTheCommandsThroughAPowerEvent(t *testing.T) {
 	require.NoError(t, server.Wait())
 	c.startWebServer(address.Port())
 	page.WaitForText("alarms", "was restarted")
+
+	_, address = c.startWebServer("0")
+	response, err := http.Get(address.String())
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
 }

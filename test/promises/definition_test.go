@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -14,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 )
 
 // The scenarios of this file change the cluster file, the stored definition and the set of nodes.
@@ -160,10 +161,7 @@ func runClonedDirectory(c *cluster) {
 	var cloneAddress string // The last address of the line is for clients.
 	require.NoError(c.t, os.WriteFile(cloneFile, []byte(editNodeLine(c.readFile(c.getClusterFile()), node, func(line string) string {
 		return addressPattern.ReplaceAllStringFunc(line, func(string) string {
-			listener, err := net.Listen("tcp", "127.0.0.2:0")
-			require.NoError(c.t, err)
-			defer listener.Close()
-			cloneAddress = listener.Addr().String()
+			cloneAddress = porttest.ReserveAddress(c.t)
 			return cloneAddress
 		})
 	})), 0o644))

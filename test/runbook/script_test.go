@@ -2,20 +2,21 @@ package runbook
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 )
 
 var (
 	codeBlockPattern = regexp.MustCompile("(?ms)^ *```(\\w+)\n(.*?)^ *```$")
 	exitCodePattern  = regexp.MustCompile(`(?m)^(.*\S) +# exit code (\d)$`)
 	tokenPattern     = regexp.MustCompile(`(--partition \d+) --accept-loss TOKEN`)
-	addressPattern   = regexp.MustCompile(`10\.(\d+\.\d+\.\d+):\d+`)
+	addressPattern   = regexp.MustCompile(`10\.\d+\.\d+\.\d+:\d+`)
 	listItemPattern  = regexp.MustCompile(`(?m)^ +- `)
 )
 
@@ -38,7 +39,7 @@ func convertToScript(t *testing.T, markdown string) string {
 	for _, match := range codeBlockPattern.FindAllStringSubmatch(markdown, -1) {
 		language, code := match[1], match[2]
 		if language == "yaml" {
-			code = addressPattern.ReplaceAllStringFunc(code, func(address string) string { return allocateLoopbackAddress(t, address) })
+			code = addressPattern.ReplaceAllStringFunc(code, func(string) string { return porttest.ReserveAddress(t) })
 			fmt.Fprintf(&script, "sed -i '/name: m2,/r /dev/stdin' \"$SALVOR_CLUSTER\" <<'END'\n%sEND\n",
 				listItemPattern.ReplaceAllString(code, "  - "))
 			continue
@@ -48,12 +49,4 @@ func convertToScript(t *testing.T, markdown string) string {
 		script.WriteString(tokenPattern.ReplaceAllString(code, `$1 --accept-loss "$$(salvor diagnose $1 | awk 'END {print $$NF}')"`))
 	}
 	return script.String()
-}
-
-// allocateLoopbackAddress replaces 10.A.B.C:PORT with a free port of 127.A.B.C, which no outgoing connection takes.
-func allocateLoopbackAddress(t *testing.T, address string) string {
-	listener, err := net.Listen("tcp", addressPattern.ReplaceAllString(address, "127.$1:0"))
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
 }

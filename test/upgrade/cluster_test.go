@@ -4,19 +4,18 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 )
 
 const (
@@ -50,23 +49,11 @@ func (c *cluster) writeClusterFile(content string) {
 	require.NoError(c.t, os.WriteFile(c.getClusterFile(), []byte(content), 0o600))
 }
 
-// assignFreePorts moves every address to a random loopback host, so that no outgoing connection takes a port while its
-// process is down.
+// assignFreePorts replaces every address by one that stays reserved while its process is down.
 func (c *cluster) assignFreePorts() {
-	host := fmt.Sprintf("127.%d.%d.%d", 128+rand.IntN(127), rand.IntN(256), 1+rand.IntN(254))
-	// A child that a parallel test forks meanwhile would keep the listeners open until its exec.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	var listeners []net.Listener
 	c.writeClusterFile(goldenAddressPattern.ReplaceAllStringFunc(c.readClusterFile(), func(string) string {
-		listener, err := net.Listen("tcp", host+":0")
-		require.NoError(c.t, err)
-		listeners = append(listeners, listener)
-		return listener.Addr().String()
+		return porttest.ReserveAddress(c.t)
 	}))
-	for _, listener := range listeners {
-		require.NoError(c.t, listener.Close())
-	}
 }
 
 func (c *cluster) listProcesses() (names []string) {

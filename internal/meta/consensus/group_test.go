@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 )
 
@@ -142,7 +143,7 @@ func (g *testGroup) getOthers(name string) []string {
 }
 
 func (g *testGroup) createConfig(name string) Config {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(g.t))
 	require.NoError(g.t, err)
 	g.t.Cleanup(func() { listener.Close() })
 	return Config{

@@ -17,6 +17,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
@@ -33,7 +34,7 @@ type secureFixture struct {
 func startSecureServer(t *testing.T, limits limits) *secureFixture {
 	t.Parallel()
 	cluster := credentialstest.NewCluster(t)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 	require.NoError(t, err)
 	server := newServer(cluster,
 		&transport.Endpoint{ClusterID: cluster.ID, Name: "n0", Credential: credentialstest.Load(t, cluster, "n0")}, "n0", limits, clock.Now)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
@@ -121,7 +122,7 @@ func TestBacklogOfAFastPipelineStaysRecent(t *testing.T) {
 
 // connectSocket returns both ends of a connection that the server does not serve.
 func (f *fixture) connectSocket() (*rawClient, *clientSocket) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(f.t))
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = listener.Close() })
 	f.address = listener.Addr().String()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
@@ -97,7 +98,7 @@ func TestBusyNodeKeepsItsClients(t *testing.T) {
 func TestOldCommandOfClosedClientDoesNotRun(t *testing.T) {
 	t.Parallel()
 	f := startServer(t, routertest.Start(t, 6), defaultLimits)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 	require.NoError(t, err)
 	f.address = listener.Addr().String()
 	closed, connected := f.dialServer(), f.dialServer()

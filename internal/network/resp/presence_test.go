@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -94,7 +95,7 @@ func TestBackloggedWriteWithHiddenCloseDoesNotStart(t *testing.T) {
 	for _, valueSize := range []int{3, 2 * openWindowBytes} {
 		t.Run(fmt.Sprint(valueSize), func(t *testing.T) {
 			f := startWithoutTimeout(t, defaultLimits)
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 			require.NoError(t, err)
 			f.address = listener.Addr().String()
 			closed, connected, key := f.dialServer(), f.dialServer(), f.cluster.FindKey(1)

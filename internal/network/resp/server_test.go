@@ -18,6 +18,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
@@ -36,7 +37,7 @@ type fixture struct {
 }
 
 func startServer(t testing.TB, cluster *routertest.Cluster, limits limits) *fixture {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 	require.NoError(t, err)
 	f := &fixture{t: t, cluster: cluster, address: listener.Addr().String()}
 	server := newServer(cluster.Config, &transport.Endpoint{ClusterID: cluster.Config.ID, Name: "n0"}, "n0", limits, f.readClock)

@@ -12,6 +12,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 )
 
@@ -24,7 +25,7 @@ func newSecureEndpoint(t testing.TB, cluster *config.Cluster, name, credentialNa
 
 // startEchoServer returns the address of endpoint, which returns what it reads.
 func startEchoServer(t testing.TB, endpoint *Endpoint) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {

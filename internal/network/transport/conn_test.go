@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -21,7 +22,7 @@ func receiveRequest(t testing.TB, conn *Conn) wire.Request {
 
 func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 	const senderCount, messageCount = 4, 2000
-	dialed, accepted := startServer(t, "127.0.0.1:0").dialPair(t)
+	dialed, accepted := startServer(t, porttest.ReserveAddress(t)).dialPair(t)
 	sender, receiver := NewConn(dialed), NewConn(accepted)
 	var group sync.WaitGroup
 	for partition := range model.PartitionID(senderCount) {
@@ -78,7 +79,7 @@ func TestCloseAfterFlushEndsStalledWrite(t *testing.T) {
 func BenchmarkRoundTrip(b *testing.B) {
 	for _, size := range []int{256, 1 << 20} {
 		b.Run(strconv.Itoa(size), func(b *testing.B) {
-			dialed, accepted := startServer(b, "127.0.0.1:0").dialPair(b)
+			dialed, accepted := startServer(b, porttest.ReserveAddress(b)).dialPair(b)
 			conn, echo, message := NewConn(dialed), NewConn(accepted), newMessage(0, size)
 			go func() {
 				for message, err := echo.Receive(); err == nil; message, err = echo.Receive() {

@@ -6,10 +6,12 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 )
@@ -40,8 +42,7 @@ func (l logLines) Write(line []byte) (int, error) {
 }
 
 func startServer(t testing.TB, address string) *testServer {
-	listener, err := net.Listen("tcp", address)
-	require.NoError(t, err)
+	listener := porttest.OpenListenerAt(t, address)
 	server := &testServer{listener, listener.Addr().String(), make(chan acceptedConn, 16), make(logLines, 16)}
 	endpoint := &Endpoint{ClusterID: "cluster", Name: "n1", Logger: slog.New(slog.NewTextHandler(server.logs, nil))}
 	served := make(chan error)
@@ -76,7 +77,7 @@ func receiveElement[T any](t testing.TB, channel <-chan T) (element T) {
 }
 
 func TestHandshakeNamesPeerAndConsumesNoPayload(t *testing.T) {
-	dialed, accepted := startServer(t, "127.0.0.1:0").dialPair(t)
+	dialed, accepted := startServer(t, porttest.ReserveAddress(t)).dialPair(t)
 	require.Equal(t, "n0", accepted.peer)
 	require.Equal(t, ChannelBulk, accepted.channel)
 	_, err := io.WriteString(accepted, "payload")
@@ -89,7 +90,7 @@ func TestHandshakeNamesPeerAndConsumesNoPayload(t *testing.T) {
 
 func TestBothSidesReportMismatch(t *testing.T) {
 	warningLimiter.SetLimit(rate.Inf)
-	server := startServer(t, "127.0.0.1:0")
+	server := startServer(t, porttest.ReserveAddress(t))
 	for expected, greeting := range map[string]hello{
 		"protocol versions 9 to 10": {model.Software{Min: 9, Max: 10}, ChannelLive, "cluster", "n0", "n1", false},
 		"cluster ID":                {model.GetSoftware(), ChannelLive, "other", "n0", "n1", false},
@@ -109,7 +110,7 @@ func TestBothSidesReportMismatch(t *testing.T) {
 
 func TestGarbageAndSilenceDisturbNoOtherConnection(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, "127.0.0.1:0")
+	server := startServer(t, porttest.ReserveAddress(t))
 	var conns []net.Conn
 	for _, input := range []string{"", "SLV", "GET / HTTP/1.1\r\n\r\n"} {
 		conn, err := net.Dial("tcp", server.address)
@@ -130,7 +131,7 @@ func TestGarbageAndSilenceDisturbNoOtherConnection(t *testing.T) {
 }
 
 func TestCancellationEndsHandshakeThatWrapConnStalls(t *testing.T) {
-	server := startServer(t, "127.0.0.1:0")
+	server := startServer(t, porttest.ReserveAddress(t))
 	ctx, cancel := context.WithCancel(t.Context())
 	endpoint := &Endpoint{ClusterID: "cluster", WrapConn: func(conn net.Conn, peer string) net.Conn {
 		require.Equal(t, "n1", peer)
@@ -144,16 +145,15 @@ func TestCancellationEndsHandshakeThatWrapConnStalls(t *testing.T) {
 }
 
 func TestOutgoingConnectionLeavesItsPortToListener(t *testing.T) {
-	// Another program's connection may share the port and prevent the bind, so one success suffices.
-	server := startServer(t, "127.0.0.1:0")
-	var err error
-	for range 20 {
-		dialed, _ := server.dialPair(t)
-		var listener net.Listener
-		if listener, err = net.Listen("tcp", dialed.LocalAddr().String()); err == nil {
-			require.NoError(t, listener.Close())
-			break
-		}
-	}
+	// A bind to the port would also depend on the connections of other processes, which may share it.
+	server := startServer(t, porttest.ReserveAddress(t))
+	dialed, _ := server.dialPair(t)
+	socket, err := dialed.(syscall.Conn).SyscallConn()
 	require.NoError(t, err)
+	var reuseAddress int
+	require.NoError(t, socket.Control(func(descriptor uintptr) {
+		reuseAddress, err = syscall.GetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_REUSEADDR)
+	}))
+	require.NoError(t, err)
+	require.NotZero(t, reuseAddress, "SO_REUSEADDR of the outgoing socket")
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 )
 
 func newTestLink(t *testing.T, endpoint *Endpoint, address string) (*Link, chan struct{}) {
@@ -15,7 +17,7 @@ func newTestLink(t *testing.T, endpoint *Endpoint, address string) (*Link, chan 
 }
 
 func TestLinkReportsCrashWhileIdleAndRedials(t *testing.T) {
-	server := startServer(t, "127.0.0.1:0")
+	server := startServer(t, porttest.ReserveAddress(t))
 	link, failures := newTestLink(t, dialingEndpoint, server.address)
 	for id := range uint64(100) {
 		link.Send(newMessage(id, 10))
@@ -38,7 +40,7 @@ func TestLinkReportsCrashWhileIdleAndRedials(t *testing.T) {
 }
 
 func TestLinkResetAndCloseAreSilent(t *testing.T) {
-	server := startServer(t, "127.0.0.1:0")
+	server := startServer(t, porttest.ReserveAddress(t))
 	link, failures := newTestLink(t, dialingEndpoint, server.address)
 	for id, disconnect := range []func(){link.Reset, link.Close} {
 		link.Send(newMessage(uint64(id), 10))
@@ -55,7 +57,7 @@ func TestLinkResetAndCloseAreSilent(t *testing.T) {
 
 func TestLinkReportsPeerThatNeverAnswersHandshake(t *testing.T) {
 	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 	require.NoError(t, err)
 	defer listener.Close()
 	link, failures := newTestLink(t, dialingEndpoint, listener.Addr().String())
@@ -65,7 +67,7 @@ func TestLinkReportsPeerThatNeverAnswersHandshake(t *testing.T) {
 
 func TestLinkReportsPeerThatNeverReads(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, "127.0.0.1:0")
+	server := startServer(t, porttest.ReserveAddress(t))
 	link, failures := newTestLink(t, dialingEndpoint, server.address)
 	link.Send(newMessage(0, MaxQueuedBytes/2))
 	receiveElement(t, failures)

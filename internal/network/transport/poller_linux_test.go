@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 )
 
 func newTestPoller(t *testing.T) *Poller {
@@ -36,7 +38,7 @@ func startPolling(t *testing.T, poller *Poller, timeout time.Duration) {
 
 // connectPolledSocket returns both ends of a loopback connection.
 func connectPolledSocket(t *testing.T, poller *Poller) (polled, plain net.Conn) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 	require.NoError(t, err)
 	defer listener.Close()
 	plain, err = net.Dial("tcp", listener.Addr().String())

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 )
 
 func TestFullQuotaEvictsOnlyTheLongestEvictableConnection(t *testing.T) {
@@ -25,7 +27,7 @@ func TestFullQuotaEvictsOnlyTheLongestEvictableConnection(t *testing.T) {
 }
 
 func TestDialCountsAgainstItsQuota(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 	require.NoError(t, err)
 	defer listener.Close()
 	quota := NewQuota(1)

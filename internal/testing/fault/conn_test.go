@@ -9,11 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 )
 
 // connectPair returns a wrapped loopback connection to peer, and its plain other end.
 func connectPair(t testing.TB, layer *Layer, peer string) (wrapped, remote net.Conn) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 	require.NoError(t, err)
 	defer listener.Close()
 	local, err := net.Dial("tcp", listener.Addr().String())

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/testing/history"
 )
 
@@ -202,7 +203,7 @@ const refusedPassword = "refused-password"
 
 // serveRESP serves memory on loopback, and returns the address.
 func serveRESP(t *testing.T, memory *memoryStore) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	handleCommand := func(connection redcon.Conn, command redcon.Command) {
@@ -241,10 +242,7 @@ func TestRESPStoreSkipsStoppedNodesAndClassifiesErrors(t *testing.T) {
 	memory := newMemoryStore()
 	memory.intercept = injectErrors()
 	address := serveRESP(t, memory)
-	stopped, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, stopped.Close())
-	session := newTestSession(t, "", newRESPStore([]string{stopped.Addr().String(), address}, nil, ""))
+	session := newTestSession(t, "", newRESPStore([]string{porttest.ReserveAddress(t), address}, nil, ""))
 
 	require.Equal(t, map[string]int{"READONLY": 142, "UNKNOWN": 78}, session.runAndReadBack(t).Total.Errors)
 	require.NoError(t, checkSessions(t, session).GetError())

@@ -3,7 +3,6 @@ package s3test
 
 import (
 	"crypto/rand"
-	"net"
 	"os"
 	"os/exec"
 	"syscall"
@@ -16,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 )
 
 const bucket = "salvor"
@@ -35,10 +35,7 @@ func StartServer(t *testing.T) *Server {
 		t.Skip("minio is not installed")
 	}
 	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	address := listener.Addr().String()
-	require.NoError(t, listener.Close())
+	address := porttest.ReserveAddress(t)
 	s := &Server{Endpoint: "http://" + address, AccessKey: rand.Text(), SecretKey: rand.Text()}
 	s.URL = model.ArchiveURL("s3://" + bucket + "/prefix?endpoint=" + s.Endpoint)
 	t.Setenv("AWS_ACCESS_KEY_ID", s.AccessKey)
