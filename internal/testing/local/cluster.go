@@ -59,7 +59,7 @@ func Create(directory string, options Options) (*Cluster, error) {
 		err = cluster.checkAgreement(options)
 	}
 	if err == nil {
-		err = registry.addCluster(cluster.Config.ID, cluster.GetClusterFile())
+		err = registry.addCluster(cluster.Config, cluster.GetClusterFile())
 	}
 	if err != nil {
 		return nil, err

@@ -6,17 +6,23 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 )
 
 // firstPort lies above the ports that common servers use by default.
 const firstPort, lastPort = 12000, 65535
+
+// addressListSuffix follows the cluster ID in the name of the file that lists the addresses at registration. They stay
+// reserved while an edited cluster file omits them or does not parse.
+const addressListSuffix = ".addresses"
 
 // portRegistry reserves the ports of this user's clusters, stopped ones included, for as long as their cluster
 // files exist. It is a directory with one symbolic link per cluster, from its ID to its cluster file. An open
@@ -36,36 +42,58 @@ func openPortRegistry() (*portRegistry, error) {
 	return &portRegistry{lock, directory}, err
 }
 
-func (r *portRegistry) addCluster(clusterID, clusterFile string) error {
-	link := filepath.Join(r.directory, clusterID)
+func (r *portRegistry) addCluster(cluster *config.Cluster, clusterFile string) error {
+	link := filepath.Join(r.directory, cluster.ID)
 	if err := os.Remove(link); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return os.Symlink(clusterFile, link)
+	if err := os.Symlink(clusterFile, link); err != nil {
+		return err
+	}
+	return os.WriteFile(link+addressListSuffix, []byte(strings.Join(listAddresses(cluster), "\n")), 0o600)
+}
+
+func listAddresses(cluster *config.Cluster) (addresses []string) {
+	for _, meta := range cluster.Metas {
+		addresses = append(addresses, meta.Address, meta.AdminAddress)
+	}
+	for _, node := range cluster.Nodes {
+		addresses = append(addresses, node.Address, node.ClientAddress)
+	}
+	return addresses
 }
 
 // collectReservedAddresses returns the addresses of all registered clusters. It removes the registration and
 // the shared memory of each cluster that has been deleted.
 func (r *portRegistry) collectReservedAddresses() (map[string]bool, error) {
-	links, err := os.ReadDir(r.directory)
+	entries, err := os.ReadDir(r.directory)
 	if err != nil {
 		return nil, err
 	}
-	reserved := map[string]bool{}
-	for _, link := range links {
-		path := filepath.Join(r.directory, link.Name())
-		cluster, err := config.Load(path)
-		if errors.Is(err, fs.ErrNotExist) || err == nil && cluster.ID != link.Name() {
-			if err := errors.Join(os.RemoveAll(config.GetSharedMemoryDirectory(link.Name())), os.Remove(path)); err != nil {
+	clusterIDs, reserved := map[string]bool{}, map[string]bool{}
+	for _, entry := range entries {
+		clusterIDs[strings.TrimSuffix(entry.Name(), addressListSuffix)] = true
+	}
+	for clusterID := range clusterIDs {
+		link := filepath.Join(r.directory, clusterID)
+		cluster, loadErr := config.Load(link)
+		if errors.Is(loadErr, fs.ErrNotExist) || loadErr == nil && cluster.ID != clusterID {
+			err := errors.Join(os.RemoveAll(config.GetSharedMemoryDirectory(clusterID)), os.RemoveAll(link+addressListSuffix), os.RemoveAll(link))
+			if err != nil {
 				return nil, err
 			}
-		} else if err == nil {
-			for _, meta := range cluster.Metas {
-				reserved[meta.Address], reserved[meta.AdminAddress] = true, true
-			}
-			for _, node := range cluster.Nodes {
-				reserved[node.Address], reserved[node.ClientAddress] = true, true
-			}
+			continue
+		}
+		addressList, err := os.ReadFile(link + addressListSuffix)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // Earlier versions wrote no list.
+			return nil, err
+		}
+		addresses := strings.Fields(string(addressList))
+		if loadErr == nil {
+			addresses = append(addresses, listAddresses(cluster)...)
+		}
+		for _, address := range addresses {
+			reserved[address] = true
 		}
 	}
 	return reserved, nil
@@ -87,8 +115,8 @@ func (r *portRegistry) allocatePorts(count int) ([]int, error) {
 		if reserved[address] {
 			continue
 		}
-		if listener, err := net.Listen("tcp", address); err == nil {
-			listener.Close()
+		if probe, err := bindProbe(port); err == nil {
+			probe.Close()
 			ports = append(ports, port)
 			if len(ports) == count {
 				return ports, nil
@@ -97,6 +125,23 @@ func (r *portRegistry) allocatePorts(count int) ([]int, error) {
 	}
 	return nil, fmt.Errorf("only %d of %d ports are free; delete the directories of unused local clusters, which %s lists",
 		len(ports), count, r.directory)
+}
+
+// bindProbe fails if a listener could not bind port. The probe does not listen: a concurrently forked child holds a copy
+// of it until its exec, and a listening copy would exclude the port's owner.
+func bindProbe(port int) (io.Closer, error) {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	probe := os.NewFile(uintptr(descriptor), "port probe")
+	if err = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1); err == nil {
+		err = unix.Bind(descriptor, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: port})
+	}
+	if err != nil {
+		return nil, errors.Join(err, probe.Close())
+	}
+	return probe, nil
 }
 
 // listCandidatePorts lists ports in order of preference. Ephemeral ports come last, because an outgoing
