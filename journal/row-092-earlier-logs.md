@@ -35,3 +35,12 @@ and 2,000 in all. A write that no other follows at once takes a second frame, of
 
 On three nodes of an overloaded shared machine, in three alternating runs, one sequential client made 201 to 253 writes/s instead of 276 to 295.
 With `salvor load` at 5,000 operations/s, the median write took 3.8 to 5.1 ms instead of 4.1 to 4.8 ms, and the p99 12 to 55 ms instead of 13 to 16 ms.
+
+## No fix is possible for what remains
+
+1. The logs of A and B are copied at time t. A write is acknowledged, the nodes and the metadata leader lose power before the periodic save, and the logs are put back. C stays off.
+2. They all lose power at t, and C stays off.
+
+A, B and the metadata service hold the same bytes in both. Execution 2 is an ordinary power event with two complete copies, which must serve. The executions
+differ only if each acknowledgement awaits a durable record outside the write set. The metadata service must save lazily. Remote marks are such a record,
+but the same two executions exist with the holders off. A second round for each write would make only the later stop certain, and remains untried.

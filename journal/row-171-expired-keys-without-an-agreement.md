@@ -29,5 +29,16 @@ told until an agreement. It used to forget that time when the later clock fell s
 **Cost.** One field in the handshake, which older programs ignore. With one rack and two members up, a wrong clock on the follower now has the effect of row 170.
 Before, only one on the leader had. Two members whose clocks are both ahead now outvote a single rack.
 
-**Still open** if all members are on the slow machine (`TestOnlyMachineHasASlowClockAfterARestart`). The cluster then has one clock, and its state equals that
-after a short outage, in which a lone reader must serve the key.
+## No fix is possible with one clock
+
+The bug stays open if all members are on the slow machine (`TestOnlyMachineHasASlowClockAfterARestart`). A key expires at 11:00, and the power fails at 10:00.
+
+1. One machine returns at 12:00, and its clock shows 10:01.
+2. It returns at 10:01, and its clock is right.
+
+Its disks and clocks are equal in both. In execution 2 the key is an acknowledged write that has not expired, and a single live replica must serve it.
+
+**An attempt that failed.** A restarted node held every key with an expiry until two clocks agreed, without a timeout. That refuses execution 2 as well, and failed
+`TestSlowClockOfTwoServesNoExpiredKey` and `TestMembersThatDisagreeDecideNothingBetweenTwoRacks`.
+
+**Rejected unbuilt:** refusing if the clock is behind the newest log entry, as it is in the test. Execution 1 passes that check.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -100,4 +101,21 @@ func TestBarrierAwaitsAMemberUnlessItIsLateOrUnreachable(t *testing.T) {
 func TestLeaderActsBeforeASlowMemberHasSavedTheCommit(t *testing.T) {
 	barrier := newCommitBarrier(t.Context(), 1, func() position { return position{} })
 	knownbug.ExpectSymptom(t, 98, barrier.awaitSaves(position{Index: 1}), "a late member that loses power cannot reveal the loss of this commit")
+}
+
+// A barrier without a timeout would let one member's disk stop every failover.
+func TestGroupCommitsWhileAFollowerDiskIsStalled(t *testing.T) {
+	t.Parallel()
+	g, gates := newGroup(t, 3), map[string]*sync.RWMutex{}
+	for _, name := range g.names {
+		config := g.createConfig(name)
+		gates[name] = new(sync.RWMutex)
+		config.FS = stallingFS{config.FS, gates[name]}
+		g.startWithConfig(config)
+	}
+	gate := gates[g.getOthers(g.commit("first"))[0]]
+	g.waitForConvergence()
+	gate.Lock()
+	defer gate.Unlock()
+	g.commit("during the stall")
 }
