@@ -135,12 +135,12 @@ func (g *writeGate) CheckAttempt(now time.Duration) error {
 	if now < g.lateTime && !client.presence.mayHideClose.Load() && !client.wasClosedBy(now-client.server.limits.getLateAge()) {
 		return nil
 	}
-	switch presence := client.getPresence(now); {
-	case presence == presenceConnected:
+	switch client.getPresence(now) {
+	case presenceConnected:
 		return nil
-	case presence == presenceClosed:
+	case presenceClosed:
 		return errAbandoned
-	case presence == presenceUnobservable:
+	case presenceUnobservable:
 		return errUnobservable
 	}
 	return router.ErrDeferred
