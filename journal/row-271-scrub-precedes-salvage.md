@@ -12,6 +12,14 @@ are done at once, so no new message is needed. An approved deletion does not cou
 **Wrong guesses.** A wait without a bound did not end within 30 s with a hung archive store. A backup that waited for any pending checkpoint did not finish either,
 because it keeps an offer that replaces nothing.
 
-**Cost.** A scrub that finds a lost block waits up to 10 s on each node. A salvage that ends later still counts as unrepairable.
+**The rest.** That fix waited 10 s in all, so a longer salvage still counted as unrepairable. The 10 s now start over while a replica receives, writes or
+installs data for a lost block, unless its disk is full. They bound only the wait for a source that has supplied nothing. An archive whose first answer takes longer
+counts as one that does not answer, as a silent node does after 2 s, although the primary waits 30 s for it.
 
-**Tests.** `TestScrubCountsASalvagedBlockAsRepaired`, `TestPrimaryReplacesADamagedTableThatOnlyItsBackupsHave`.
+Seed 57 of the new test showed that "all done at once" was wrong too: the backups answered one poll before the salvage was offered, and the primary answered it after the
+install. The leader now polls once more if a finished scrub has both repaired and unrepairable blocks.
+
+**Cost.** A scrub lasts as long as its salvages, up to `--wait`. Only counts and the end of the command change, and no data.
+
+**Tests.** `TestScrubCountsASalvagedBlockAsRepaired`, `TestPrimaryReplacesADamagedTableThatOnlyItsBackupsHave`, `TestScrubAwaitsASlowSalvage`,
+`TestScrubRecountsAfterALateAnswerOfThePrimary`.

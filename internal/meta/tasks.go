@@ -42,6 +42,16 @@ func (l *Leader) askForTask(
 
 // PollTask starts the checkpoint or scrub id on every live node that does not know it, and returns its state.
 func (l *Leader) PollTask(kind wire.TaskKind, id uint64, done func(admin.TaskState, error)) {
+	l.pollTaskOnce(kind, id, func(state admin.TaskState, err error) {
+		if err == nil && state.Done && state.BlocksRepaired > 0 && state.BlocksUnrepairable > 0 {
+			l.pollTaskOnce(kind, id, done) // A backup may have answered before a salvage, and its primary after it.
+		} else {
+			done(state, err)
+		}
+	})
+}
+
+func (l *Leader) pollTaskOnce(kind wire.TaskKind, id uint64, done func(admin.TaskState, error)) {
 	state := admin.TaskState{Errors: []string{}}
 	var unflushedCount int
 	if kind == wire.TaskCheckpoint {

@@ -8,7 +8,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// scrubSalvageTimeout bounds the time for which salvages delay the end of a node's scrub.
+// scrubSalvageTimeout bounds the time for which a node's scrub waits while no donor supplies data for a lost block.
 const scrubSalvageTimeout = 10 * time.Second
 
 // trackSalvages makes the finished scrub task count each lost block of pass as repaired once it is replaced. The leader polls
@@ -18,14 +18,15 @@ func (n *Node) trackSalvages(finished *task, pass *scrub.Pass) {
 	var deadline time.Duration
 	finished.poll = func() {
 		var replacedCount int64
-		isReplacing := false
+		isReplacing, hasDonatedData := false, false
 		for _, r := range n.replicas {
 			if r.GetRole() != model.RoleNone {
 				replacedCount += pass.CountReplacedBlocks(r.GetPartition())
 				isReplacing = isReplacing || r.IsReplacingLostBlocks()
+				hasDonatedData = hasDonatedData || r.HasDataForLostBlocks()
 			}
 		}
-		if isReplacing && deadline == 0 {
+		if isReplacing && deadline == 0 || hasDonatedData && n.HasSpace() {
 			deadline = n.driver.Now() + scrubSalvageTimeout
 		}
 		finished.reply.Scrub = counts.AddCounts(wire.ScrubCounts{Repaired: replacedCount, Unrepairable: -replacedCount})

@@ -23,3 +23,22 @@ func (r *Replica) IsReplacingLostBlocks() bool {
 		return r.env.Tables.CountLostBlocks(r.partition, pending) < count
 	})
 }
+
+// HasDataForLostBlocks reports whether the replica is receiving, writing or installing data that may replace a lost block. That
+// excludes the wait for a donor's first answer, and an offer, which a backup may keep although it is never installed.
+func (r *Replica) HasDataForLostBlocks() bool {
+	count := r.countLostBlocks()
+	if count == 0 {
+		return false
+	}
+	hasFewerLostBlocks := func(manifest *model.Manifest) bool {
+		return r.env.Tables.CountLostBlocks(r.partition, manifest) < count
+	}
+	if r.primary != nil {
+		salvage, flush := &r.primary.checkpoints.salvage, r.primary.checkpoints.flush
+		if salvage.phase != salvageIdle && salvage.end.Decree > 0 || flush != nil && hasFewerLostBlocks(flush.base) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.tables.installs, func(pending install) bool { return hasFewerLostBlocks(pending.manifest) })
+}
