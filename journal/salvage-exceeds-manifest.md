@@ -8,5 +8,12 @@
 
 **Tests.** `TestSalvageOfManyBlocksWritesFewTables`, `TestSalvageOmitsOnlyTheGapsThatTheOlderCopyCannotRead`. The first case now ends within 5 s, and one of 16,000 blocks within 10 s.
 
-**What remains (row 240).** Each separate range above an older table keeps its gap, and 400 of them with keys of 4 KiB still exceed a manifest
-(`TestSalvageOfScatteredBlocksWithLongKeys`). No cost is known.
+**The rest (row 240).** Each separate range above an older table kept its gap, and 400 of them with keys of 4 KiB still exceeded a manifest.
+
+Once the gaps' keys exceed 1.5 MiB, a salvage now replaces each series of accepted gaps by one that spans it. First it copies every older record that is visible in
+that span to new tables above the gap, so no read changes its result. A span with a lost record is halved, and the part with that record keeps its gaps.
+
+**Tests.** `TestSalvageOfScatteredBlocksWithLongKeys` and `TestJoinedGapsKeepTheOlderRecordsBetweenThem` fail without it. With the threshold at 0, so that any two gaps
+were joined, the damage sweeps and 1,650 schedules passed. Of the engine's tests, only one that counts files failed.
+
+**Cost.** Such a salvage copies up to all older tables, whose space the next full merge frees. A disk without that space keeps the gaps, and the salvage is repeated.

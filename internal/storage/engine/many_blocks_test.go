@@ -14,7 +14,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine/enginetest"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // measureCPUTime returns the processor time of work, which the load of the machine hardly changes.
@@ -118,5 +117,44 @@ func TestSalvageOfScatteredBlocksWithLongKeys(t *testing.T) {
 	n.ScrubManifest(target, false)
 	salvaged := n.SalvageManifest(target, &model.Manifest{}, entries)
 	require.Zero(t, n.CountLostBlocks(enginetest.Partition, salvaged))
-	knownbug.ExpectSymptom(t, 240, len(model.Append(nil, salvaged)) > maxManifestSize, "the gaps of a salvage exceed the size of a manifest")
+	require.LessOrEqual(t, len(model.Append(nil, salvaged)), maxManifestSize)
+	n.RequireContent(salvaged, enginetest.ComputeContent(entries))
+}
+
+// The older table has live, overwritten and deleted keys, both within the lost ranges and between them.
+func TestJoinedGapsKeepTheOlderRecordsBetweenThem(t *testing.T) {
+	const blockCount, maxManifestSize = 400, 3 << 20
+	n := newSalvageNode(t)
+	older, updates := enginetest.GenerateEntries(6*blockCount, 64, 1), []model.Entry{}
+	for index, update := range enginetest.GenerateEntries(len(older), 8192, 2) {
+		older[index].Key = fmt.Appendf(nil, "%-*s", model.MaxKeySize, older[index].Key)
+		if update.Key = older[index].Key; index%5 == 0 {
+			update.Kind, update.Value = model.EntryDelete, nil
+		}
+		if index%5 != 1 {
+			updates = append(updates, update)
+		}
+	}
+	older, updates = numberEntries(0, older), numberEntries(model.Decree(len(older)), updates)
+	for _, hasOlderDamage := range []bool{false, true} {
+		target := n.BuildRuns(older, updates)
+		olderIndex := slices.IndexFunc(target.Files, func(file model.TableFile) bool { return file.Through != target.Files[0].Through })
+		base, file := &model.Manifest{Position: older[len(older)-1].Position(), Files: target.Files[olderIndex:]}, target.Files[0]
+		for block := range int64(blockCount) {
+			n.DamageBlock(file, block*(file.DataSize/file.BlockSize)/blockCount)
+		}
+		if hasOlderDamage {
+			n.DamageBlock(base.Files[0], base.Files[0].DataSize/file.BlockSize/3)
+		}
+		n.ScrubManifest(target, false)
+		salvaged := n.SalvageManifest(target, base, updates)
+		require.LessOrEqual(t, len(model.Append(nil, salvaged)), maxManifestSize)
+		if content := enginetest.ComputeContent(older, updates); hasOlderDamage {
+			damagedCount := len(n.RequireValuesOrDamage(salvaged, content))
+			require.Positive(t, damagedCount)
+			require.Less(t, damagedCount, 100)
+		} else {
+			n.RequireContent(salvaged, content)
+		}
+	}
 }

@@ -137,8 +137,10 @@ func (b *build) fillGaps(request *SalvageRequest, groups [][]model.Gap, id model
 	if len(groups) == 0 {
 		if len(e.GetLostBlocks(partition, b.manifest)) >= len(e.GetLostBlocks(partition, request.Target)) {
 			b.manifest = request.Target // A holder that returns can repair a file, but not a gap.
+			b.done(nil)
+		} else {
+			b.joinAcceptedGaps(groupAcceptedGaps(b.manifest), id)
 		}
-		b.done(nil)
 		return
 	}
 	gaps, groups := groups[0], groups[1:]
