@@ -21,7 +21,17 @@ A second pass tightened these:
 | A lost write | Its decree was in the report | Also its time, and its key if the list is complete. A write is also lost if the history keeps another entry at its decree |
 | A leader crash during a command | 15 commands | 26. That found [two failures of `meta rebuild`](meta-rebuild-across-an-election.md). `revoke` and `credentials` use no leader |
 
-The block check still accepts a gap in a file that had any damage, a gap over approved keys, and any block of a partition with a corrupt table in the archive. It does
-not run for a block that is approved during the faults. The promise check already compared each report's times with the clients' record.
+A third pass covers the approvals during the faults that the second had skipped:
+
+| Check | Excused | Now |
+| --- | --- | --- |
+| An approved block | Any | The primary must not request its deletion if a copy could repair or salvage it both at the approval and then, and no fault has disturbed either node in between |
+| An approval of a sealed record | Any | No copy that answered may have a log that ends at the seal and has no damaged entry |
+
+A block's report is legitimate while its last copy is cut off, and may be approved just after that copy returns. So the check applies to the deletion, which is what loses keys.
+14,400 schedules from seed 1,000,000 passed, with 686 checked deletion requests, repeats included, and 1,151 approvals of sealed records. During the faults, a gap's deletion is not checked.
+
+The block check still accepts a gap in a file that had any damage, a gap over approved keys, and any block of a partition with a corrupt table in the archive.
+The promise check already compared each report's times with the clients' record.
 
 The first version of the third row was wrong: with a verified witness it refused the approval even of an entry that no log had intact. That failed 6 of 25,000 schedules from seed 1,000,000.

@@ -171,6 +171,15 @@ func (d *Disk) FailFileSync(k int, failure SyncFailure) {
 	d.updateInjection(func(i *errorInjection) { i.fileSyncCountdown, i.syncFailure = k, failure })
 }
 
+// HasInjectedError reports whether an operation may fail because of a failure, a countdown, a denial or a limit of the free bytes.
+func (d *Disk) HasInjectedError() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	i := &d.injection
+	return i.failure != nil || max(i.writeCountdown, i.syncCountdown, i.failCountdown, i.fileSyncCountdown) > 0 ||
+		len(d.denial.Paths) > 0 || d.denial.Descriptors || d.denial.Space || d.capacityBytes != unlimitedCapacity
+}
+
 func (d *Disk) updateInjection(update func(*errorInjection)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -55,6 +55,8 @@ type network struct {
 	blocked [][2]Address
 	// stalled lists the links that hold messages.
 	stalled []*link
+	// onSend, if not nil, observes each message and its fate.
+	onSend func(*link, wire.Message, Fate)
 }
 
 func (p *process) getLink(to *process, isBulk bool, onBreak func()) *link {
@@ -87,6 +89,9 @@ func (c *Cluster) send(l *link, message wire.Message, receive func(wire.Message)
 	fate := Deliver
 	if c.Filter != nil {
 		fate = c.Filter(l.from.address, l.to.address, message)
+	}
+	if c.network.onSend != nil {
+		c.network.onSend(l, message, fate)
 	}
 	if fate == Reorder {
 		l.to.runAfter(c.drawLatency(100*networkLatency), func() { receive(message) })

@@ -32,7 +32,12 @@ func (s *schedule) isLossExplained(partition model.PartitionID, loss *admin.Loss
 
 // checkApprovalIsNeeded requires that the copies that answered the fence of approval do not prove the open record previous.
 func (s *schedule) checkApprovalIsNeeded(previous *model.Record, approval *metastate.Event) {
-	if previous.Sealed || approval.Loss.Source == recovery.SourceBlock {
+	if approval.Loss.Source == recovery.SourceBlock {
+		s.recordBlockApprovals(previous, approval.Loss.Blocks)
+		return
+	}
+	if previous.Sealed {
+		s.checkSealIsLost(previous, approval)
 		return
 	}
 	intact := slices.DeleteFunc(slices.Clone(previous.WriteSet), func(member model.Member) bool {
@@ -46,6 +51,21 @@ func (s *schedule) checkApprovalIsNeeded(previous *model.Record, approval *metas
 	})
 	if !isDisputed && s.hasProof(previous, intact) {
 		s.failf("partition %d needed an approval, although the members %v prove it", previous.Partition, intact)
+	}
+}
+
+// checkSealIsLost requires that no copy that answered the fence of approval holds the seal of previous intact.
+func (s *schedule) checkSealIsLost(previous *model.Record, approval *metastate.Event) {
+	sealed := previous.LastSeal().Position
+	s.Coverage["checked approval of a sealed record"]++
+	for _, survivor := range approval.Evidence {
+		answers := s.monitor.partitions[previous.Partition].evidence[grantKey{survivor.Node, previous.Epoch}]
+		lacksSeal := func(evidence model.Evidence) bool {
+			return evidence.GetPrepared() != sealed
+		}
+		if len(answers) > 0 && survivor.DamagedEntries == 0 && !slices.ContainsFunc(answers, lacksSeal) && !s.checker.isOutsideModel {
+			s.failf("partition %d needed an approval, although n%d holds its seal at decree %d", previous.Partition, survivor.Node, sealed.Decree)
+		}
 	}
 }
 

@@ -49,7 +49,8 @@ type schedule struct {
 	// hasRestoredLog is set once a log may name tables that its disk has deleted.
 	hasRestoredLog bool
 	// badSectors lists the table sectors that have been damaged on any node.
-	badSectors []badSector
+	badSectors     []badSector
+	blockApprovals []*blockApproval
 }
 
 // RunSchedule runs the random schedule of seed, and checks safety throughout and liveness at its end.
@@ -62,6 +63,7 @@ func (s *schedule) run(checkEnd func() error) ScheduleResult {
 	return s.runWithFaults(func() {
 		s.After(0, s.sendBurst)
 		s.startMonitor(s.handleTransition, s.checkApprovalIsNeeded)
+		s.network.onSend = s.checkDeletionsAreNeeded
 		s.startFaults()
 		s.Run(s.faultsEnd)
 	}, checkEnd)
