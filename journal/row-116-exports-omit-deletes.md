@@ -19,3 +19,8 @@ continues, so `inspect --export` now names the last decree that an erased delete
 was absent was rejected: an approval can also continue from the archive, or from a disk that lost synced writes.
 `TestOfflineExportFailsOnceAMergeHasErasedADelete` and `TestOfflineExportOfClusterVersion2NamesErasedDeletes` fail without it.
 **Cost:** most exports of a cluster that deletes or expires keys exit with 1, and so do those of tables from before cluster version 3.
+
+**No complete fix is possible.** Take two histories of equal length with the same live records, in one of which key `a` was set and deleted, and in the other key `b`. Once a merge has
+erased the delete and the log is reclaimed, no file has either key, so no export of that disk can name it. Some delete must be erased: a finite disk cannot keep the keys of an
+unbounded number, and any of them can be lost later, because an approval may continue from an arbitrarily old image. Refusing deletes instead would leave no way to free a
+full disk. The only other source is a comparison with the best copy. That was built, and [deleted live keys](replay-deletes-live-keys.md); it now lists the candidates as `undecidable`.

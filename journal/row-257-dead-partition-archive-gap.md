@@ -8,7 +8,15 @@ exits with 3, and `restore` needs `--allow-gaps`, with which it selects the last
 **Cause.** Only a partition's server states how far its archive is complete. A partition without a server therefore looks like one whose next server
 acknowledged writes and never reached the store.
 
-**No fix** was tried. Omitting the gap would hide missing writes in the second case. A fix needs the metadata leader to state in the archive that the partition
-had no server, which is a change of protocol and format.
+**No fix is possible while the partition has no proof.** Take two runs that end with the kill of all three copies after an `archive sync`. In the second, the primary first
+acknowledges one more write, and its commit report and its batch are lost. No surviving process has received a message about that write, and the store has no object
+with it. Every reader must therefore give both runs one answer, and "no gap" would let `restore` omit an acknowledged write without a report. Only a receipt that waits
+for the store or the metadata service would separate the runs, and neither is on the write path.
 
-**Test.** `TestFullyArchivedDeadPartitionShowsAnArchiveGap`, an expected failure.
+That also refutes the earlier plan, in which the leader states in the archive that the partition has had no later server. The statement is true in both runs, and so
+is "the archive reaches the leader's committed point".
+
+**Not covered by that argument:** a dead partition whose end is proven, because it is sealed or awaits `salvor recover`. The leader could state that end in the
+archive. That needs a new message and a new field of the format, and was not built. Such a gap ends with the recovery.
+
+**Tests.** `TestFullyArchivedDeadPartitionShowsAnArchiveGap`, an expected failure, is the first run. `TestDeadPartitionWithAnUnreportedWriteShowsAnArchiveGap` is the second.
