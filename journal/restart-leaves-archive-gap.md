@@ -14,4 +14,8 @@ uploads the replaced entries of the partitions that it has just ceased to serve.
 **Cost.** A hung store delays the exit by about 2 s, but not the failover.
 
 **Open (row 260).** If every copy is killed between a flush and the next stored batch, or stops while the store fails, the gap remains. The tables have the writes,
-and the gap is reported. A fix must keep replaced entries on disk until the store has them. None was tried. `TestKillOfEveryCopyAfterAFlushLeavesAnArchiveGap` shows it.
+and the gap is reported. A fix must keep replaced entries on disk until the store has them. `TestKillOfEveryCopyAfterAFlushLeavesAnArchiveGap` shows it.
+
+**A failed attempt.** The primary installed a flush only once a stored batch had its entries. A failing store then stops every checkpoint, and five tests failed, among them
+`TestFailedStoreDelaysNoWriteAndTheArchiveCatchesUp`. A timeout on that wait would only shorten the window. **A fix is left to try:** keep the archiver's backlog in the log's side
+file, and replay it at the start. That changes the log's format and its reclamation.

@@ -30,6 +30,7 @@ A third pass covers the approvals during the faults that the second had skipped:
 
 A block's report is legitimate while its last copy is cut off, and may be approved just after that copy returns. So the check applies to the deletion, which is what loses keys.
 14,400 schedules from seed 1,000,000 passed, with 686 checked deletion requests, repeats included, and 1,151 approvals of sealed records. During the faults, a gap's deletion is not checked.
+Without the primary's last repair and last salvage, the block check failed one of 3,000 schedules, so scripted tests remain the mutants' guard.
 
 The block check still accepts a gap in a file that had any damage, a gap over approved keys, and any block of a partition with a corrupt table in the archive.
 The promise check already compared each report's times with the clients' record.
