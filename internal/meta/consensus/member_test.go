@@ -13,20 +13,35 @@ func TestProposalsAreAppliedInOrderOnEveryMember(t *testing.T) {
 	for _, memberCount := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
 			g := startGroup(t, memberCount)
-			leader, term := g.waitForLeader()
-			expected := g.getHistory()
-			for index := range 1000 {
-				expected = append(expected, strings.Repeat("x", index))
-				leader.Propose(term, []byte(expected[len(expected)-1]))
-			}
-			waitUntil(t, "all proposals are applied", func() bool { return len(g.getHistory()) == len(expected) })
-			require.Equal(t, expected, g.getHistory())
-			g.waitForConvergence()
-			for _, process := range g.getProcesses() {
-				require.Equal(t, leader.config.Name, process.GetLeader())
+			for !g.verifyProposalOrder() {
+				t.Log("the term has ended during the proposals")
 			}
 		})
 	}
+}
+
+// verifyProposalOrder reports whether one term has lasted for all proposals. If not, a prefix of them must be applied.
+func (g *testGroup) verifyProposalOrder() bool {
+	leader, term := g.waitForLeader()
+	hasTermEnded := func() bool { return leader.machine.getLeaderTerm() != term }
+	expected := g.getHistory()
+	for index := range 1000 {
+		expected = append(expected, strings.Repeat("x", index))
+		leader.Propose(term, []byte(expected[len(expected)-1]))
+	}
+	waitUntil(g.t, "all proposals are applied", func() bool { return len(g.getHistory()) == len(expected) || hasTermEnded() })
+	if hasTermEnded() {
+		g.commit(fmt.Sprint("after term ", term))
+		applied := g.getHistory()
+		require.Equal(g.t, expected[:len(applied)-1], applied[:len(applied)-1])
+		return false
+	}
+	require.Equal(g.t, expected, g.getHistory())
+	g.waitForConvergence()
+	for _, process := range g.getProcesses() {
+		waitUntil(g.t, process.config.Name+" names the leader", func() bool { return process.GetLeader() == leader.config.Name || hasTermEnded() })
+	}
+	return !hasTermEnded()
 }
 
 func TestLargeCommandsAreReplicated(t *testing.T) {

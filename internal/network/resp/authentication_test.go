@@ -38,6 +38,7 @@ func startSecureServer(t *testing.T, limits limits) *secureFixture {
 	require.NoError(t, err)
 	server := newServer(cluster,
 		&transport.Endpoint{ClusterID: cluster.ID, Name: "n0", Credential: credentialstest.Load(t, cluster, "n0")}, "n0", limits, clock.Now)
+	suspendPauseDetection(server)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Close)
 	f := &secureFixture{

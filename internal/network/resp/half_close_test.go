@@ -26,6 +26,9 @@ import (
 // skipLines reads lineCount lines, or up to the end of the connection.
 func (c *rawClient) skipLines(lineCount int) {
 	for range lineCount {
+		if c.reader.Buffered() == 0 {
+			require.NoError(c.t, c.socket.SetReadDeadline(time.Now().Add(routertest.Timeout)))
+		}
 		if _, err := c.reader.ReadString('\n'); err != nil {
 			require.NotErrorIs(c.t, err, os.ErrDeadlineExceeded)
 			return

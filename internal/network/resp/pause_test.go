@@ -24,6 +24,7 @@ func (f *fixture) stopClock(gap time.Duration, during func()) {
 	f.clockGate.Lock()
 	defer f.clockGate.Unlock()
 	during()
+	f.server.pauses.observedAt.Store(int64(clock.Now()) + f.clockOffset.Load())
 	f.clockOffset.Add(int64(gap))
 }
 

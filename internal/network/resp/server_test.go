@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"slices"
@@ -41,6 +42,7 @@ func startServer(t testing.TB, cluster *routertest.Cluster, limits limits) *fixt
 	require.NoError(t, err)
 	f := &fixture{t: t, cluster: cluster, address: listener.Addr().String()}
 	server := newServer(cluster.Config, &transport.Endpoint{ClusterID: cluster.Config.ID, Name: "n0"}, "n0", limits, f.readClock)
+	suspendPauseDetection(server)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	t.Cleanup(func() {
@@ -53,6 +55,9 @@ func startServer(t testing.TB, cluster *routertest.Cluster, limits limits) *fixt
 	return f
 }
 
+// suspendPauseDetection keeps a stall of the test process from closing connections. Until stopClock, no clock reading ends a gap.
+func suspendPauseDetection(server *Server) { server.pauses.observedAt.Store(math.MaxInt64) }
+
 func (f *fixture) readClock() time.Duration {
 	f.clockGate.RLock()
 	defer f.clockGate.RUnlock()
@@ -64,8 +69,14 @@ func startFixture(t *testing.T) *fixture {
 	return startServer(t, routertest.Start(t, 6), defaultLimits)
 }
 
+// newRedisClient returns a client that sends each command once, and waits as long as a rawClient.
 func (f *fixture) newRedisClient() *redis.Client {
-	client := redis.NewClient(&redis.Options{Addr: f.address})
+	return f.newRedisClientWithOptions(&redis.Options{MaxRetries: -1, ReadTimeout: routertest.Timeout, WriteTimeout: routertest.Timeout})
+}
+
+func (f *fixture) newRedisClientWithOptions(options *redis.Options) *redis.Client {
+	options.Addr = f.address
+	client := redis.NewClient(options)
 	f.t.Cleanup(func() { _ = client.Close() })
 	return client
 }
@@ -85,7 +96,9 @@ func (f *fixture) dialServer() *rawClient {
 	return &rawClient{t: f.t, socket: socket, reader: bufio.NewReader(socket)}
 }
 
+// sendInput allows routertest.Timeout for this input and its replies.
 func (c *rawClient) sendInput(format string, arguments ...any) {
+	require.NoError(c.t, c.socket.SetDeadline(time.Now().Add(routertest.Timeout)))
 	_, err := fmt.Fprintf(c.socket, format, arguments...)
 	require.NoError(c.t, err)
 }

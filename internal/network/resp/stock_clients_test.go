@@ -16,7 +16,7 @@ import (
 )
 
 func TestGoRedisWorksWithDefaultOptions(t *testing.T) {
-	client, ctx := startFixture(t).newRedisClient(), t.Context()
+	client, ctx := startFixture(t).newRedisClientWithOptions(&redis.Options{}), t.Context()
 	require.NoError(t, client.Set(ctx, "key\x00\r\n", "value\xff", 0).Err())
 	require.NoError(t, client.Set(ctx, "empty", "", 0).Err())
 	require.ErrorIs(t, client.Get(ctx, "missing").Err(), redis.Nil)
@@ -33,6 +33,7 @@ func TestGoRedisWorksWithDefaultOptions(t *testing.T) {
 // go-redis writes a whole pipeline before it reads, and here both directions exceed the socket buffers.
 func TestGoRedisPipelineExceedsSocketBuffers(t *testing.T) {
 	f := startServer(t, routertest.Start(t, 6), defaultLimits)
+	f.server.SetLease(routertest.Timeout) // The request timeout then exceeds the client's.
 	value := strings.Repeat("v", 32<<10)
 	commands, err := f.newRedisClient().Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
 		for index := range 1000 {

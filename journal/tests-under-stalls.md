@@ -1,0 +1,18 @@
+# Tests that a stall of the machine could fail
+
+**Found by** repeating the tests on six overloaded cores, and by stopping the test process at random for 0.1 to 0.9 s.
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| `TestPipelineEqualsSequentialExecutionUnderRetries`, `TestClientsThatNeverReadHoldBoundedMemory`, `TestAdvancingPipelineHidesNoHalfClose` | The 20 s that detect a hang counted from the dial, so they bounded the whole test. Each failed that way with the race detector | They count from the last input, or the last skipped reply |
+| Every RESP test | The server takes a gap of 2 s for a pause, and closes its connections | The fixtures detect pauses only from `stopClock` on |
+| RESP tests with go-redis | Its default timeouts bounded a pipeline of 32 MB, and it repeated commands on new connections | 20 s, and no repetition. `TestGoRedisWorksWithDefaultOptions` keeps the defaults |
+| `TestProposalsAreAppliedInOrderOnEveryMember` | An election discards proposals | An ended term must have applied a prefix, and a whole term must apply all |
+| Promise scenarios that need a mark holder | They waited 1.4 s, but a holder that stalls for 0.2 s is dropped for 10 s | They wait until a holder has stayed for a lease. `TestNodeGetsAHolderWithinASecond` checks the delays in simulated time, and fails with a `holderSearchDelay` of 1.5 s |
+
+The second, third and last cause come from reading the code, not from a failure in these runs.
+
+**No finding.** The 129 mutants whose tests have goroutines or random inputs were each run 2 to 67 times. None survived a run.
+
+**Not changed.** Four browser tests, `TestLargeLogTriggersASnapshot` and one case of `TestIncident45MistakesOnMembersLoseNothingAndCanBeUndone` each timed out once in the heaviest overload.
+`TestMassRouteChangeCompletesEveryWaitingWrite` and `TestIncident50CopyOfAMemberIsRefusedAndEvictsNobody` timed out only with the stops, for unknown reasons.
