@@ -31,8 +31,8 @@ In 120 simulated seconds with 2 s for each operation and a restart of the primar
 **Wrong guess:** that a wiped node syncs slowly because its new log has unwritten extents. The log is filled with zeros first.
 
 `long_outage_during_merges` once found no remote mark, presumably because stalls had made its survivor drop its holders. The scenarios that need a holder now
-wait for one, which `status --json` lists as `mark_holders`, but only for the documented lease and second. A review found that a longer wait let a late holder pass.
-A node is not given a holder again for 10 s after it has dropped it, so a scenario still fails if stalls make its survivor drop every holder outside the write set.
+wait for one, which `status --json` lists as `mark_holders`. A review found that a long wait lets a late holder pass, so a simulated test checks the
+documented delays (`tests-under-stalls.md`).
 
 `TestGoldenDirectoriesOpenWhole` ran `bootstrap` once, which waits 10 s for a leader. It now waits for `/readyz` of each member first; a review rejected repeating the command. That this caused its failure is a guess:
 it passed on two cores beside six busy loops.

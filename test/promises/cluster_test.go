@@ -177,17 +177,12 @@ func (c *cluster) runLocal(arguments ...string) {
 
 func (c *cluster) waitUntil(description string, condition func() (satisfied bool, state any)) {
 	c.t.Helper()
-	c.waitWithTimeout(conditionTimeout, description, condition)
-}
-
-func (c *cluster) waitWithTimeout(timeout time.Duration, description string, condition func() (satisfied bool, state any)) {
-	c.t.Helper()
-	for deadline := time.Now().Add(timeout); ; time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(conditionTimeout); ; time.Sleep(100 * time.Millisecond) {
 		satisfied, state := condition()
 		if satisfied {
 			return
 		}
-		require.True(c.t, time.Now().Before(deadline), "timeout after %v waiting until %s: %+v", timeout, description, state)
+		require.True(c.t, time.Now().Before(deadline), "timeout after %v waiting until %s: %+v", conditionTimeout, description, state)
 	}
 }
 

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,18 +35,25 @@ func runLoneSurvivorBelowItsMark(c *cluster) {
 // waitForMarkHolders exceeds the second in which a run of a node gets its holders. A scenario that needs one also calls waitForOutsideHolder.
 func (c *cluster) waitForMarkHolders() { c.runLoadFor(2500, 3000) }
 
-// markHolderTimeout is what docs/recovery.md allows: one lease until a slow holder is dropped, and a second to get a holder.
-const markHolderTimeout = lease + time.Second
-
-// waitForOutsideHolder requires that node has a mark holder that is not one of replicas, within markHolderTimeout.
+// waitForOutsideHolder waits until node has kept a mark holder that is not one of replicas for a lease, with all partitions healthy.
+// A holder that stores no mark is dropped in half that time. A stall of the machine can drop every holder for 10 s, so
+// TestNodeGetsAHolderWithinASecond checks the documented delays, in simulated time.
 func (c *cluster) waitForOutsideHolder(node string, replicas []string) {
-	c.waitWithTimeout(markHolderTimeout, fmt.Sprint(node, " has a mark holder outside ", replicas), func() (bool, any) {
-		for _, status := range c.getStatus().Nodes {
-			if status.Name == node {
-				return slices.ContainsFunc(status.MarkHolders, func(holder string) bool { return !slices.Contains(replicas, holder) }), status.MarkHolders
-			}
+	var listedSince map[string]time.Duration
+	c.waitUntil(fmt.Sprint(node, " has a mark holder outside ", replicas), func() (bool, any) {
+		requestTime, previous := c.getTime(), listedSince
+		status := c.getStatus()
+		listedSince = map[string]time.Duration{}
+		if status.Partitions["healthy"] != int(c.record.PartitionCount) {
+			return false, status.Partitions
 		}
-		return false, nil
+		holders := status.Nodes[slices.Index(c.nodes, node)].MarkHolders
+		for _, holder := range holders {
+			listedSince[holder] = cmp.Or(previous[holder], c.getTime())
+		}
+		return slices.ContainsFunc(holders, func(holder string) bool {
+			return !slices.Contains(replicas, holder) && requestTime-listedSince[holder] >= lease
+		}), holders
 	})
 }
 
@@ -81,11 +89,15 @@ func (c *cluster) findMarkHolders(id uint64, survivor string) (holders []string)
 // sealed by the rule remote_mark, and then accept writes. It returns the nodes that are down.
 func (c *cluster) recoverFromLoneSurvivor(id uint64, survivor string) (downNodes []string) {
 	c.waitForMarkHolders()
-	downNodes = slices.DeleteFunc(c.waitForState(id, "healthy").Replicas, func(node string) bool { return node == survivor })
-	if len(downNodes) == 3 { // The balancer has moved the copy of survivor.
-		survivor, downNodes = downNodes[0], downNodes[1:]
-	}
-	c.waitForOutsideHolder(survivor, downNodes)
+	c.waitUntil("no copy moves during the wait for a mark holder", func() (bool, any) {
+		replicas := c.waitForState(id, "healthy").Replicas
+		if !slices.Contains(replicas, survivor) { // The balancer has moved the copy of survivor.
+			survivor = replicas[0]
+		}
+		downNodes = slices.DeleteFunc(slices.Clone(replicas), func(node string) bool { return node == survivor })
+		c.waitForOutsideHolder(survivor, downNodes)
+		return slices.Equal(replicas, c.getPartition(id).Replicas), replicas
+	})
 	c.runLocal("power-cut --torn all")
 	start := c.getTime()
 	c.runLocal("start metas", strings.Join(c.getOtherNodes(downNodes...), " "))
