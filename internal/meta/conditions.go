@@ -124,7 +124,7 @@ func (l *Leader) listNodeConditions(session *session) []admin.Condition {
 	switch {
 	case isDecommissioned:
 		return conditions
-	case !session.isLive():
+	case !l.isReportedAlive(session):
 		addCondition(admin.ConditionNodeDown, "the node is down")
 	case l.isDraining(session.node):
 		addCondition(admin.ConditionNodeDraining, "the node takes no role until it restarts")

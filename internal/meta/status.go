@@ -45,6 +45,11 @@ func (l *Leader) GetStatus() admin.Status {
 	return status
 }
 
+// isReportedAlive reports whether the node of session runs. A halted leader registers no run, so it counts an open connection.
+func (l *Leader) isReportedAlive(session *session) bool {
+	return session.isLive() || l.halted && l.connections[l.GetNodeName(session.node)] != 0
+}
+
 func (l *Leader) getStatusWithoutMembers() admin.Status {
 	status := admin.Status{Nodes: []admin.NodeStatus{}}
 	status.ClusterVersion, status.Recovery = l.cluster.Version, l.cluster.Recovery
@@ -55,7 +60,7 @@ func (l *Leader) getStatusWithoutMembers() admin.Status {
 			continue
 		}
 		status.Nodes = append(status.Nodes, admin.NodeStatus{
-			Name: name, Rack: l.getRack(session.node), Alive: session.isLive(), ClientAddress: l.getOwnClientAddress(session.node),
+			Name: name, Rack: l.getRack(session.node), Alive: l.isReportedAlive(session), ClientAddress: l.getOwnClientAddress(session.node),
 			Generation: node.Generation, Decommissioned: node.Decommissioned, TableBytes: session.stats.TableBytes,
 			Draining: l.isDraining(session.node), Zone: l.getReportedZone(session.node), Software: admin.Software(node.Software),
 			MarkHolders: l.listMarkHolderNames(session.node),

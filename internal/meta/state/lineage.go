@@ -56,7 +56,7 @@ func ExcludesWithoutApproval(record *model.Record, position model.Position) bool
 func CoversEntry(record, other *model.Record, position model.Position, isOtherRestored bool) bool {
 	isSealed := slices.ContainsFunc(record.Seals, func(seal model.Seal) bool { return seal.Position == position })
 	switch {
-	case position.Decree == 0 || isSealed || record.IsVoid(position) && record.MayBeApprovedLoss(position):
+	case position.Decree == 0 || isSealed || record.IsVoid(position) && record.MayBeApprovedLoss(position) && !isOpenedAfterSeal(record, other, position.Ballot):
 		return true
 	case !sharesBallot(record, other, position.Ballot, isOtherRestored) || record.IsVoid(position) || record.ConflictsWithSeal(position):
 		return false
@@ -66,6 +66,13 @@ func CoversEntry(record, other *model.Record, position model.Position, isOtherRe
 		return position.Ballot == next.Position.Ballot || next.Pruned != model.PrunedNone
 	}
 	return position.Ballot == record.Ballot
+}
+
+// isOpenedAfterSeal reports whether other opened ballot at a later wall time than that of the seal of record that bounds it, which must
+// exist. An approval covers no write that follows its report.
+func isOpenedAfterSeal(record, other *model.Record, ballot model.Ballot) bool {
+	_, bound := record.GetDecreeBound(ballot)
+	return slices.ContainsFunc(other.Seals, func(seal model.Seal) bool { return seal.Fence < ballot && seal.Time > bound.Time })
 }
 
 // sharesBallot reports whether record follows the seal from which other opened ballot. Two branches can issue the same ballot.

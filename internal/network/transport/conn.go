@@ -35,6 +35,8 @@ type Conn struct {
 	reader frameReader
 	// account is nil unless the connection belongs to a MemoryPool.
 	account *memoryAccount
+	// logWarning defaults to a rate-limited warning of slog.Default().
+	logWarning func(message string, attributes ...any)
 
 	mutex sync.Mutex
 	// socket is nil while a Link dials.
@@ -161,13 +163,29 @@ func (c *Conn) Receive() (wire.Message, error) {
 	payload, err := c.reader.readFrame()
 	var message wire.Message
 	if err == nil {
-		message, err = wire.DecodeMessage(payload)
+		if message, err = wire.DecodeMessage(payload); err != nil {
+			c.logDecodeError(err)
+		}
 	}
 	if err != nil {
 		c.reader.releaseAccount()
 		return nil, c.closeWithCause(err)
 	}
 	return message, nil
+}
+
+func (c *Conn) logDecodeError(err error) {
+	c.mutex.Lock()
+	socket, logWarning := c.socket, c.logWarning
+	c.mutex.Unlock()
+	if logWarning == nil {
+		logWarning = new(Endpoint).logWarning
+	}
+	var peer net.Addr
+	if socket != nil {
+		peer = socket.RemoteAddr()
+	}
+	logWarning("cannot decode a message, so the connection is closed; the peer may run an incompatible build", "peer", peer, "error", err)
 }
 
 // Close closes the connection and discards the queue.

@@ -56,6 +56,9 @@ type indexedLoss struct {
 // LossIndex holds the pending and the approved loss reports of each partition.
 type LossIndex map[model.PartitionID][]indexedLoss
 
+// minRebuiltDecreeCount is below the width of each report of a record that `meta rebuild` has restored.
+const minRebuiltDecreeCount = 1 << 39
+
 // NewLossIndex indexes the reports of diagnosis and of approvals.
 func NewLossIndex(diagnosis *admin.Diagnosis, approvals []admin.Approval) LossIndex {
 	index := LossIndex{}
@@ -66,6 +69,9 @@ func NewLossIndex(diagnosis *admin.Diagnosis, approvals []admin.Approval) LossIn
 		loss := *partition.Loss
 		if diagnosis.Provisional && loss.LastDecreeSource == recovery.SourceDecreeLimit {
 			loss.LastDecree, loss.HasAllKeys = math.MaxUint64, false // A member that is down may have a higher limit.
+		}
+		if loss.LastDecreeSource == recovery.SourceDecreeLimit && loss.LastBallot == 0 && loss.LastDecree >= loss.FirstDecree+minRebuiltDecreeCount {
+			loss.LastDecree = math.MaxUint64 // An earlier rebuild that no heard node has seen may have continued above the limit.
 		}
 		index[partition.ID] = append(index[partition.ID], indexedLoss{Loss: loss})
 	}
