@@ -9,10 +9,12 @@
 | RESP tests with go-redis | Its default timeouts bounded a pipeline of 32 MB, and it repeated commands on new connections | 20 s, and no repetition. `TestGoRedisWorksWithDefaultOptions` keeps the defaults |
 | `TestProposalsAreAppliedInOrderOnEveryMember` | An election discards proposals | An ended term must have applied a prefix, and a whole term must apply all |
 | Promise scenarios that need a mark holder | They waited 1.4 s, but a holder that stalls for 0.2 s is dropped for 10 s | They wait until a holder has stayed for a lease. `TestNodeGetsAHolderWithinASecond` checks the delays in simulated time, and fails with a `holderSearchDelay` of 1.5 s |
+| `TestLeaderKeepsLeadingIfEveryDiskHasStalled` | The leader decides only while it hears its followers, presumably not after they have tried to campaign on their stalled disks | The test then starts a new group, and ends only with the decision |
+| `TestRebuildIsSavedWithItsCommit` | Elections gave both histories the same last entry (`equal-last-entries-hide-a-fork.md`) | `forkGroup` returns only a group whose intact member ends in the lost command |
 
-The second, third and last cause come from reading the code, not from a failure in these runs.
+The second, third and fifth cause come from reading the code, not from a failure in these runs.
 
 **No finding.** The 129 mutants whose tests have goroutines or random inputs were each run 2 to 67 times. None survived a run.
 
-**Not changed.** Four browser tests, `TestLargeLogTriggersASnapshot` and one case of `TestIncident45MistakesOnMembersLoseNothingAndCanBeUndone` each timed out once in the heaviest overload.
+**Not changed.** Four browser tests, two tests of `internal/server`, `TestLargeLogTriggersASnapshot` and one case of `TestIncident45MistakesOnMembersLoseNothingAndCanBeUndone` timed out in the heaviest overload.
 `TestMassRouteChangeCompletesEveryWaitingWrite` and `TestIncident50CopyOfAMemberIsRefusedAndEvictsNobody` timed out only with the stops, for unknown reasons.

@@ -81,6 +81,11 @@ func newGroup(t testing.TB, memberCount int) *testGroup {
 // startGroup returns a running group in which every member has applied one command.
 func startGroup(t *testing.T, memberCount int) *testGroup {
 	t.Parallel()
+	return startAnotherGroup(t, memberCount)
+}
+
+// startAnotherGroup is startGroup for a test that has called t.Parallel.
+func startAnotherGroup(t *testing.T, memberCount int) *testGroup {
 	g := newGroup(t, memberCount)
 	g.start(g.names...)
 	g.commit("first")

@@ -63,7 +63,15 @@ func TestLeaderWithAStalledDiskResigns(t *testing.T) {
 }
 
 func TestLeaderKeepsLeadingIfEveryDiskHasStalled(t *testing.T) {
-	g := startGroup(t, 3)
+	t.Parallel()
+	for !verifyLeadershipWithStalledDisks(t) {
+		t.Log("the leader has lost a follower before its decision")
+	}
+}
+
+// verifyLeadershipWithStalledDisks requires that the leader of a new group does not resign, and reports whether it has considered that.
+func verifyLeadershipWithStalledDisks(t *testing.T) bool {
+	g := startAnotherGroup(t, 3)
 	leader, term := g.waitForLeader()
 	locks := []*sync.Mutex{&leader.log.writeMutex}
 	for _, name := range g.getOthers(leader.config.Name) {
@@ -74,10 +82,12 @@ func TestLeaderKeepsLeadingIfEveryDiskHasStalled(t *testing.T) {
 		defer lock.Unlock()
 	}
 	leader.Propose(term, []byte("stalled"))
+	hasDecided := func() bool { return strings.Contains(g.getLogText(), "keeping the leadership") }
 	require.Eventually(t, func() bool {
-		return leader.machine.getLeaderTerm() != term || strings.Contains(g.getLogText(), "keeping the leadership")
+		return leader.machine.getLeaderTerm() != term || leader.countLivePeers() < leader.quorumSize || hasDecided()
 	}, time.Minute, 10*time.Millisecond)
 	require.Zero(t, leader.resignationCount.Load())
+	return hasDecided()
 }
 
 // Heartbeats need new streams once slow appends have timed out on the pooled ones.
