@@ -139,7 +139,7 @@ func (f *fixture) connectSocket() (*rawClient, *clientSocket) {
 // connectBackloggedSocket returns a socket with openWindowBytes of unread input, whose client has acknowledged a reply.
 func (f *fixture) connectBackloggedSocket() *clientSocket {
 	client, socket := f.connectSocket()
-	_, err := socket.Write([]byte("+OK\r\n"))
+	_, err := socket.QuotaConn.Write([]byte("+OK\r\n"))
 	require.NoError(f.t, err)
 	client.sendInput("%s", strings.Repeat("v", openWindowBytes))
 	routertest.WaitUntil(f.t, func() bool {

@@ -135,12 +135,12 @@ func (g *writeGate) CheckAttempt(now time.Duration) error {
 	if now < g.lateTime && !client.presence.mayHideClose.Load() && !client.wasClosedBy(now-client.server.limits.getLateAge()) {
 		return nil
 	}
-	switch client.getPresence(now) {
-	case presenceConnected:
+	switch presence := client.getPresence(now); {
+	case presence == presenceConnected:
 		return nil
-	case presenceClosed:
+	case presence == presenceClosed:
 		return errAbandoned
-	case presenceUnobservable:
+	case presence == presenceUnobservable:
 		return errUnobservable
 	}
 	return router.ErrDeferred
