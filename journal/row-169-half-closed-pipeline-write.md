@@ -23,28 +23,15 @@ only 55,000 to 60,000 of its 200,000 writes ran. With the 0.4 s all of them run,
 A loader that half-closes over 0.5 s before its last write starts gets `TRYAGAIN` for the rest, which can include the 32 MiB that were read ahead.
 `valkey-cli --pipe` took 1.67 to 2.00 s for 200,000 writes, against 1.64 to 1.77 s, in four alternating runs on a busy machine.
 
-## Without memory to read ahead
+**Still open.** A FIN stays hidden behind more input than the node may read ahead (`TestHalfCloseWithoutMemoryToReadAhead`). No node with bounded
+memory can see it:
 
-**Cause.** Without that memory, an acknowledged reply still counted as evidence, and an advancing pipeline ignored a read-ahead that had not reached the end.
+1. Let the node hold at most M bytes of a connection's input, its receive buffer included. A write W waits at the head of that input.
+2. Clients A and B both send W and M + 1 further bytes. A then half-closes, and B stays connected.
+3. The last byte does not fit, and TCP sends no FIN before it. Both acknowledge replies and probe the window, so their packets are the same.
+4. The node therefore treats both alike. If it starts W, it breaks the bound for A. If it refuses W, a failover fails the writes of every large load, and
+   so does any delay of 0.5 s. If it waits, nothing ever frees the memory.
 
-**A wrong guess.** Such a node cannot tell a half-closed client from a connected one, and the first analysis concluded that no fix exists. But nothing
-requires it to start the connected client's late write.
+The node starts W. Client A can still read the reply, so the history is linearizable. A closed socket answers a reply with a reset, which needs no window.
 
-**Fix.** It refuses both. Once input has waited in a full receive buffer, no write of that connection starts until a read-ahead has reached the end of
-the input. The evidence from replies is removed. A refusal only prevents an attempt, so it loses no acknowledged write.
-
-**Tests.** `TestLateWriteIsRefusedWithoutMemoryToReadAhead`, `TestHalfCloseWithoutMemoryToReadAhead`, and two mutants. Both tests use real sockets, and fail without the fix.
-Five runs on real processes did not reproduce this case before the fix.
-
-**Cost.** `redis-cli --pipe` sent 200,000 writes (200 MB) to one of four nodes, while another was paused for 2 s. In three alternating runs, 0, 69,712 and 0 got
-`TRYAGAIN`, and none before the fix. Three runs of a prototype with the same rule gave 70,350, 0 and 69,495. Without a fault, none did in three runs.
-While other connections hold 112 MiB of read-ahead input, a connection whose input has once waited that way gets `TRYAGAIN` for every write.
-
-## No fix is possible for input that has not reached the node
-
-1. A client sends a write and half-closes. A slow link delivers the write from its send buffer 1 s later, and the FIN after that.
-2. A client sends the same write 1 s later on a fast link, and stays connected.
-
-The node receives the same bytes at the same times, and RESP carries no time of sending. Execution 2 is an ordinary write, which the node must start. So it starts
-that of execution 1. Any wait for a FIN is exceeded by a slower link. The client can still read the reply, so the history is linearizable.
-`TestHalfCloseBehindASlowLink` marks execution 1.
+A smaller gap remains. While input leaves the receive buffer within 0.4 s, the time that it spent in the client's send buffer is not counted.

@@ -34,6 +34,8 @@ type command struct {
 	// argumentBytes and valueBytes are the sizes of the arguments and of the reply's values, without any overhead.
 	argumentBytes, valueBytes int
 	next                      *command
+	// sequence numbers the commands of a pipeline from 1.
+	sequence uint64
 
 	// reply is the encoded reply of a command that is not on keys.
 	reply []byte

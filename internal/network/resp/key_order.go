@@ -131,7 +131,7 @@ func (q *keyQueue) submitRequest(followsFailure bool) (err error) {
 	if request.Deadline, err = p.computeDeadline(command, q.submitTime, followsFailure); err != nil {
 		return err
 	}
-	q.gate = writeGate{pipeline: p, lateTime: command.arrivalTime + p.server.limits.getLateAge()}
+	q.gate = writeGate{pipeline: p, lateTime: command.arrivalTime + p.server.limits.getLateAge(), sequence: q.first.command.sequence}
 	request.Gate = &q.gate
 	call, err := p.server.router.Submit(request, q.handleOutcome)
 	if request.Operation.IsWrite() {

@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -31,6 +32,11 @@ type pipeline struct {
 	progress     sync.Cond
 	head, tail   *command
 	commandCount int
+	// answeredCount is the sequence of the last command whose reply has been emitted.
+	answeredCount atomic.Uint64
+	// probeSequence and nextProbeTime belong to selectProbe. The router's mutex guards them.
+	probeSequence uint64
+	nextProbeTime time.Duration
 
 	// queues holds each key with pending operations.
 	queues         map[string]*keyQueue
@@ -109,6 +115,7 @@ func (p *pipeline) appendCommand(command *command) {
 	}
 	p.tail = command
 	p.commandCount++
+	command.sequence = p.answeredCount.Load() + uint64(p.commandCount)
 }
 
 // emitReplies moves the complete replies at the head of the pipeline to the output.
@@ -120,6 +127,7 @@ func (p *pipeline) emitReplies() {
 		byteChange -= command.heldBytes
 		p.head, command.next = command.next, nil
 		p.commandCount--
+		p.answeredCount.Add(1)
 	}
 	if p.head == nil {
 		p.tail = nil

@@ -52,18 +52,12 @@
   replacement: '_ = '
   package: testing/incident
   test: TestFirstEntriesAfterARestartIgnoreAWrongWallClock
-- name: write_without_read_ahead_is_refused
+- name: acknowledgement_excludes_no_half_close
   file: network/resp/presence.go
-  text: 'return errUnobservable'
-  replacement: 'return nil'
+  text: 'isAcknowledged && !s.canReadAhead(minReadAheadBytes)'
+  replacement: 'isAcknowledged'
   package: network/resp
-  test: TestLateWriteIsRefusedWithoutMemoryToReadAhead
-- name: incomplete_read_ahead_may_hide_a_close
-  file: network/resp/close_watch.go
-  text: 's.presence.mayHideClose.Store(true)'
-  replacement: ''
-  package: network/resp
-  test: TestLateWriteIsRefusedWithoutMemoryToReadAhead
+  test: TestAcknowledgementIsNoEvidenceBesideUnreadInput
 - name: advancing_pipeline_sees_a_half_close
   file: network/resp/read_ahead.go
   text: 's.scheduleCloseCheck()'
