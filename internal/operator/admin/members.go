@@ -126,6 +126,9 @@ func (c *Client) askProcess(
 	case http.StatusOK:
 		return io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
 	case http.StatusNotFound, http.StatusForbidden: // An unknown path needs the operator role.
+		if path == PathRevoke && response.StatusCode == http.StatusForbidden { // So does PathRevoke, in every program.
+			return nil, decodeFailure(response, path)
+		}
 		return nil, ErrUnsupported
 	default:
 		return nil, decodeFailure(response, path)

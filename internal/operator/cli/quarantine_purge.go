@@ -33,7 +33,7 @@ func newPurgeCommand() *cobra.Command {
 	command := newQuarantineSubcommand("purge", "Delete reviewed items, with their tables and alarms",
 		func(o operation, list *admin.QuarantineList) error { return purgeQuarantine(o, list, options) })
 	command.Long = command.Short + `. This cannot be undone.
-It keeps the items of a partition that has a loss report, or that may lack one of their lost writes, and then exits with 1.`
+It keeps the items of a partition that is dead or damaged, has a loss report, or may lack one of their lost writes, and then exits with 1.`
 	addClientCredentialFlag(command)
 	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "report what would be deleted, and delete nothing")
 	command.Flags().BoolVar(&options.isForced, "force", false, "delete the items of --partition even if it may need them")
@@ -88,7 +88,7 @@ func groupItems[Key comparable](items []admin.QuarantineItem, getKey func(admin.
 	return groups
 }
 
-// listPartitionsInNeed returns the partitions of items that have a loss report, or that may lack a lost write of theirs.
+// listPartitionsInNeed returns the partitions of items that are dead or damaged, have a loss report, or may lack a lost write of theirs.
 func listPartitionsInNeed(o operation, items []admin.QuarantineItem) (partitions []model.PartitionID, err error) {
 	store, err := openReplayStore(o)
 	if err != nil {
@@ -103,6 +103,11 @@ func listPartitionsInNeed(o operation, items []admin.QuarantineItem) (partitions
 		return nil, fmt.Errorf("nothing was purged, because a loss report may be missing; these nodes gave no complete evidence: %s",
 			formatList(slices.Concat(diagnosis.Unresponsive, diagnosis.LocalErrors), maxListedNames))
 	}
+	// A restarted replica reports a lost block only after it has read the damaged file again. It sets Damaged once it has a role.
+	states, err := o.client.GetPartitions(o.Context())
+	if err != nil {
+		return nil, err
+	}
 	errNeeded := errors.New("the partition may lack a write")
 	options := replay.Options{Store: store, DryRun: true, Report: func(result replay.Result) error {
 		if result.Outcome == replay.OutcomeApplied || result.Outcome.NeedsReview() {
@@ -112,6 +117,12 @@ func listPartitionsInNeed(o operation, items []admin.QuarantineItem) (partitions
 	}}
 	itemsByPartition := groupItems(items, func(item admin.QuarantineItem) model.PartitionID { return item.Partition })
 	for _, id := range slices.Sorted(maps.Keys(itemsByPartition)) {
+		if slices.ContainsFunc(states.Partitions, func(listed admin.Partition) bool {
+			return listed.ID == id && (listed.Damaged || listed.State == "dead")
+		}) {
+			partitions = append(partitions, id)
+			continue
+		}
 		err := errNeeded
 		if !slices.ContainsFunc(diagnosis.Partitions, func(listed admin.PartitionDiagnosis) bool { return listed.ID == id && listed.Loss != nil }) {
 			err = runReplay(o, itemsByPartition[id], options)

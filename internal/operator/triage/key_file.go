@@ -65,7 +65,8 @@ func splitLines(data []byte, isEnd bool) (advance int, line []byte, err error) {
 	return bufio.ScanLines(data, isEnd)
 }
 
-// parseLine refuses quotes and a receipt of another partition: as part of a key, each would silently give the answer for another key.
+// parseLine refuses quotes, empty columns and a receipt of another partition: as part of a key, each would silently give
+// the answer for another key.
 func (f KeyFile) parseLine(line []byte) (query KeyQuery, err error) {
 	key, numbers, hasReceipt := cutReceipt(line)
 	if query.Key = bytes.Clone(key); f.IsEscaped {
@@ -81,6 +82,9 @@ func (f KeyFile) parseLine(line []byte) (query KeyQuery, err error) {
 			"such a key needs Go escapes, and UTF-16 needs a byte order mark", admin.Text(line[:min(len(line), 100)]))
 	case !f.IsEscaped && len(key) > 1 && key[0] == '"' && key[len(key)-1] == '"':
 		err = fmt.Errorf("%s is quoted; remove the quotes of a CSV export, or pass --escaped if the key has them", query.Key)
+	case bytes.HasSuffix(key, []byte(",")) || bytes.HasSuffix(key, []byte(";")):
+		err = fmt.Errorf(`"%s" ends in a separator; remove the empty columns of a CSV export, `+
+			"or pass --escaped and use a Go escape if the key ends in it", query.Key)
 	case hasReceipt && numbers[0] != uint64(query.Partition):
 		err = fmt.Errorf(`key "%s" is in partition %d, and its receipt names partition %d; `+
 			"a key that ends in three numbers needs a Go escape for a separator", query.Key, query.Partition, numbers[0])
