@@ -15,7 +15,11 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 )
 
-const defaultRestoreWait = time.Hour
+const (
+	defaultRestoreWait = time.Hour
+	// restoreSalvageTimeout bounds the wait for the count of damaged partitions to decrease.
+	restoreSalvageTimeout = 30 * time.Second
+)
 
 // restoreResult is the output of a restore.
 type restoreResult struct {
@@ -113,9 +117,11 @@ func planRestore(o operation, maxTime *time.Time) (*admin.RestoreRequest, []arch
 	return source.PlanRestore(maxTime.UnixNano())
 }
 
-// waitForRestore returns once every partition is writable.
+// waitForRestore returns once every partition is writable, and has no lost block.
 func waitForRestore(ctx context.Context, o operation) (counts admin.PartitionCounts, err error) {
 	printProgress := newProgressPrinter(o.ErrOrStderr())
+	var minDamagedCount int
+	var salvageDeadline time.Time
 	err = o.client.WaitForStatus(ctx, func(status *admin.Status) bool {
 		advice := ""
 		if counts = status.Partitions; counts.Dead > 0 {
@@ -125,10 +131,20 @@ func waitForRestore(ctx context.Context, o operation) (counts admin.PartitionCou
 			}
 		}
 		printProgress("Partitions: %s%s", counts, advice)
-		return counts.Dead+counts.ReadOnly == 0
+		if counts.Dead+counts.ReadOnly > 0 {
+			return false
+		}
+		if salvageDeadline.IsZero() || counts.Damaged < minDamagedCount {
+			minDamagedCount, salvageDeadline = counts.Damaged, time.Now().Add(restoreSalvageTimeout)
+		}
+		return counts.Damaged == 0 || time.Now().After(salvageDeadline)
 	})
-	if err == nil && counts.Damaged > 0 {
-		err = fmt.Errorf("the archive has corrupt blocks of %s; run `salvor diagnose`", formatCount(counts.Damaged, "partition"))
+	switch writableCount := counts.Healthy + counts.Degraded; {
+	case err == nil && writableCount != o.cluster.Partitions:
+		err = fmt.Errorf("the metadata service lists %d of %s, so it has lost its state during the restore; run `salvor status`",
+			writableCount, formatCount(o.cluster.Partitions, "partition"))
+	case (err == nil || ctx.Err() != nil) && writableCount == o.cluster.Partitions && counts.Damaged > 0:
+		err = fmt.Errorf("the archive has corrupt blocks of %s, which are not salvaged so far; run `salvor diagnose`", formatCount(counts.Damaged, "partition"))
 	}
 	return counts, err
 }
