@@ -37,6 +37,15 @@ type archiveRead struct {
 	reader       model.NodeID
 	deadline     time.Duration
 	failureCount int
+	// isDirectory is set if a store is a directory, whose content can differ between nodes.
+	isDirectory bool
+	// server is the node that serves the partition, or nil.
+	server              *model.NodeID
+	serverLacksEvidence bool
+	// result combines the replies of answeredNodes, of which matchCount have its position.
+	result        wire.TaskReply
+	answeredNodes []model.NodeID
+	matchCount    int
 }
 
 // requestArchiveEvidence has partition planned again with a new answer.
@@ -65,6 +74,11 @@ func (l *Leader) startArchiveReads() {
 		}); index >= 0 {
 			read.reader = record.Copies[index].Node
 		}
+		// Only the server's own access repairs or salvages a lost block.
+		if server := l.getActiveServer(record.Partition); server != nil && l.hasLostBlocks(record.Partition) {
+			read.reader, read.server = server.Node, new(server.Node)
+		}
+		read.isDirectory = l.hasDirectoryStore()
 		l.sendArchiveRead(read)
 	}
 }
@@ -96,24 +110,28 @@ func (l *Leader) handleArchiveReply(read *archiveRead, reply *wire.TaskReply) {
 	if reply == nil && l.now >= read.deadline {
 		reply = &wire.TaskReply{Error: "no answer within " + archiveReadTimeout.String()}
 	}
-	switch {
-	case reply == nil && l.getSession(read.reader).isLive():
+	if reply == nil && l.getSession(read.reader).isLive() {
 		l.sendArchiveRead(read)
-	case reply == nil:
-		read.reader = l.takeNextReader()
-		l.sendArchiveRead(read)
-	case reply.Error != "" && read.failureCount+1 < maxArchiveFailureCount:
-		read.reader, read.failureCount = l.takeNextReader(), read.failureCount+1
-		l.sendArchiveRead(read)
-	default:
-		record := read.task.Record
-		state := &l.partitions[record.Partition]
-		state.SetArchiveAnswer(record, reply, l.now)
-		state.rebuild.size = max(state.rebuild.size, reply.CheckpointSize)
-		delete(l.archiveReads.isPending, record.Partition)
-		l.markDirty(record.Partition)
-		l.startArchiveReads()
+		return
 	}
+	if reply != nil {
+		read.addReply(reply, l.now)
+	}
+	if reader, isFound := l.selectNextReader(read); isFound {
+		read.reader = reader
+		l.sendArchiveRead(read)
+		return
+	}
+	record := read.task.Record
+	state := &l.partitions[record.Partition]
+	state.SetArchiveAnswer(record, &read.result, l.now)
+	if read.serverLacksEvidence && read.result.Evidence != nil {
+		state.GetArchiveAnswer(record).ServerWithoutAccess = read.server
+	}
+	state.rebuild.size = max(state.rebuild.size, read.result.CheckpointSize)
+	delete(l.archiveReads.isPending, record.Partition)
+	l.markDirty(record.Partition)
+	l.startArchiveReads()
 }
 
 // needsArchive reports whether the archive may reduce the loss of found.
@@ -164,7 +182,9 @@ func (l *Leader) explainArchive(found *finding) string {
 	switch answer := l.partitions[found.record.Partition].GetArchiveAnswer(found.record); {
 	case !l.mayBenefitFromArchive(found) || found.decision.UsesArchive():
 		return ""
-	case answer == nil:
+	case l.checkServerArchiveAccess(found) != nil:
+		return "; " + l.checkServerArchiveAccess(found).Error()
+	case answer == nil || !l.needsArchive(found) && answer.Error == "" && l.archiveReads.isPending[found.record.Partition]:
 		return "; the archive has NOT been read yet, and may hold more: diagnose again before an approval"
 	case answer.Error != "":
 		return "; the archive could NOT be read, and may hold more: repair the access to it before an approval (" + answer.Error + ")"

@@ -147,6 +147,8 @@ func (l *Leader) Approve(partition model.PartitionID, token, operator string, do
 			refuse(fmt.Errorf("the nodes %v sent no evidence: %w", l.GetNodeNames(silent), ErrNotLeader))
 		case loss.Token != token:
 			refuse(errStaleToken)
+		case l.checkServerArchiveAccess(&findings[0]) != nil:
+			refuse(l.checkServerArchiveAccess(&findings[0]))
 		case len(findings[0].record.AcceptedBlocks)+len(loss.Blocks) > maxAcceptedBlockCount:
 			refuse(fmt.Errorf("a partition can have at most %d approved lost blocks", maxAcceptedBlockCount))
 		default:

@@ -44,8 +44,12 @@ func (h archivedHistory) readEvidence(mustVerify bool) (reply wire.TaskReply, er
 	if err != nil {
 		return reply, err
 	}
+	listed, _ := index.GetHead()
 	if reply.Evidence, reply.CheckpointSize, err = index.ReadEvidence(mustVerify); index.GetRecord() != h.record {
 		reply.Record = index.GetRecord()
+	}
+	if end := listed.Position.Decree; mustVerify && end > 0 && (reply.Evidence == nil || reply.Evidence.Committed.Decree < end) {
+		reply.Damaged = []model.Decree{end} // A node that does not verify every entry would still report this decree.
 	}
 	return reply, err
 }

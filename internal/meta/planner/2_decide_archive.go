@@ -18,6 +18,8 @@ type ArchiveAnswer struct {
 	// Evidence is nil if the archive can restore nothing, or if Error is set.
 	Evidence *model.Evidence
 	Error    string
+	// ServerWithoutAccess is the partition's server if it has found nothing and another node has supplied Evidence, or else nil.
+	ServerWithoutAccess *model.NodeID
 
 	// laterRecord is as wire.TaskReply.Record.
 	laterRecord         *model.Record

@@ -59,6 +59,8 @@ type ObjectStore struct {
 	*archive.MemoryStore
 	// Filter, if not nil, decides the fate of each request of a node, and the delay of that fate.
 	Filter func(StoreRequest) (StoreFate, time.Duration)
+	// LocalStores replaces the store for the later runs of a node, as a missing mount does.
+	LocalStores map[*Node]archive.Store
 
 	// slownessEnd, unless it is 0, ends the delays of slow requests, which add up within one job.
 	slownessEnd time.Duration
@@ -72,7 +74,12 @@ type storeClient struct{ *nodeRun }
 
 func (r *nodeRun) newArchiveAccess() node.ArchiveAccess {
 	return node.ArchiveAccess{
-		OpenStore: func(model.ArchiveURL) archive.Store { return storeClient{r} },
+		OpenStore: func(model.ArchiveURL) archive.Store {
+			if local := r.cluster.Store.LocalStores[r.machine]; local != nil {
+				return local
+			}
+			return storeClient{r}
+		},
 		Options: archiver.Options{
 			Concurrency: 1, MinBufferSize: 2 * int64(r.cluster.Config.Settings.MemoryTableSize),
 			Sleep: func(duration time.Duration) { r.storeDelay += duration },
