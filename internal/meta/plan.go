@@ -180,7 +180,8 @@ func (l *Leader) completeChange(change *metastate.Change) {
 		}
 		l.stampCopying(next)
 		if l.state.Definition.HasVersion(3) {
-			next.FormerRuns = l.state.ListFormerRuns(record, next)
+			committed := l.partitions[next.Partition].GetKnownCommitted(&l.state.Partitions[next.Partition])
+			next.FormerRuns = l.state.ListFormerRuns(record, next, committed)
 		}
 	}
 }

@@ -288,6 +288,15 @@ func (b *branch) restoreRecord(unheard *metastate.UnheardDisks, definition *mode
 		len(merged.WriteSet) < len(b.head.record.WriteSet) || len(b.foreign) > 0 && mayHaveLaterHistory
 	if definition.HasVersion(3) {
 		merged.Contradictions = slices.Concat(merged.Contradictions, b.listContradictions())
+		merged.FormerRuns = b.head.listNamedRuns()
+		for _, held := range b.foreign {
+			merged.FormerRuns = metastate.MergeFormerRuns(merged.FormerRuns, slices.DeleteFunc(held.listNamedRuns(), func(former model.FormerRun) bool {
+				return !slices.Contains(unheard.Nodes, former.Member.Node)
+			})...)
+		}
+		for _, holder := range merged.Copies {
+			merged.FormerRuns = unheard.AddKnownRun(merged.FormerRuns, holder.Node)
+		}
 	} else {
 		hasNoProof = hasNoProof || len(b.diverged) > 0
 	}

@@ -14,7 +14,10 @@ import (
 
 // summarizeDisk returns what the disk of node knows. copies lists those of dump.
 func summarizeDisk(node model.NodeID, dump *wire.RecordDump, copies []*heldCopy) metastate.HeardDisk {
-	disk := metastate.HeardDisk{Generation: dump.Generation, Newest: dump.Newest, Runs: slices.Clone(dump.Runs), EarlierRuns: dump.EarlierRuns}
+	disk := metastate.HeardDisk{
+		Generation: dump.Generation, Newest: dump.Newest, Runs: slices.Clone(dump.Runs), EarlierRuns: dump.EarlierRuns,
+		ForgottenThrough: dump.ForgottenThrough,
+	}
 	for _, held := range copies {
 		for _, grant := range held.record.Copies {
 			if grant.Node == node {
@@ -24,16 +27,27 @@ func summarizeDisk(node model.NodeID, dump *wire.RecordDump, copies []*heldCopy)
 			}
 		}
 		if own := held.record.FindCopy(node); own != nil && own.Role != model.RoleRetired {
-			disk.Copies = append(disk.Copies, metastate.HeardCopy{
-				Partition: held.record.Partition, Ballot: max(held.record.Ballot, held.getPrepared().Ballot), Committed: held.settled.Decree,
-				IsVerified: held.log != nil && held.log.Tail == model.TailVerified,
-			})
+			disk.Copies = append(disk.Copies, held.summarizeCopy())
 		}
 	}
 	slices.Sort(disk.Runs)
 	slices.Sort(disk.Peers)
 	disk.Runs, disk.Peers = slices.Compact(disk.Runs), slices.Compact(disk.Peers)
 	return disk
+}
+
+func (h *heldCopy) summarizeCopy() metastate.HeardCopy {
+	heard := metastate.HeardCopy{
+		Partition: h.record.Partition, Ballot: max(h.record.Ballot, h.getPrepared().Ballot), Committed: h.settled.Decree,
+		IsVerified: h.log != nil && h.log.Tail == model.TailVerified,
+	}
+	// The last of runs is the current one. If it holds a role, its log may have grown since the dump.
+	own := h.record.FindCopy(h.node)
+	mayGrow := len(h.runs) == 0 || own != nil && own.Run == h.runs[len(h.runs)-1]
+	if h.log != nil && h.log.Tail != model.TailUnbounded && !mayGrow {
+		heard.NextDecree = h.getPrepared().Decree + 1
+	}
+	return heard
 }
 
 // summarizeHeardDisks returns the value of UnheardDisks.HeardDisks. dumps is indexed as in mergeDumps, and copies by partition.
@@ -71,26 +85,36 @@ func (l *Leader) findExposedImages(node model.NodeID, dump *wire.RecordDump) (im
 			lacksRun := grant.Run != 0 && grant.Role != model.RoleRetired && disk.Generation <= grant.Generation && !slices.Contains(disk.Runs, grant.Run)
 			// A disk that has seen the record's entry may have forgotten the run since.
 			isUnseen := record.Revision.IsAfter(disk.Newest) || unheard.HaltedLog.Contains(disk.Newest) && !unheard.HaltedLog.Contains(record.Revision)
+			isUnseen = isUnseen || mayHaveForkedBeforeRun(disk, grant.Run, record.Revision, dump.Newest, unheard.HaltedLog.Contains)
 			if found && lacksRun && isUnseen {
 				images = append(images, id)
 			}
 		}
 		for _, former := range record.FormerRuns {
-			if id, disk, found := findDisk(former.Member.Node); found && predatesFormerRun(id, disk, former, l.cluster, unheard.HaltedLog.Contains) {
+			if id, disk, found := findDisk(former.Member.Node); found && predatesFormerRun(id, disk, former, l.cluster, unheard.HaltedLog.Contains, dump.Newest) {
 				images = append(images, id)
 			}
 		}
 		var withoutBallot []model.NodeID
 		isVerified := false
-		for _, member := range record.WriteSet {
+		heardCopies := make(map[model.Member]metastate.HeardCopy)
+		for _, required := range held.listMemberCommits() {
+			member := required.member
 			id, disk, found := findDisk(member.Node)
 			index := slices.IndexFunc(disk.Copies, func(heard metastate.HeardCopy) bool { return heard.Partition == record.Partition })
-			if found && index >= 0 && disk.Generation == member.Generation && disk.Copies[index].Ballot < held.getCommittedBallot() {
+			if !found || index < 0 || disk.Generation != member.Generation {
+				continue
+			}
+			if heardCopies[member] = disk.Copies[index]; disk.Copies[index].Ballot < required.position.Ballot {
 				withoutBallot, isVerified = append(withoutBallot, id), isVerified || disk.Copies[index].IsVerified
 			}
 		}
 		if !mayBeOneLyingDisk(withoutBallot, isVerified) {
 			images = append(images, withoutBallot...)
+		}
+		for _, recorded := range held.listShortMembers(func(member model.Member) metastate.HeardCopy { return heardCopies[member] }) {
+			id, _, _ := findDisk(recorded)
+			images = append(images, id)
 		}
 	}
 	slices.Sort(images)

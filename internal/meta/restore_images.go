@@ -44,14 +44,18 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 			}
 		}
 		for _, held := range chosen.copies {
-			for _, former := range held.record.FormerRuns {
-				if node := former.Member.Node; knownRuns[node] != nil && !knownRuns[node][former.Run] {
+			named := held.record.FormerRuns
+			if definition.HasVersion(3) && (held.record.Revision != chosen.head.record.Revision || len(chosen.foreign) > 0) {
+				named = held.listNamedRuns() // The image may have replaced this grant on another branch.
+			}
+			for _, former := range named {
+				if node := former.Member.Node; knownRuns[node] != nil && (!knownRuns[node][former.Run] || precedesGeneration(dumps[node].Generation, former)) {
 					disk := summarizeDisk(node, dumps[node], nil)
-					images[node] = images[node] || predatesFormerRun(node, disk, former, definition, l.state.Contains)
+					images[node] = images[node] || predatesFormerRun(node, disk, former, definition, l.state.Contains, dumps[held.node].Newest)
 				}
 			}
 		}
-		for _, node := range chosen.listMembersWithoutBallot() {
+		for _, node := range slices.Concat(chosen.listMembersWithoutBallot(), chosen.listMembersWithoutCommit()) {
 			images[node] = true
 		}
 	}
@@ -59,20 +63,41 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 }
 
 // predatesFormerRun reports whether disk, of node, has neither the run of former nor an entry since its registration, after
-// which later runs may have replaced it. isInHaltedLog is State.Contains of the halted service.
+// which later runs may have replaced it. isInHaltedLog is State.Contains of the halted service, and sourceNewest is the newest
+// revision on the disk that names former.
 func predatesFormerRun(
 	node model.NodeID, disk metastate.HeardDisk, former model.FormerRun, definition *model.Definition, isInHaltedLog func(model.Revision) bool,
+	sourceNewest model.Revision,
 ) bool {
 	endsItsGeneration := disk.Generation != former.Member.Generation && slices.ContainsFunc(definition.Retained.FormerDisks, func(ended model.RetainedDisk) bool {
 		return ended.Member == model.Member{Node: node, Generation: disk.Generation} && slices.Contains(disk.Runs, ended.LastRun)
 	})
-	if disk.Generation > former.Member.Generation || slices.Contains(slices.Concat(disk.Runs, disk.EarlierRuns), former.Run) || endsItsGeneration {
+	hasRun := slices.Contains(slices.Concat(disk.Runs, disk.EarlierRuns), former.Run) && !precedesGeneration(disk.Generation, former)
+	if disk.Generation > former.Member.Generation || hasRun || endsItsGeneration {
 		return false
 	}
 	if isLost := !isInHaltedLog(former.Registration); isLost == isInHaltedLog(disk.Newest) {
 		return isLost // The revisions of two branches have no order.
 	}
-	return former.Registration.IsAfter(disk.Newest)
+	return former.Registration.IsAfter(disk.Newest) || mayHaveForkedBeforeRun(disk, former.Run, former.Registration, sourceNewest, isInHaltedLog)
+}
+
+// precedesGeneration reports whether a disk claims an earlier generation than that of former. If it has the run of former, a service
+// has found it to be an image, and it has not stored that.
+func precedesGeneration(claimed model.Generation, former model.FormerRun) bool {
+	return claimed != 0 && claimed < former.Member.Generation
+}
+
+// mayHaveForkedBeforeRun reports whether disk would still list run, which the entry at named names, and may have its later revisions
+// from another branch. Emptied members cannot tell the branches apart, so only a common leadership shows that there is one branch.
+func mayHaveForkedBeforeRun(disk metastate.HeardDisk, run model.RunID, named, sourceNewest model.Revision, isInHaltedLog func(model.Revision) bool) bool {
+	isBranchKnown := isInHaltedLog(named) || isInHaltedLog(disk.Newest) || disk.Newest.Stamp == named.Stamp || disk.Newest.Stamp == sourceNewest.Stamp
+	return !isBranchKnown && !slices.Contains(disk.EarlierRuns, run) && followsForgottenRuns(named, disk.ForgottenThrough)
+}
+
+// followsForgottenRuns reports whether named is after forgottenThrough, which is zero if a disk has no such bound.
+func followsForgottenRuns(named, forgottenThrough model.Revision) bool {
+	return forgottenThrough.Term != 0 && named.IsAfter(forgottenThrough)
 }
 
 // haveSameLastLeader reports whether every node was heard, and one leadership wrote the newest entry that each has seen. No
@@ -115,27 +140,30 @@ func collectRuns(node model.NodeID, dump *wire.RecordDump, partitionCount int) m
 // names. The rebuild erases both sources, so it stores the result for the disks that return.
 func (l *Leader) listKnownRuns(definition *model.Definition, unheard []model.NodeID, copies [][]*heldCopy) (runs []metastate.KnownRun) {
 	indexByRun := make(map[model.RunID]int)
-	addRun := func(member model.Member, run model.RunID, bound model.Revision) {
+	addRun := func(member model.Member, run model.RunID, bound, namedAt model.Revision) {
 		if index, isListed := indexByRun[run]; isListed {
 			runs[index].Term, runs[index].Index = min(runs[index].Term, bound.Term), min(runs[index].Index, bound.Index)
+			if runs[index].NamedAt.IsAfter(namedAt) {
+				runs[index].NamedAt = namedAt
+			}
 		} else if run != 0 && slices.Contains(unheard, member.Node) {
 			indexByRun[run] = len(runs)
-			runs = append(runs, metastate.KnownRun{Member: member, Run: run, Term: bound.Term, Index: bound.Index})
+			runs = append(runs, metastate.KnownRun{Member: member, Run: run, Term: bound.Term, Index: bound.Index, NamedAt: namedAt})
 		}
 	}
 	for _, node := range unheard {
 		if id, isKnown := l.nodeIDs[definition.NodeNames[node]]; isKnown {
 			stored := l.state.GetNode(id)
 			bound := model.Revision{Term: l.state.Applied.Term, Index: stored.Index}
-			addRun(model.Member{Node: node, Generation: stored.Generation}, stored.Address.Run, bound)
+			addRun(model.Member{Node: node, Generation: stored.Generation}, stored.Address.Run, bound, l.state.FindRegistration(id))
 		}
 	}
 	for _, held := range slices.Concat(copies...) {
 		for _, grant := range held.record.Copies {
-			addRun(grant.GetMember(), grant.Run, held.record.Revision)
+			addRun(grant.GetMember(), grant.Run, held.record.Revision, held.record.Revision)
 		}
 		for _, former := range held.record.FormerRuns {
-			addRun(former.Member, former.Run, former.Registration)
+			addRun(former.Member, former.Run, former.Registration, former.Registration)
 		}
 	}
 	return runs
@@ -147,16 +175,18 @@ func (l *Leader) predatesKnownRun(node model.NodeID, dump *wire.RecordDump) bool
 	member, runs := model.Member{Node: node, Generation: dump.Generation}, collectRuns(node, dump, len(l.partitions))
 	return slices.ContainsFunc(l.state.Unheard.KnownRuns, func(known metastate.KnownRun) bool {
 		hasRun := runs[known.Run] || slices.Contains(dump.EarlierRuns, known.Run)
-		return known.Member == member && !hasRun && dump.Newest.Term <= known.Term && dump.Newest.Index < known.Index
+		isUnseen := dump.Newest.Term <= known.Term && dump.Newest.Index < known.Index
+		mayBeOtherBranch := !l.state.Unheard.HaltedLog.Contains(known.NamedAt) && dump.Newest.Stamp != known.NamedAt.Stamp
+		return known.Member == member && !hasRun && (isUnseen || mayBeOtherBranch && followsForgottenRuns(known.NamedAt, dump.ForgottenThrough))
 	})
 }
 
-// listMembersWithoutBallot returns the members of the write set that have neither an entry nor the record of a ballot
+// listMembersWithoutBallot returns the present and former members that have neither an entry nor the record of a ballot
 // under which the branch has committed. It returns none if the one lying disk of a write set explains that.
 func (b *branch) listMembersWithoutBallot() (nodes []model.NodeID) {
-	ballot := b.head.getCommittedBallot()
 	isVerified := false
-	for _, member := range b.head.record.WriteSet {
+	for _, required := range b.head.listMemberCommits() {
+		member, ballot := required.member, required.position.Ballot
 		held := findHeldCopy(b.copies, member.Node)
 		if held == nil || held.log == nil || held.log.Member.Generation != member.Generation || held.log.Tail == model.TailUnbounded {
 			continue
@@ -171,6 +201,60 @@ func (b *branch) listMembersWithoutBallot() (nodes []model.NodeID) {
 	return nodes
 }
 
+// memberCommit is an entry that was committed when member was in the write set.
+type memberCommit struct {
+	member   model.Member
+	position model.Position
+}
+
+// listMemberCommits returns one element for each member of the write set, and for each former member that the record names.
+func (h *heldCopy) listMemberCommits() (commits []memberCommit) {
+	for _, member := range h.record.WriteSet {
+		commits = append(commits, memberCommit{member, h.getCommittedPosition()})
+	}
+	for _, former := range h.record.FormerRuns {
+		if former.Ballot != 0 && !slices.ContainsFunc(commits, func(listed memberCommit) bool { return listed.member == former.Member }) {
+			commits = append(commits, memberCommit{former.Member, model.Position{Ballot: former.Ballot, Decree: former.Decree}})
+		}
+	}
+	return commits
+}
+
+// listShortMembers returns the present and former members whose logs end before an entry of their own ballot that the copy knows to be
+// committed. It returns none if there is only one, which may have a lying disk, or have been dropped by a record that the copy lacks.
+func (h *heldCopy) listShortMembers(findCopy func(model.Member) metastate.HeardCopy) (nodes []model.NodeID) {
+	for _, required := range h.listMemberCommits() {
+		if heard := findCopy(required.member); heard.Ballot == required.position.Ballot && heard.NextDecree != 0 && heard.NextDecree <= required.position.Decree {
+			nodes = append(nodes, required.member.Node)
+		}
+	}
+	if len(nodes) == 1 {
+		return nil
+	}
+	return nodes
+}
+
+// listMembersWithoutCommit returns the result of listShortMembers for each copy on the branch.
+func (b *branch) listMembersWithoutCommit() (nodes []model.NodeID) {
+	findCopy := func(member model.Member) metastate.HeardCopy {
+		if held := findHeldCopy(b.copies, member.Node); held.hasNewestRecord(member) && !slices.Contains(b.foreign, held) {
+			return held.summarizeCopy()
+		}
+		return metastate.HeardCopy{}
+	}
+	for _, held := range b.copies {
+		if !slices.Contains(b.foreign, held) {
+			nodes = append(nodes, held.listShortMembers(findCopy)...)
+		}
+	}
+	return nodes
+}
+
+// listNamedRuns returns a new slice of the granted and the former runs of the record.
+func (h *heldCopy) listNamedRuns() []model.FormerRun {
+	return metastate.MergeFormerRuns(slices.Clone(h.record.FormerRuns), metastate.ListGrantedRuns(h.record, h.getCommittedPosition())...)
+}
+
 // mayBeOneLyingDisk takes the members of one write set that lack a ballot, and whether any of their tails is verified.
 func mayBeOneLyingDisk(nodes []model.NodeID, isVerified bool) bool {
 	return len(nodes) < 2 && !isVerified
@@ -179,6 +263,16 @@ func mayBeOneLyingDisk(nodes []model.NodeID, isVerified bool) bool {
 // getCommittedBallot returns the highest ballot under which the copy knows its branch to have committed.
 func (h *heldCopy) getCommittedBallot() model.Ballot {
 	return max(h.record.LastSeal().Position.Ballot, h.settled.Ballot)
+}
+
+// getCommittedPosition returns the last entry of getCommittedBallot that the copy knows to be committed.
+func (h *heldCopy) getCommittedPosition() model.Position {
+	if h.settled.Ballot > h.record.LastSeal().Position.Ballot {
+		return h.settled
+	} else if !h.record.Sealed {
+		return h.record.LastSeal().Position
+	}
+	return model.Position{Ballot: h.getCommittedBallot()} // A seal may keep entries that only some members had.
 }
 
 // findDisprovedDisks returns the nodes that were heard, and that the copies of a returned disk show to be images: they were

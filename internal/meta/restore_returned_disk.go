@@ -66,6 +66,9 @@ func (l *Leader) mergeReturnedDisk(connection Connection, session *session, dump
 		}
 		if returnedCopy := held[next.Partition]; returnedCopy != nil {
 			next = mergeReturnedCopy(&partition, returnedCopy, &unheard)
+			if next != partition.Record {
+				next.FormerRuns = metastate.MergeFormerRuns(returnedCopy.listNamedRuns(), partition.Record.FormerRuns...)
+			}
 		}
 		switch {
 		case !metastate.IsResumable(next):

@@ -2481,8 +2481,8 @@ func (z Finding) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FormerRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Member.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Member")
@@ -2494,6 +2494,8 @@ func (z *FormerRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Registration.Term)
 	o = msgp.AppendUint64(o, z.Registration.Index)
 	o = msgp.AppendUint64(o, z.Registration.Stamp)
+	o = msgp.AppendUint64(o, uint64(z.Ballot))
+	o = msgp.AppendUint64(o, uint64(z.Decree))
 	return
 }
 
@@ -2568,6 +2570,30 @@ func (z *FormerRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ballot")
+				return
+			}
+			z.Ballot = Ballot(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Decree")
+				return
+			}
+			z.Decree = Decree(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -2582,7 +2608,7 @@ func (z *FormerRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FormerRun) Msgsize() (s int) {
-	s = 1 + z.Member.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Member.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -2838,8 +2864,8 @@ func (z HolderCount) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendInt(o, z.Version)
 	o = msgp.AppendString(o, z.ClusterID)
 	o = msgp.AppendString(o, z.Name)
@@ -2870,6 +2896,14 @@ func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierRuns)))
 	for za0001 := range z.EarlierRuns {
 		o = msgp.AppendUint64(o, uint64(z.EarlierRuns[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.StartRevisions)))
+	for za0002 := range z.StartRevisions {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.StartRevisions[za0002].Term)
+		o = msgp.AppendUint64(o, z.StartRevisions[za0002].Index)
+		o = msgp.AppendUint64(o, z.StartRevisions[za0002].Stamp)
 	}
 	return
 }
@@ -3091,6 +3125,61 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartRevisions")
+			return
+		}
+		if cap(z.StartRevisions) >= int(zb0009) {
+			z.StartRevisions = (z.StartRevisions)[:zb0009]
+		} else {
+			z.StartRevisions = make([]Revision, zb0009)
+		}
+		for za0002 := range z.StartRevisions {
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StartRevisions", za0002)
+				return
+			}
+			for zb0010 > 0 {
+				z.StartRevisions[za0002].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "StartRevisions", za0002, "Term")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				z.StartRevisions[za0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "StartRevisions", za0002, "Index")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				z.StartRevisions[za0002].Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "StartRevisions", za0002, "Stamp")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -3111,7 +3200,7 @@ func (z *Identity) Msgsize() (s int) {
 	} else {
 		s += z.Definition.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size))
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.StartRevisions) * (18 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 

@@ -40,9 +40,11 @@ type Identity struct {
 	LastRunEnd uint64
 	// EarlierRuns lists, oldest first, the last runs that LastRun continues. It needs cluster version 3.
 	EarlierRuns []RunID
+	// StartRevisions lists, oldest first, the newest revision in the log at each of the last starts. It needs cluster version 3.
+	StartRevisions []Revision
 }
 
-// MaxEarlierRunCount bounds Identity.EarlierRuns.
+// MaxEarlierRunCount bounds Identity.EarlierRuns and Identity.StartRevisions.
 const MaxEarlierRunCount = 16
 
 // GetTail returns the tail state of a replica whose ReplicaState has tailEpoch.

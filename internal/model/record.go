@@ -103,6 +103,9 @@ type FormerRun struct {
 	Member       Member
 	Run          RunID
 	Registration Revision
+	// Ballot and Decree, if nonzero, identify an entry that was committed when Member was in the write set.
+	Ballot Ballot
+	Decree Decree
 }
 
 // FindCopy returns node's element of Copies, or nil.

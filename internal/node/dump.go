@@ -14,6 +14,7 @@ func (n *Node) createDump(task *wire.Task) *wire.RecordDump {
 	stored, current := &n.identity.stored, &n.identity.current
 	dump.Runs = []model.RunID{stored.LoggedRun, stored.LastRun, stored.Run, current.Run}
 	dump.EarlierRuns = stored.EarlierRuns
+	dump.ForgottenThrough = findForgottenThrough(current.StartRevisions)
 	if dump.Newest = n.identity.newest; n.lease.applied.IsAfter(dump.Newest) {
 		dump.Newest = n.lease.applied
 	}
@@ -23,4 +24,15 @@ func (n *Node) createDump(task *wire.Task) *wire.RecordDump {
 		dump.Evidence = append(dump.Evidence, evidence)
 	}
 	return dump
+}
+
+// findForgottenThrough returns RecordDump.ForgottenThrough: the first revision that a run which the identity still names has logged.
+func findForgottenThrough(startRevisions []model.Revision) model.Revision {
+	for _, revision := range startRevisions {
+		// The first element of a full list may precede forgotten runs that logged no revision.
+		if len(startRevisions) < model.MaxEarlierRunCount || revision != startRevisions[0] {
+			return revision
+		}
+	}
+	return model.Revision{}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -80,5 +81,9 @@ func (n *Node) finishReplay(found *diskFindings) {
 	n.identity.current = deriveIdentity(stored, &found.logged, &n.options, replay, found.highestTailEpoch)
 	if stored.Definition.HasVersion(model.MarkVersion) || found.stored.Definition.HasVersion(model.MarkVersion) {
 		n.identity.current.LastRunEnd = uint64(replay.LastLSN)
+	}
+	if stored.Definition.HasVersion(3) && n.identity.newest.Term != 0 {
+		revisions := append(slices.Clip(stored.StartRevisions), n.identity.newest)
+		n.identity.current.StartRevisions = revisions[max(0, len(revisions)-model.MaxEarlierRunCount):]
 	}
 }

@@ -4936,8 +4936,8 @@ func (z *RebuildReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -5014,6 +5014,11 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "EarlierRuns", za0004)
 			return
 		}
+	}
+	o, err = z.ForgottenThrough.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ForgottenThrough")
+		return
 	}
 	return
 }
@@ -5205,6 +5210,14 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ForgottenThrough.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForgottenThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -5244,6 +5257,7 @@ func (z *RecordDump) Msgsize() (s int) {
 	for za0004 := range z.EarlierRuns {
 		s += z.EarlierRuns[za0004].Msgsize()
 	}
+	s += z.ForgottenThrough.Msgsize()
 	return
 }
 

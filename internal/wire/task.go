@@ -106,6 +106,8 @@ type RecordDump struct {
 	UnchangedRunEnd uint64
 	// EarlierRuns is that of the stored identity.
 	EarlierRuns []model.RunID
+	// ForgottenThrough, if nonzero, is a revision that the disk has seen. Runs or EarlierRuns has each of its runs that registered later.
+	ForgottenThrough model.Revision
 }
 
 // TaskReply is the state of a Task.

@@ -94,6 +94,8 @@ type HeardDisk struct {
 	IsImage bool
 	// EarlierRuns is that of its identity.
 	EarlierRuns []model.RunID
+	// ForgottenThrough is as in wire.RecordDump.
+	ForgottenThrough model.Revision
 }
 
 // HeardCopy is what a HeardDisk held of one partition.
@@ -104,6 +106,8 @@ type HeardCopy struct {
 	Committed model.Decree
 	// IsVerified is set for model.TailVerified.
 	IsVerified bool
+	// NextDecree, if nonzero, is the first decree that its log lacked.
+	NextDecree model.Decree
 }
 
 // HaltedLog identifies the entries of the log that a rebuild has replaced. Its fields are those of State.
@@ -119,6 +123,8 @@ type KnownRun struct {
 	Run    model.RunID
 	Term   uint64
 	Index  uint64
+	// NamedAt, if nonzero, is the earliest entry that is known to name Run.
+	NamedAt model.Revision
 }
 
 // ReturnedDisk is the disk of an element of UnheardDisks.Nodes. Quorum replaces UnheardDisks.Quorum.

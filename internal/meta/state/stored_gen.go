@@ -987,12 +987,13 @@ func (z *HaltedLog) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HeardCopy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Ballot))
 	o = msgp.AppendUint64(o, uint64(z.Committed))
 	o = msgp.AppendBool(o, z.IsVerified)
+	o = msgp.AppendUint64(o, uint64(z.NextDecree))
 	return
 }
 
@@ -1049,6 +1050,18 @@ func (z *HeardCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NextDecree")
+				return
+			}
+			z.NextDecree = model.Decree(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1063,15 +1076,15 @@ func (z *HeardCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HeardCopy) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *HeardDisk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o, err = z.Newest.MarshalMsg(o)
 	if err != nil {
@@ -1098,6 +1111,11 @@ func (z *HeardDisk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierRuns)))
 	for za0004 := range z.EarlierRuns {
 		o = msgp.AppendUint64(o, uint64(z.EarlierRuns[za0004]))
+	}
+	o, err = z.ForgottenThrough.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ForgottenThrough")
+		return
 	}
 	return
 }
@@ -1235,6 +1253,14 @@ func (z *HeardDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ForgottenThrough.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForgottenThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1253,7 +1279,7 @@ func (z *HeardDisk) Msgsize() (s int) {
 	for za0003 := range z.Copies {
 		s += z.Copies[za0003].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size))
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size)) + z.ForgottenThrough.Msgsize()
 	return
 }
 
@@ -1353,8 +1379,8 @@ func (z *HolderChange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KnownRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Member.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Member")
@@ -1363,6 +1389,11 @@ func (z *KnownRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Index)
+	o, err = z.NamedAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "NamedAt")
+		return
+	}
 	return
 }
 
@@ -1411,6 +1442,14 @@ func (z *KnownRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.NamedAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NamedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1425,7 +1464,7 @@ func (z *KnownRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *KnownRun) Msgsize() (s int) {
-	s = 1 + z.Member.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Member.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.NamedAt.Msgsize()
 	return
 }
 

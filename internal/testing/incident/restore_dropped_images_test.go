@@ -9,7 +9,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -160,7 +159,7 @@ func TestEarlierRebuildErasesTheRunThatExposesAnImage(t *testing.T) {
 		s.rebuildMetadata(s.b)
 		s.Run(quietPeriod)
 		s.loseMetadata()
-		knownbug.ExpectSymptom(s.t, 210, len(s.rebuildMetadata().Unheard) == 0, "the second rebuild takes the image for the current disk")
+		require.Equal(s.t, getNames(s.b), s.rebuildMetadata().Unheard)
 	})
 }
 

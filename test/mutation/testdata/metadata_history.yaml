@@ -169,7 +169,7 @@
   test: TestCommitJustBeforeAPowerCutRevealsARestore
 - name: former_run_outlasts_a_drop
   file: meta/plan.go
-  text: 'l.state.ListFormerRuns(record, next)'
+  text: 'l.state.ListFormerRuns(record, next, committed)'
   replacement: 'nil'
   package: testing/incident
   test: TestRebuildFindsTheImageOfADroppedNode
@@ -187,8 +187,8 @@
   test: TestReturnedDiskExposesTheImageOfADroppedNode
 - name: former_run_of_a_gone_node
   file: meta/restore_images.go
-  text: 'former.Run, former.Registration)'
-  replacement: '0, former.Registration)'
+  text: 'former.Run, former.Registration, former.Registration)'
+  replacement: '0, former.Registration, former.Registration)'
   package: testing/incident
   test: TestReturnedImageOfADroppedNodeStaysUnheard
 - name: former_run_may_be_forgotten
@@ -209,3 +209,45 @@
   replacement: '= nil'
   package: testing/incident
   test: TestRebuildHearsADroppedNodeAfterACrashLoop
+- name: former_run_outlasts_a_rebuild
+  file: meta/state/former_runs.go
+  text: 'runs = append(slices.Clip(runs), former)'
+  replacement: 'continue'
+  package: testing/incident
+  test: TestEarlierRebuildErasesTheRunThatExposesAnImage
+- name: known_run_outlasts_a_rebuild
+  file: meta/state/former_runs.go
+  text: 'newest.Run == 0'
+  replacement: 'true'
+  package: testing/incident
+  test: TestSecondRebuildKnowsTheRunThatTheFirstHaltedServiceRegistered
+- name: exposed_image_claims_its_old_generation
+  file: meta/restore_images.go
+  text: 'claimed != 0 &&'
+  replacement: 'false &&'
+  package: testing/incident
+  test: TestSecondRebuildReportsTheWritesThatGoneImagesLack
+- name: other_branch_excuses_no_recent_run
+  file: meta/restore_images.go
+  text: 'forgottenThrough.Term != 0 &&'
+  replacement: 'false &&'
+  package: testing/incident
+  test: TestRebuildOnEmptiedMembersFindsImagesWithLaterRevisions
+- name: grant_of_another_branch_exposes_an_image
+  file: meta/restore_images.go
+  text: 'named = held.listNamedRuns()'
+  replacement: '_ = named'
+  package: testing/incident
+  test: TestRebuildOnEmptiedMembersFindsImagesWithLaterRevisions
+- name: former_member_keeps_its_commit
+  file: meta/state/former_runs.go
+  text: 'stored.Ballot, stored.Decree = former.Ballot, former.Decree'
+  replacement: 'continue'
+  package: testing/incident
+  test: TestRebuildFindsImagesOfTheLastRunsByTheirMissingCommits
+- name: short_members_are_images
+  file: meta/restore_images.go
+  text: 'len(nodes) == 1'
+  replacement: 'true'
+  package: testing/incident
+  test: TestRebuildFindsImagesOfTheLastRunsByTheirMissingCommits

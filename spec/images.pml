@@ -1,0 +1,101 @@
+/*
+ * How `meta rebuild` tells a cold image of one node from its current disk, by the run that one peer's record names:
+ * internal/meta/state/former_runs.go and internal/meta/restore_images.go. The members are empty at the rebuild.
+ */
+
+#ifndef MAX_RUNS
+#define MAX_RUNS 7
+#endif
+/* The runs that an identity lists. */
+#ifndef LISTED_RUNS
+#define LISTED_RUNS 3
+#endif
+/* The runs of the image that a restored service registers. */
+#ifndef MAX_RESTORED_RUNS
+#define MAX_RESTORED_RUNS (LISTED_RUNS - 1)
+#endif
+#ifndef MAX_LEADER_CHANGES
+#define MAX_LEADER_CHANGES 2
+#endif
+
+mtype = { NO_GUARD, FORMER_RUN, REBUILT_FORMER_RUN, FORGOTTEN_BOUND, FORGOTTEN_RUN };
+#include "guard.pml"
+
+/* Element 0 is the newest. revisions holds the newest revision that each run has logged. */
+typedef Disk {
+  byte runs[LISTED_RUNS];
+  byte revisions[LISTED_RUNS];
+};
+
+Disk disk, image;
+hidden byte run_index;
+
+/* The metadata service. Run IDs count from 1. */
+byte revision, backup_revision, run_count, registration, leader_change_count, restored_run_count;
+
+/* The record on the peer: a grant or a FormerRun, and its revision. The peer hears no restored service. */
+byte named_run, named_revision;
+bit has_grant;
+
+/* Ghost state for the properties. is_image_stale is set once a run that the image lacks has held a role. */
+bit is_image_stale, is_restored;
+hidden byte stale_image_exposed, intact_disk_heard;
+
+inline copy_disk(target, source) {
+  for (run_index : 0 .. LISTED_RUNS - 1) {
+    target.runs[run_index] = source.runs[run_index]; target.revisions[run_index] = source.revisions[run_index]
+  }
+}
+
+/* deriveIdentity, State.applyRegistration and saveRevision */
+inline register_run() {
+  for (run_index : 1 .. LISTED_RUNS - 1) {
+    disk.runs[LISTED_RUNS - run_index] = disk.runs[LISTED_RUNS - run_index - 1];
+    disk.revisions[LISTED_RUNS - run_index] = disk.revisions[LISTED_RUNS - run_index - 1]
+  };
+  run_count++; revision++;
+  registration = revision; disk.runs[0] = run_count; disk.revisions[0] = revision
+}
+
+/* ListFormerRuns */
+inline drop_copy() {
+  revision++; has_grant = false;
+  named_run = (has_guard(FORMER_RUN) -> run_count : 0); named_revision = registration
+}
+
+/* branch.restoreRecord, with the node in --gone */
+inline rebuild_without_node() {
+  named_run = (has_grant && !has_guard(REBUILT_FORMER_RUN) -> 0 : named_run);
+  revision++; has_grant = false; registration = 0
+}
+
+/* predatesFormerRun */
+#define get_forgotten_bound() (has_guard(FORGOTTEN_BOUND) -> disk.revisions[LISTED_RUNS - 1] : disk.revisions[0])
+hidden byte is_exposed;
+inline check_disk() {
+  is_exposed = named_run != 0 && (named_revision > get_forgotten_bound() || !has_guard(FORGOTTEN_RUN));
+  for (run_index : 0 .. LISTED_RUNS - 1) { is_exposed = is_exposed && disk.runs[run_index] != named_run };
+  check_property(stale_image_exposed, is_exposed || !is_restored || !is_image_stale);
+  check_property(intact_disk_heard, !is_exposed || is_restored)
+}
+
+#define step(condition, action) d_step { (condition) -> action; skip }
+
+active proctype run_cluster() {
+end:
+  do
+  :: step(!is_restored && run_count < MAX_RUNS, register_run())
+  :: step(!is_restored && registration != 0 && named_run != run_count,
+      revision++; has_grant = true; named_run = run_count; named_revision = revision;
+      is_image_stale = image.runs[0] != 0 && image.runs[0] != run_count)
+  :: step(!is_restored && has_grant, drop_copy())
+  :: step(!is_restored && registration != 0, rebuild_without_node())
+  :: step(leader_change_count < MAX_LEADER_CHANGES, leader_change_count++; revision = revision + 3 * MAX_RUNS)
+
+  /* A backup of the node and of the members, and their restore, after which the revisions are those of another branch. */
+  :: step(image.runs[0] == 0 && run_count > 0, copy_disk(image, disk); backup_revision = revision)
+  :: step(image.runs[0] != 0 && !is_restored, copy_disk(disk, image); revision = backup_revision; is_restored = true)
+  :: step(is_restored && restored_run_count < MAX_RESTORED_RUNS, restored_run_count++; register_run())
+  :: step(true, check_disk())
+  od
+}
