@@ -25,3 +25,13 @@ approvals without a useful bound, and it would still be no proof: the same disks
 last unheard node returns.
 
 **Limits.** An image whose heard peers were all off or restored serves until the gone node returns. A second rebuild before that return forgets what the first had heard.
+
+**Why no rule on the heard disks closes the rest.** Take nodes A to E, a partition on A, B and C, and a clean stop of all five, after which A and B are copied.
+
+1. A, B and D start, and a write is acknowledged. The metadata and D are lost, and A and B are restored.
+2. Nothing starts. The metadata and D are lost.
+
+A, B, C and E have the same bytes in both, the members are empty, and the command is `meta rebuild --gone D`. A rule must therefore serve in both or in neither.
+In the second, all three copies are intact and stopped cleanly. Refusing there is the option that lost, which is safe and remains possible, but no complete fix:
+if D is restored too in the first execution and kept in the second, no node is gone and the bytes are equal again. Only a rebuild that never proves anything
+covers that pair. This is an argument, and no further change was tried.

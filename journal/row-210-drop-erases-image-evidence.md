@@ -19,6 +19,29 @@ lists 16 more runs.
 
 **Limits.** An intact disk counts as an image after 18 consecutive registered runs that logged no revision, if no change of the record came between.
 
-**Still open.** A second independent test lost 38 to 40 of 300 writes in two ways. A rebuild clears the grants of gone nodes without keeping their runs
-(`TestEarlierRebuildErasesTheRunThatExposesAnImage`). And an image that has registered with a restored service has a later revision, of another branch.
-No fix of either has been tried. By reading, a drop also erases the ballot that would expose an image from within a run.
+## Three more ways to lose the evidence
+
+A second independent test lost 38 to 40 of 300 writes in the first two ways. A review suspected the third, and a script confirmed it.
+
+| Cause | Fix |
+| --- | --- |
+| A rebuild cleared the grants of unheard nodes, and kept their runs only in the metadata, which was then lost again | It moves each grant into `FormerRuns`, with the newest run that the halted service or any record knows. A disk that has a named run, but claims an earlier generation than that run's, is an image |
+| An image had registered with restored members, which were then emptied. Its later revision, of another branch, excused the missing run | The identity stores the newest revision at each of its last 16 starts. Unless the halted log or a common leadership shows one branch, only a run from before those is excused. Grants in superseded records count too |
+| A drop erased the ballot that exposes an image from within a run. Missing commits of the same ballot were never compared | A `FormerRun` has the ballot and decree that were committed at the drop. Two present or former members that end below a known commit are images |
+
+Each rule only adds images, so it can cost an approval, and cannot lose a write.
+
+**What failed.** Comparing the decrees of running members took intact disks for images in 14 of 1,500 rollback schedules, because a partition keeps
+committing between two dumps. A copy whose current run holds a role is now exempt. And a run that only the restored service had registered
+made the rebuild refuse the true disk (`TestRebuildTakesNoImageAsAWitness`), so `KnownRun` now names its entry.
+
+**Tests.** `restore_erased_evidence_test.go`, `TestEarlierRebuildErasesTheRunThatExposesAnImage`, and `spec/images.pml`, which was written after
+the code and models the runs but not the commits.
+
+**Cost.** An identity grows by up to 16 revisions, and a `FormerRun` by two integers. On emptied members, a true disk counts as an image if a
+substitute of it has held a role under a restored service.
+
+**Still open (row 211).** An image that the restored members register about 15 times lists only starts of their branch, like an intact disk that has forgotten
+the run (`TestImagesThatListOnlyRunsOfTheRestoredBranchAreHeard`). Excusing no run without a common leadership would close that. It was not implemented:
+one node that was off for long would turn all its often restarted peers into images. An exact fix needs the lineage of leaderships on each disk.
+By reading, an image to which the restored members gave a new generation is excused too.

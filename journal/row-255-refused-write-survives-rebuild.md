@@ -12,3 +12,12 @@ and both other copies are then lost. After `meta rebuild --gone` and an approval
 Dropping such entries would end this bug, and lose acknowledged writes in the common case. That option lost, and was not implemented.
 
 **Test.** `TestRefusedWriteSurvivesAnApprovalAfterARebuild`, an expected failure.
+
+**The two executions.** In both, primary A syncs the entry, sends it, and is killed before it logs anything else. B, C and the metadata are lost later.
+
+1. The messages are lost. A seal voids the entry, and the retry is refused.
+2. B and C sync the entry, and A acknowledges it just before the kill.
+
+A's disk is the same. The rebuild proves neither: it gives a loss report that contains the decree, and serves only after the approval. That approval either keeps
+a refused write in the first or discards the only copy of an acknowledged one in the second. Syncing each commit before its acknowledgement would not separate
+them: B and C can also seal with the entry after A's kill, and acknowledge the retry.

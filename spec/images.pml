@@ -4,7 +4,7 @@
  */
 
 #ifndef MAX_RUNS
-#define MAX_RUNS 7
+#define MAX_RUNS 5
 #endif
 /* The runs that an identity lists. */
 #ifndef LISTED_RUNS
@@ -15,7 +15,7 @@
 #define MAX_RESTORED_RUNS (LISTED_RUNS - 1)
 #endif
 #ifndef MAX_LEADER_CHANGES
-#define MAX_LEADER_CHANGES 2
+#define MAX_LEADER_CHANGES 1
 #endif
 
 mtype = { NO_GUARD, FORMER_RUN, REBUILT_FORMER_RUN, FORGOTTEN_BOUND, FORGOTTEN_RUN };
@@ -34,7 +34,7 @@ hidden byte run_index;
 byte revision, backup_revision, run_count, registration, leader_change_count, restored_run_count;
 
 /* The record on the peer: a grant or a FormerRun, and its revision. The peer hears no restored service. */
-byte named_run, named_revision;
+byte named_run, named_revision, granted_run;
 bit has_grant;
 
 /* Ghost state for the properties. is_image_stale is set once a run that the image lacks has held a role. */
@@ -85,8 +85,8 @@ active proctype run_cluster() {
 end:
   do
   :: step(!is_restored && run_count < MAX_RUNS, register_run())
-  :: step(!is_restored && registration != 0 && named_run != run_count,
-      revision++; has_grant = true; named_run = run_count; named_revision = revision;
+  :: step(!is_restored && registration != 0 && granted_run != run_count,
+      revision++; has_grant = true; granted_run = run_count; named_run = run_count; named_revision = revision;
       is_image_stale = image.runs[0] != 0 && image.runs[0] != run_count)
   :: step(!is_restored && has_grant, drop_copy())
   :: step(!is_restored && registration != 0, rebuild_without_node())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -185,5 +186,15 @@ func TestRebuildFindsImagesOfTheLastRunsByTheirMissingCommits(t *testing.T) {
 			require.ElementsMatch(s.t, getNames(shared...), s.rebuildMetadata().Unheard)
 		}
 		s.requireReportedLoss(1, write)
+	})
+}
+
+func TestImagesThatListOnlyRunsOfTheRestoredBranchAreHeard(t *testing.T) {
+	runScript(t, overlappingPartitions, func(s *scenario) {
+		shared, exclusive := s.groupNodesByPartition()
+		s.forkImagesBeforeWrite(shared, exclusive[1], true)
+		s.repeatLoggedRuns(model.MaxEarlierRunCount+4, shared...)
+		s.loseMetadata()
+		knownbug.ExpectSymptom(s.t, 211, len(s.rebuildMetadata().Unheard) == 0, "the rebuild takes the images for current disks")
 	})
 }
