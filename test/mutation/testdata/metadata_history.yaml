@@ -170,7 +170,7 @@
 - name: former_run_outlasts_a_drop
   file: meta/plan.go
   text: 'l.state.ListFormerRuns(record, next, committed)'
-  replacement: 'nil'
+  replacement: 'nil; _ = committed'
   package: testing/incident
   test: TestRebuildFindsTheImageOfADroppedNode
 - name: former_run_of_a_lost_branch
