@@ -35,3 +35,7 @@ memory can see it:
 The node starts W. Client A can still read the reply, so the history is linearizable. A closed socket answers a reply with a reset, which needs no window.
 
 A smaller gap remains. While input leaves the receive buffer within 0.4 s, the time that it spent in the client's send buffer is not counted.
+
+**A withdrawn fix.** The other choice in step 4 was built: no write started behind a full receive buffer until a read-ahead had reached the end of the input.
+`redis-cli --pipe` then sent 200,000 writes (200 MB) while another node was paused for 2 s. In three runs 0, 69,712 and 0 got `TRYAGAIN`, and none without the change.
+An ordinary failover thus failed a third of a load, while five runs on real processes did not reproduce the late write. The change was reverted.
