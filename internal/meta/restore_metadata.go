@@ -14,13 +14,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-const (
-	// unknownTermLead and unknownGenerationLead raise terms and generations beyond any that an unheard disk could hold.
-	unknownTermLead       = 100_000
-	unknownGenerationLead = 1000
-	// rebuildDecreeLead bounds how far the approvals after one rebuild raise the decrees.
-	rebuildDecreeLead = 16 * metastate.UnknownDecreeLead
-)
+// unknownGenerationLead raises generations beyond any that an unheard disk could hold.
+const unknownGenerationLead = 1000
 
 // RestoreMetadata is `salvor meta rebuild`. It replaces a rolled-back state with the newest records that the nodes hold.
 // It needs every node that a cluster file or a disk names, except those in request.Gone, which are decommissioned.
@@ -298,7 +293,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 	}
 	restoreRetainedState(state)
 	if len(unheard.Nodes) > 0 {
-		state.TermOffset += unknownTermLead
+		state.TermOffset = skipUnheardTerms(state.TermOffset, l.driver.GetWallTime())
 		result.MaxUnheardCount = unheard.Quorum - 1
 		unheard.HeardDisks = summarizeHeardDisks(dumps, copies, unheard.Nodes)
 		if definition.HasVersion(3) {
@@ -349,11 +344,4 @@ func restorePartitions(state *metastate.State, branches []*branch, unheard *meta
 		}
 	}
 	return unproven
-}
-
-// getMinDecreeLimit bounds the decrees of a history that the rebuild of state has not heard.
-func getMinDecreeLimit(state *metastate.State) model.Decree {
-	// Only the unheard copies may know of the approvals after earlier rebuilds. Each rebuild without a node has skipped terms.
-	// Invariant: each skip adds a lead, so the limit exceeds that of every earlier rebuild, even one that skipped none.
-	return model.Decree(state.TermOffset/unknownTermLead)*rebuildDecreeLead + metastate.UnknownDecreeLead
 }

@@ -36,7 +36,7 @@
   test: TestIncident59RebuildWaitsForTheNodesOfEveryFile
 - name: rebuild_skips_unheard_terms
   file: meta/restore_metadata.go
-  text: 'state.TermOffset += unknownTermLead'
+  text: 'state.TermOffset = skipUnheardTerms(state.TermOffset, l.driver.GetWallTime())'
   replacement: ''
   package: testing/incident
   test: TestIncident59ApprovalAfterARebuildVoidsTheHistoryOfGoneNodes
@@ -88,3 +88,15 @@
   replacement: 'u.KnownRuns'
   package: testing/incident
   test: TestReturnedImageLacksTheRunThatAnEarlierReturnedDiskKnew
+- name: rebuild_terms_follow_the_clock
+  file: meta/restore_terms.go
+  text: 'return clockTerm'
+  replacement: 'return minOffset'
+  package: testing/incident
+  test: TestSecondRebuildWithoutAWitnessOfTheFirst
+- name: rebuild_terms_ahead_of_the_clock_differ
+  file: meta/restore_terms.go
+  text: ' + (clockTerm-minOffset)%unknownTermLead'
+  replacement: ''
+  package: testing/incident
+  test: TestSecondRebuildWithoutAWitnessOfTheFirst

@@ -36,8 +36,8 @@
   package: testing/incident
   test: TestRebuildHearsADiskWhoseLaterRegistrationsWereLost
 - name: rebuilt_limit_exceeds_earlier_rebuilds
-  file: meta/restore_metadata.go
-  text: 'model.Decree(state.TermOffset/unknownTermLead)'
-  replacement: 'model.Decree(1)'
+  file: meta/restore_terms.go
+  text: 'model.Decree(scaleTermOffset(state.TermOffset))'
+  replacement: 'model.Decree(unknownTermLead)'
   package: testing/incident
   test: TestSecondRebuildReportsTheDecreesAboveTheFirstApproval
