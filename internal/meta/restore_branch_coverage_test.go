@@ -29,12 +29,18 @@ func TestApprovalCoversNoBallotThatAnotherBranchOpenedLater(t *testing.T) {
 	}
 }
 
-func TestBranchWithoutWritesOutranksOneThatPrunedTheCommonSeal(t *testing.T) {
+func TestBranchThatPrunedTheCommonSealOutranksItsPossiblePrefix(t *testing.T) {
 	stale := newLoneCopy(0, model.Position{Ballot: 2, Decree: 20}, model.Seal{Fence: 1, Time: 10})
 	stale.isLost = true
 	current := newLoneCopy(1, model.Position{Ballot: 21, Decree: 160},
 		model.Seal{Position: model.Position{Ballot: 19, Decree: 140}, Fence: 20, Time: 50, Pruned: model.PrunedProven})
-	knownbug.ExpectSymptom(t, 245, chooseBranch([]*heldCopy{stale, current}, nil).head == stale, "the branch without writes continues")
+	chosen := chooseBranch([]*heldCopy{stale, current}, nil)
+	require.Same(t, current, chosen.head)
+	require.Len(t, chosen.listContradictions(), 1, "nothing proves that stale is a prefix")
+
+	current.log.Spans = append([]model.Span{{First: 11, Last: model.Position{Ballot: 4, Decree: 30}}}, current.log.Spans...)
+	current.settled = current.getPrepared()
+	require.Same(t, stale, chooseBranch([]*heldCopy{stale, current}, nil).head, "current has another entry at decree 20")
 }
 
 func TestApprovalCoversLaterWritesOfAnEarlierBallot(t *testing.T) {

@@ -199,17 +199,34 @@ func chooseBranch(copies []*heldCopy, definition *model.Definition, gone ...mode
 	return best
 }
 
-// getRank is higher for a better branch: one that loses nothing, then one that keeps the most approvals and writes.
+// getRank is higher for a better branch: one that loses nothing, then one that may lose nothing, then one that keeps the most
+// approvals and writes.
 func (b *branch) getRank() []uint64 {
 	var rank []uint64
 	record := b.head.record
-	for _, isBetter := range []bool{len(b.listContradictions()) == 0, b.head.isLost, !b.lacksMember(nil)} {
+	for _, isBetter := range []bool{len(b.listContradictions()) == 0, !b.mayBePrefixOfOther(), b.head.isLost, !b.lacksMember(nil)} {
 		if rank = append(rank, 0); isBetter {
 			rank[len(rank)-1] = 1
 		}
 	}
 	return append(rank, uint64(record.LostThrough), uint64(len(record.AcceptedBlocks)+len(record.Deletions)),
 		uint64(b.head.settled.Decree), uint64(record.Ballot), uint64(record.Epoch))
+}
+
+// mayBePrefixOfOther reports whether the pruned history of a diverged copy may have every entry that b has acknowledged.
+func (b *branch) mayBePrefixOfOther() bool {
+	return slices.ContainsFunc(b.diverged, func(other *heldCopy) bool {
+		return !slices.ContainsFunc(b.copies, func(held *heldCopy) bool {
+			return !slices.Contains(b.foreign, held) && !held.isCoveredBy(other) && !other.mayHavePrunedEntry(held.getAcknowledgedEnd())
+		})
+	})
+}
+
+// mayHavePrunedEntry reports whether position precedes the retained seals, and nothing shows that the history lacks it.
+func (h *heldCopy) mayHavePrunedEntry(position model.Position) bool {
+	_, seal := h.record.GetDecreeBound(position.Ballot)
+	return seal != nil && seal.Pruned != model.PrunedNone &&
+		!h.record.IsVoid(position) && !h.record.ConflictsWithSeal(position) && !h.hasOtherEntry(position)
 }
 
 // lacksMember reports whether a member of the write set, other than the nodes in excused, has no record of the partition, or

@@ -4,3 +4,9 @@
   replacement: ''
   package: meta
   test: TestApprovalCoversNoBallotThatAnotherBranchOpenedLater
+- name: possible_prefix_ranks_lower
+  file: meta/restore_branches.go
+  text: '!b.mayBePrefixOfOther(),'
+  replacement: 'true,'
+  package: testing/incident
+  test: TestRebuildKeepsTheBranchThatHasPrunedTheCommonSeal
