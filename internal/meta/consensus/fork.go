@@ -66,7 +66,8 @@ func (m *Member) contradictsLog(committed position, other entryID) bool {
 	}
 }
 
-// replacesCommitted reports whether request is from a current leader whose log lacks a committed entry.
+// replacesCommitted reports whether request is from a current leader whose log lacks a committed entry, or
+// differs from this one before a position that both hold.
 func (m *Member) replacesCommitted(request *raft.AppendEntriesRequest) bool {
 	committed := m.getCommitted().Position // It precedes the reading of the term, so no later leader has committed it.
 	if request.Term < m.state.term.Load() {
@@ -77,7 +78,7 @@ func (m *Member) replacesCommitted(request *raft.AppendEntriesRequest) bool {
 			return true
 		}
 	}
-	return m.contradictsLog(committed, entryID{Position: position{Term: request.PrevLogTerm, Index: request.PrevLogEntry}})
+	return m.contradictsLog(committed, entryID{Position: getPreviousPosition(request)}) || m.log.contradictsDigest(getAttachedDigest(request))
 }
 
 // SetRebuildEntry names the last committed entry that replaced the whole state. The state machine may call it.
@@ -126,7 +127,8 @@ func (m *Member) markSuperseded(peer string) {
 }
 
 func (m *Member) hasOtherHistory(status peerStatus) bool {
-	return status.HasOtherHistory || m.contradictsLog(m.getCommitted().Position, status.Committed)
+	return status.HasOtherHistory || m.contradictsLog(m.getCommitted().Position, status.Committed) ||
+		m.log.contradictsDigest(status.CommittedDigest)
 }
 
 // markForked keeps the disk from joining the group again. A member that has joined tells its peers, and stops.

@@ -5,8 +5,6 @@ import (
 
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
-
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 const rebuildCommand = "rebuild"
@@ -14,17 +12,7 @@ const rebuildCommand = "rebuild"
 // forkGroup returns a group in which m0 and m1 run on images and have committed a command. The stopped m2 has committed
 // another at the same index. With hasElection, both commands also have the same term.
 func forkGroup(t *testing.T, hasElection bool) *testGroup {
-	t.Parallel()
-	for {
-		if g := tryForkGroup(t, hasElection); g != nil {
-			return g
-		}
-	}
-}
-
-// tryForkGroup returns nil if an election has followed the command of m2. TestEqualLastEntriesHideAFork covers that case.
-func tryForkGroup(t *testing.T, hasElection bool) *testGroup {
-	g := startAnotherGroup(t, 3)
+	g := startGroup(t, 3)
 	g.waitForRecordedRuns()
 	images := g.readDirectories()
 	if hasElection {
@@ -37,11 +25,7 @@ func tryForkGroup(t *testing.T, hasElection bool) *testGroup {
 	g.waitForConvergence()
 	intact := g.getProcess("m2")
 	waitUntil(t, "m2 has saved the commit", func() bool { return intact.state.getSaved().Committed == intact.log.getLast() })
-	last := intact.getCommitted()
 	g.kill(g.names...)
-	if last.Checksum != getEntryID(&raft.Log{Data: []byte("lost")}).Checksum || intact.log.getLast() != last.Position {
-		return nil
-	}
 	for _, name := range g.getOthers("m2") {
 		g.replaceFiles(name, images[name], fileNames...)
 	}
@@ -189,22 +173,4 @@ func TestStaleMemberDiscardsTheEntriesOfItsOwnLeader(t *testing.T) {
 	g.start(g.names...)
 	g.commit("after the correction")
 	g.waitForConvergence()
-}
-
-func TestEqualLastEntriesHideAFork(t *testing.T) {
-	t.Parallel()
-	startHistory := func(command string) testProcess {
-		g := startAnotherGroup(t, 1)
-		g.commit(command)
-		g.commit("equal")
-		process := g.getProcess("m0")
-		waitUntil(t, "the last entry is applied", func() bool { return process.getCommitted().Position == process.log.getLast() })
-		return process
-	}
-	intact, restored := startHistory("lost"), startHistory("restored")
-	for intact.log.getLast() != restored.log.getLast() { // A stall has repeated an election.
-		intact, restored = startHistory("lost"), startHistory("restored")
-	}
-	knownbug.ExpectSymptom(t, 290, !intact.hasOtherHistory(peerStatus{Committed: restored.getCommitted()}),
-		"histories that differ only before their last committed entry count as one")
 }

@@ -55,6 +55,8 @@ type peerStatus struct {
 	Committed entryID
 	Rebuild   position
 	IsForked  bool
+	// CommittedDigest ends at Committed. It is zero if the member's program does not compute it.
+	CommittedDigest logDigest
 	// StoredMemberCount is the length of memberState.Members.
 	StoredMemberCount int
 	// HasOtherHistory is set if the answering member's log contradicts the Committed of the member that dialed.
@@ -226,9 +228,11 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 		return peerStatus{}, fmt.Errorf("%w: member %q was started with members %q, and member %q with %q",
 			errRefused, received.Name, received.Members, m.config.Name, m.config.Members)
 	}
+	committed := m.getCommitted()
 	return peerStatus{
 		Run: state.getRun(), Disk: state.Disk, HasJoined: hasJoined, StoredMemberCount: len(state.Members),
-		Committed: m.getCommitted(), Rebuild: *m.state.rebuild.Load(), IsForked: m.isForked.Load(), ClientCount: m.config.CountClients(),
+		Committed: committed, CommittedDigest: m.log.computeDigest(committed.Position),
+		Rebuild: *m.state.rebuild.Load(), IsForked: m.isForked.Load(), ClientCount: m.config.CountClients(),
 		Term: m.state.term.Load(), Last: getLaterPosition(m.log.getLast(), state.Floor), DiskID: state.DiskID, GroupID: state.GroupID,
 	}, nil
 }

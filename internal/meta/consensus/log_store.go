@@ -52,6 +52,8 @@ type logStore struct {
 	// entries is consecutive and never empty. The first is committed and may have lost its payload: the
 	// library needs its term to match the entry after it, and never sends it.
 	entries []*raft.Log
+	// prefixSums is indexed as entries. Each element exceeds the previous one by hashEntry of its entry, modulo 2^64.
+	prefixSums []uint64
 }
 
 // load reads the entries of a file, up to any damage.
@@ -95,6 +97,7 @@ func (s *logStore) reset(base position) {
 	s.entries = []*raft.Log{
 		{Term: base.Term, Index: base.Index, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(s.state.configuration)},
 	}
+	s.prefixSums = []uint64{0}
 }
 
 func (s *logStore) openFile() error {
@@ -202,7 +205,9 @@ func (s *logStore) insertBatch(batch []*raft.Log) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.entries = s.entries[:batch[0].Index-s.entries[0].Index]
+	s.prefixSums = s.prefixSums[:len(s.entries)]
 	for _, entry := range batch {
+		s.prefixSums = append(s.prefixSums, s.prefixSums[len(s.prefixSums)-1]+hashEntry(entry))
 		stored := *entry // entry is part of a larger object of the library
 		s.entries = append(s.entries, &stored)
 	}
@@ -305,7 +310,7 @@ func (s *logStore) DeleteRange(first, last uint64) error {
 			size += len(s.entries[start].Data)
 		}
 		s.mutex.Lock()
-		s.entries = slices.Clone(s.entries[start:])
+		s.entries, s.prefixSums = slices.Clone(s.entries[start:]), slices.Clone(s.prefixSums[start:])
 		s.mutex.Unlock()
 		return s.rewriteFile()
 	})

@@ -70,6 +70,7 @@ func (t transport) AppendEntries(
 	request.Entries = request.Entries[:countEntriesWithin(request.Entries, maxAppendBytes)]
 	fragmented := *request
 	fragmented.Entries = splitEntries(request.Entries)
+	t.instance.log.attachDigest(&fragmented)
 	return t.instance.retryInRole(raft.Leader, request.Term, func() error {
 		return t.sendEntries(id, peer, &fragmented, response)
 	})
