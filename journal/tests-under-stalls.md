@@ -10,9 +10,13 @@
 | `TestProposalsAreAppliedInOrderOnEveryMember` | An election discards proposals | An ended term must have applied a prefix, and a whole term must apply all |
 | Promise scenarios that need a mark holder | They waited 1.4 s, but a holder that stalls for 0.2 s is dropped for 10 s | They wait until a holder has stayed for a lease. `TestNodeGetsAHolderWithinASecond` checks the delays in simulated time, and fails with a `holderSearchDelay` of 1.5 s |
 | `TestLeaderKeepsLeadingIfEveryDiskHasStalled` | The leader decides only while it hears its followers, presumably not after they have tried to campaign on their stalled disks | The test then starts a new group, and ends only with the decision |
-| `TestRebuildIsSavedWithItsCommit` | Elections gave both histories the same last entry (`equal-last-entries-hide-a-fork.md`) | `forkGroup` returns only a group whose intact member ends in the lost command |
+| `TestRebuildIsSavedWithItsCommit` | Elections gave both histories the same last entry (`equal-last-entries-hide-a-fork.md`) | That bug is fixed, and the test is as it was |
 
 The second, third and fifth cause come from reading the code, not from a failure in these runs.
+
+**A review** of these changes found two that were less strict. With detection suspended, no RESP test required that an idle server keeps its period;
+`TestIdleProcessIsNotPaused` does. The test of proposals repeated without a limit, and waited 20 s for a follower to name its leader. It now has three attempts, in one of which the
+original assertions must hold, and no leader may give up.
 
 **No finding.** The 129 mutants whose tests have goroutines or random inputs were each run 2 to 67 times. None survived a run.
 

@@ -13,14 +13,16 @@ func TestProposalsAreAppliedInOrderOnEveryMember(t *testing.T) {
 	for _, memberCount := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
 			g := startGroup(t, memberCount)
-			for !g.verifyProposalOrder() {
-				t.Log("the term has ended during the proposals")
+			for attempt := 1; !g.verifyProposalOrder(); attempt++ {
+				require.Less(t, attempt, 3, "the leadership was disturbed during each attempt")
 			}
+			require.NotContains(t, g.getLogText(), "giving up leadership")
 		})
 	}
 }
 
-// verifyProposalOrder reports whether one term has lasted for all proposals. If not, a prefix of them must be applied.
+// verifyProposalOrder reports whether one term has lasted for all proposals, and every member names its leader. An ended
+// term must have applied a prefix of them.
 func (g *testGroup) verifyProposalOrder() bool {
 	leader, term := g.waitForLeader()
 	hasTermEnded := func() bool { return leader.machine.getLeaderTerm() != term }
@@ -39,7 +41,9 @@ func (g *testGroup) verifyProposalOrder() bool {
 	require.Equal(g.t, expected, g.getHistory())
 	g.waitForConvergence()
 	for _, process := range g.getProcesses() {
-		waitUntil(g.t, process.config.Name+" names the leader", func() bool { return process.GetLeader() == leader.config.Name || hasTermEnded() })
+		if process.GetLeader() != leader.config.Name { // A stall has made it campaign.
+			return false
+		}
 	}
 	return !hasTermEnded()
 }

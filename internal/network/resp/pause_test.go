@@ -86,6 +86,20 @@ func TestShortGapIsAPauseOnlyWithSIGCONT(t *testing.T) {
 	require.Error(t, first.Err())
 }
 
+// The fixtures suspend the detection, and stopClock records a reading in place of the detector.
+func TestIdleProcessIsNotPaused(t *testing.T) {
+	t.Parallel()
+	require.Less(t, observationInterval, minPauseGap)
+	var now atomic.Int64
+	d := startPauseDetector(t.Context(), func() time.Duration { return time.Duration(now.Load()) })
+	first := d.getPeriod()
+	for now.Load() <= int64(maxBusyGap) {
+		reading := now.Add(int64(minPauseGap - 1))
+		routertest.WaitUntil(t, func() bool { return d.observedAt.Load() == reading })
+	}
+	require.Same(t, first, d.getPeriod())
+}
+
 func TestBusyNodeKeepsItsClients(t *testing.T) {
 	f := startFixture(t)
 	client := f.dialServer()
