@@ -28,6 +28,14 @@ func (r Reporter) ListEvents(query admin.EventQuery) admin.EventPage {
 		history := r.source.GetState().Partitions[partition].GetEvents()
 		eventCount += len(history)
 		missing := findMissingReports(r.source.GetState(), partition, history)
+		if restored := describeRestoredHistory(r.source.GetState(), partition, history); restored != nil {
+			if !restored.Time.Before(query.Since) {
+				page.Restores = append(page.Restores, *restored)
+			}
+			if missing != nil && missing.Before.Before(restored.Time) && !missing.Before.IsZero() {
+				missing.Before = restored.Time // The source's approvals may be later than the new cluster's first event.
+			}
+		}
 		if missing != nil && (missing.Before.IsZero() || missing.Before.After(query.Since)) {
 			page.MissingReports = append(page.MissingReports, *missing)
 		}

@@ -3,17 +3,43 @@ package report
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
 
 func TestRestoredRecordBoundsLossesOfItsSource(t *testing.T) {
-	position := model.Position{Ballot: 1, Decree: 10}
-	archived := &model.Record{Seals: []model.Seal{{Position: position, Fence: 2, Approved: true}}, LostThrough: 100}
-	record := metastate.NewRestoredRecord(&model.Record{Seals: []model.Seal{{}}}, archived, model.Seal{Position: position, Fence: 5, Approved: true})
+	archived := &model.Record{LostThrough: 100, Seals: []model.Seal{
+		{Position: model.Position{Ballot: 3, Decree: 10}, Fence: 5, Approved: true, Pruned: model.PrunedApproved},
+	}}
+	seal := model.Seal{Position: model.Position{Ballot: 6, Decree: 120}, Fence: 20, Approved: true}
+	record := metastate.NewRestoredRecord(&model.Record{Seals: []model.Seal{{}}}, archived, seal)
+	record.Ballot, record.LostEntries = 22, []model.DecreeRange{{First: 110, Last: 110}}
 	state := &metastate.State{
-		Definition: &model.Definition{RestoreSource: &model.RestoreSource{Fence: 5}}, Partitions: []metastate.Partition{{Record: record}},
+		Definition: &model.Definition{RestoreSource: &model.RestoreSource{Fence: 20}}, Partitions: []metastate.Partition{{Record: record}},
 	}
-	knownbug.ExpectSymptom(t, 303, findMissingReports(state, 0, nil) == nil, "a restored cluster has no bound for the writes that it lacks")
+	index := triage.LossIndex{}
+	index.AddRestoredHistory(*describeRestoredHistory(state, 0, nil))
+	require.Equal(t, triage.MatchPartition, index.AssessKey(triage.KeyQuery{}).Match)
+	for name, test := range map[string]struct {
+		receipt  admin.Point
+		expected triage.Match
+	}{
+		"before a pruned approval":     {admin.Point{Ballot: 1, Decree: 5}, triage.MatchPartition},
+		"kept by the approval":         {admin.Point{Ballot: 3, Decree: 10}, triage.MatchNone},
+		"lost by the approval":         {admin.Point{Ballot: 3, Decree: 11}, triage.MatchReceipt},
+		"reused decree":                {admin.Point{Ballot: 4, Decree: 9}, triage.MatchReceipt},
+		"damaged entry":                {admin.Point{Ballot: 6, Decree: 110}, triage.MatchReceipt},
+		"last restored write":          {admin.Point{Ballot: 6, Decree: 120}, triage.MatchNone},
+		"first omitted write":          {admin.Point{Ballot: 6, Decree: 121}, triage.MatchReceipt},
+		"write of the new cluster":     {admin.Point{Ballot: 22, Decree: 121}, triage.MatchNone},
+		"source after a later rebuild": {admin.Point{Ballot: 90, Decree: 121}, triage.MatchReceipt},
+	} {
+		risk := index.AssessKey(triage.KeyQuery{Receipt: &test.receipt})
+		require.Equal(t, test.expected, risk.Match, name)
+		require.Equal(t, risk.AtRisk, risk.PrecedesRestore, name)
+	}
 }

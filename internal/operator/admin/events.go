@@ -23,8 +23,34 @@ type EventPage struct {
 	Groups         []EventGroup     `json:"groups"`
 	Approvals      []Approval       `json:"approvals"`
 	MissingReports []MissingReports `json:"missing_reports,omitempty"`
+	// Restores has one element for each partition, if the cluster was restored from an archive.
+	Restores []RestoredHistory `json:"restores,omitempty"`
 	// NextPartition starts the next page, and is null after the last.
 	NextPartition *model.PartitionID `json:"next_partition"`
+}
+
+// RestoredHistory tells which writes of its source a restored partition has.
+type RestoredHistory struct {
+	Partition model.PartitionID `json:"partition"`
+	// Time is at or after the restore.
+	Time time.Time `json:"time"`
+	// FirstBallot and LastBallot bound the ballots of this cluster's writes. Every other ballot is the source's.
+	FirstBallot model.Ballot `json:"first_ballot"`
+	LastBallot  model.Ballot `json:"last_ballot"`
+	// Seals lists, oldest first, the seals that end the ballots below FirstBallot.
+	Seals []RestoredSeal `json:"seals"`
+	// LostDecrees lists decrees below the last of Seals whose writes an approval has lost.
+	LostDecrees []model.DecreeRange `json:"lost_decrees,omitempty"`
+	// UncertainThrough is at or above each lost decree that Seals and LostDecrees do not show.
+	UncertainThrough model.Decree `json:"uncertain_through,omitempty"`
+}
+
+// RestoredSeal keeps the writes up to its Point, among those whose ballot is below Fence and not below the preceding seal's.
+type RestoredSeal struct {
+	Point
+	Fence model.Ballot `json:"fence"`
+	// HasPrunedApprovals is set if approvals that are no longer stored may have lost writes of ballots below that of Point.
+	HasPrunedApprovals bool `json:"has_pruned_approvals,omitempty"`
 }
 
 // EventGroup counts events that have one kind and one rule.
@@ -78,6 +104,7 @@ func (c *Client) ListEvents(ctx context.Context, since time.Time) (*EventPage, e
 		all.Groups = append(all.Groups, page.Groups...)
 		all.Approvals = append(all.Approvals, page.Approvals...)
 		all.MissingReports = append(all.MissingReports, page.MissingReports...)
+		all.Restores = append(all.Restores, page.Restores...)
 		all.NextPartition = page.NextPartition
 	}
 	return all, nil

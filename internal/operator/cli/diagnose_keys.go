@@ -77,6 +77,13 @@ func diagnoseKeys(o operation, lookup *keyLookup) error {
 	if count := len(events.MissingReports); count > 0 {
 		o.PrintErrf("Approved loss reports of %s are no longer stored, so all earlier writes there count as at risk.\n", formatCount(count, "partition"))
 	}
+	for _, restored := range events.Restores {
+		index.AddRestoredHistory(restored)
+	}
+	if len(events.Restores) > 0 {
+		o.PrintErrln("The cluster was restored from an archive, which may lack a write of any key, so each key without a receipt counts as at risk. " +
+			"--since with a time after the restore ignores that.")
+	}
 	summary := &keySummary{Unresponsive: diagnosis.Unresponsive, Provenance: diagnosis.Provenance}
 	risks := func(yield func(triage.KeyRisk) bool) {
 		for _, query := range queries {
@@ -141,6 +148,12 @@ func printKeysAtRisk(destination io.Writer, risks iter.Seq[triage.KeyRisk]) erro
 }
 
 func describeKeyRisk(risk *triage.KeyRisk) string {
+	switch {
+	case risk.PrecedesRestore && risk.Match == triage.MatchReceipt:
+		return "the restored cluster lacks the write at " + triage.FormatPoint(*risk.Receipt)
+	case risk.PrecedesRestore && risk.Match == triage.MatchPartition:
+		return fmt.Sprintf("the restored cluster may lack its writes before %s, if there were any", triage.FormatTime(risk.ToTime))
+	}
 	consequence := "an approval would lose"
 	if risk.Approved {
 		consequence = "an approval has lost"

@@ -43,6 +43,8 @@ type KeyRisk struct {
 	ToTime   time.Time `json:"to_time,omitzero"`
 	// Approved is set once one of those reports has been approved. Until then the missing nodes can avert the loss.
 	Approved bool `json:"approved,omitempty"`
+	// PrecedesRestore is set if the restore of this cluster from an archive lacks the write, or may lack one of the key.
+	PrecedesRestore bool `json:"precedes_restore,omitempty"`
 }
 
 // indexedLoss is a loss report with sorted Keys.
@@ -51,6 +53,8 @@ type indexedLoss struct {
 	isApproved bool
 	// missing, if it is set, replaces the report's decrees, keys and key ranges.
 	missing *admin.MissingReports
+	// restored, if it is set, does the same.
+	restored *admin.RestoredHistory
 }
 
 // LossIndex holds the pending and the approved loss reports of each partition.
@@ -87,6 +91,12 @@ func (x LossIndex) AddMissingReports(missing admin.MissingReports) {
 	x[missing.Partition] = append(x[missing.Partition], loss)
 }
 
+// AddRestoredHistory puts every write of the source cluster at risk that restored does not keep.
+func (x LossIndex) AddRestoredHistory(restored admin.RestoredHistory) {
+	loss := indexedLoss{Loss: admin.Loss{ToTime: restored.Time}, isApproved: true, restored: &restored}
+	x[restored.Partition] = append(x[restored.Partition], loss)
+}
+
 // AssessKey tells whether, and when, a write of the key may be lost.
 func (x LossIndex) AssessKey(query KeyQuery) KeyRisk {
 	risk, losses := KeyRisk{KeyQuery: query}, x[query.Partition]
@@ -109,6 +119,7 @@ func (x LossIndex) AssessKey(query KeyQuery) KeyRisk {
 		if loss.ToTime.After(risk.ToTime) {
 			risk.ToTime = loss.ToTime
 		}
+		risk.PrecedesRestore = risk.PrecedesRestore || loss.restored != nil
 		risk.AtRisk, risk.Match, risk.Approved = true, max(risk.Match, match), risk.Approved || loss.isApproved
 	}
 	return risk
@@ -116,6 +127,9 @@ func (x LossIndex) AssessKey(query KeyQuery) KeyRisk {
 
 // matchDecrees tells how the decrees at risk cover query.
 func (l *indexedLoss) matchDecrees(query *KeyQuery) Match {
+	if l.restored != nil {
+		return matchRestoredHistory(l.restored, query.Receipt)
+	}
 	if l.missing != nil && (query.Receipt == nil || l.missing.HasBlocks || query.Receipt.Decree <= l.missing.LastDecree) {
 		return MatchPartition
 	}
@@ -132,5 +146,27 @@ func (l *indexedLoss) matchDecrees(query *KeyQuery) Match {
 		return MatchNone
 	default:
 		return MatchPartition
+	}
+}
+
+// matchRestoredHistory tells whether the restore lacks the write with receipt, which may be nil.
+func matchRestoredHistory(history *admin.RestoredHistory, receipt *admin.Point) Match {
+	if receipt == nil {
+		return MatchPartition
+	}
+	if history.FirstBallot <= receipt.Ballot && receipt.Ballot <= history.LastBallot {
+		return MatchNone
+	}
+	index := slices.IndexFunc(history.Seals, func(seal admin.RestoredSeal) bool { return seal.Fence > receipt.Ballot })
+	if index < 0 {
+		return MatchReceipt
+	}
+	switch seal := history.Seals[index]; {
+	case receipt.Decree > seal.Decree || receipt.Ballot > seal.Ballot || model.ContainsDecree(history.LostDecrees, receipt.Decree):
+		return MatchReceipt
+	case seal.HasPrunedApprovals && receipt.Ballot < seal.Ballot || receipt.Decree <= history.UncertainThrough:
+		return MatchPartition
+	default:
+		return MatchNone
 	}
 }

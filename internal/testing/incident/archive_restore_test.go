@@ -46,6 +46,7 @@ func TestRestoreFillsANewClusterToTheLatestPointOrToATime(t *testing.T) {
 		early := append(s.writeTable(20), s.putKey(s.newKey(1)))
 		require.NoError(s.t, s.SyncArchive())
 		s.DeposeLeader(0) // The archived ballots are above those of a new cluster.
+		s.SkipTerms(2 * restoreTermLead)
 		s.ElectLeader()
 		s.dropReplica(s.a)
 		early = append(early, s.writeKey())

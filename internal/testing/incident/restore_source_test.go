@@ -38,8 +38,12 @@ func TestRestoreOmitsAnEntryWhoseLossWasApproved(t *testing.T) {
 	})
 }
 
+// restoreTermLead is the number of terms that a restore skips.
+const restoreTermLead = 10_000
+
 // writeAtHigherBallot overwrites the keys of writes at a ballot above those of a cluster that was restored before.
 func (s *scenario) writeAtHigherBallot(writes []*sim.Call) {
+	s.SkipTerms(restoreTermLead)
 	for range 6 {
 		s.DeposeLeader(0)
 		s.ElectLeader()

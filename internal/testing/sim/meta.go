@@ -130,6 +130,9 @@ func (c *Cluster) ElectLeader() {
 	}
 }
 
+// SkipTerms raises the term of the next leader by termCount, as failed elections do.
+func (c *Cluster) SkipTerms(termCount uint64) { c.meta.term += termCount }
+
 // SetMemberFile replaces the cluster file that later leaders start with.
 func (c *Cluster) SetMemberFile(file *config.Cluster) { c.meta.file = file }
 

@@ -1,0 +1,69 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+)
+
+// matchReceipt returns the answer of `diagnose --keys --since` for the receipt of write, in a cluster without a pending loss report.
+func (s *scenario) matchReceipt(write *sim.Call, since time.Time) triage.Match {
+	events := s.GetLeader().ListEvents(admin.EventQuery{Since: since})
+	index := triage.NewLossIndex(&admin.Diagnosis{}, events.Approvals)
+	for _, missing := range events.MissingReports {
+		index.AddMissingReports(missing)
+	}
+	for _, restored := range events.Restores {
+		index.AddRestoredHistory(restored)
+	}
+	receipt := &admin.Point{Ballot: write.Response.Ballot, Decree: write.Response.Decree}
+	return index.AssessKey(triage.KeyQuery{Key: admin.Text(write.Key), Partition: write.Partition, Receipt: receipt}).Match
+}
+
+// failOverInNewTerm replaces the metadata leader and the primary, and returns a write of the new primary.
+func (s *scenario) failOverInNewTerm() *sim.Call {
+	s.ElectLeader()
+	s.Run(quietPeriod)
+	primary := s.getServer()
+	primary.Kill()
+	s.waitUntil("another node serves", func() bool {
+		server := s.GetRecord(0).FindServer()
+		return server != nil && s.Nodes[server.Node] != primary
+	})
+	s.Run(quietPeriod)
+	write := s.writeKey()
+	s.startNodes(primary)
+	s.waitUntilHealthy()
+	return write
+}
+
+func TestKeyLookupMatchesWritesThatARestoreOmits(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		kept := s.writeKey()
+		require.NoError(s.t, s.SyncArchive())
+		request := s.planRestore(archive.Latest)
+		omitted := []*sim.Call{s.writeKey()}
+		for range 4 { // The source passes the terms of a new cluster.
+			omitted = append(omitted, s.failOverInNewTerm())
+		}
+
+		target := s.newEmptyCluster()
+		require.NoError(s.t, target.RestoreArchive(s.Cluster, request))
+		target.waitUntilHealthy()
+		restoredAt := target.getLastSeal().Time
+		for range 5 { // The record prunes its seals.
+			require.Equal(s.t, triage.MatchNone, target.matchReceipt(target.failOverInNewTerm(), time.Time{}))
+			require.Equal(s.t, triage.MatchNone, target.matchReceipt(kept, time.Time{}))
+			for _, write := range omitted {
+				require.Equal(s.t, triage.MatchReceipt, target.matchReceipt(write, restoredAt))
+				require.Equal(s.t, triage.MatchNone, target.matchReceipt(write, restoredAt.Add(time.Millisecond)))
+			}
+		}
+	})
+}
