@@ -26,7 +26,7 @@ func summarizeDisk(node model.NodeID, dump *wire.RecordDump, copies []*heldCopy)
 				disk.Peers = append(disk.Peers, grant.Node)
 			}
 		}
-		if own := held.record.FindCopy(node); own != nil && own.Role != model.RoleRetired {
+		if !held.isRetired() {
 			disk.Copies = append(disk.Copies, held.summarizeCopy())
 		}
 	}
@@ -34,6 +34,12 @@ func summarizeDisk(node model.NodeID, dump *wire.RecordDump, copies []*heldCopy)
 	slices.Sort(disk.Peers)
 	disk.Runs, disk.Peers = slices.Compact(disk.Runs), slices.Compact(disk.Peers)
 	return disk
+}
+
+// isRetired reports whether the copy's own record has retired or removed it. Its node may then have deleted the log.
+func (h *heldCopy) isRetired() bool {
+	own := h.record.FindCopy(h.node)
+	return own == nil || own.Role == model.RoleRetired
 }
 
 func (h *heldCopy) summarizeCopy() metastate.HeardCopy {

@@ -237,7 +237,7 @@ func (h *heldCopy) listShortMembers(findCopy func(model.Member) metastate.HeardC
 // listMembersWithoutCommit returns the result of listShortMembers for each copy on the branch.
 func (b *branch) listMembersWithoutCommit() (nodes []model.NodeID) {
 	findCopy := func(member model.Member) metastate.HeardCopy {
-		if held := findHeldCopy(b.copies, member.Node); held.hasNewestRecord(member) && !slices.Contains(b.foreign, held) {
+		if held := findHeldCopy(b.copies, member.Node); held.hasNewestRecord(member) && !held.isRetired() && !slices.Contains(b.foreign, held) {
 			return held.summarizeCopy()
 		}
 		return metastate.HeardCopy{}
