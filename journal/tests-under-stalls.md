@@ -20,5 +20,8 @@ original assertions must hold, and no leader may give up.
 
 **No finding.** The 129 mutants whose tests have goroutines or random inputs were each run 2 to 67 times. None survived a run.
 
-**Not changed.** Four browser tests, two tests of `internal/server`, `TestLargeLogTriggersASnapshot` and one case of `TestIncident45MistakesOnMembersLoseNothingAndCanBeUndone` timed out in the heaviest overload.
+**Not changed.** Four browser tests, two tests of `internal/server` and one case of `TestIncident45MistakesOnMembersLoseNothingAndCanBeUndone` timed out in the heaviest overload.
 `TestMassRouteChangeCompletesEveryWaitingWrite` and `TestIncident50CopyOfAMemberIsRefusedAndEvictsNobody` timed out only with the stops, for unknown reasons.
+
+**`TestLargeLogTriggersASnapshot`** timed out again with the race detector, at a load of about 400 on 32 cores. A profile puts half of its time in the detector's
+shadow memory. It has one member and needs no socket, so it now runs in simulated time, with the same workload and limit. It fails if the threshold is doubled.

@@ -45,9 +45,10 @@ type testProcess struct {
 // testGroup runs members on loopback. It asserts that no term has two leaders, and that all members
 // apply the same commands, across restarts.
 type testGroup struct {
-	t     testing.TB
-	names []string
-	disks map[string]*fault.Disk
+	t      testing.TB
+	names  []string
+	disks  map[string]*fault.Disk
+	listen func(testing.TB) net.Listener
 
 	mutex     sync.Mutex
 	processes map[string]testProcess
@@ -60,7 +61,7 @@ type testGroup struct {
 
 func newGroup(t testing.TB, memberCount int) *testGroup {
 	g := &testGroup{
-		t: t, disks: map[string]*fault.Disk{}, processes: map[string]testProcess{},
+		t: t, listen: listenOnLoopback, disks: map[string]*fault.Disk{}, processes: map[string]testProcess{},
 		isolated: map[string]bool{}, streams: map[[2]string][]net.Conn{}, leaders: map[uint64]string{},
 	}
 	for index := range memberCount {
@@ -147,9 +148,34 @@ func (g *testGroup) getOthers(name string) []string {
 	return slices.DeleteFunc(slices.Clone(g.names), func(other string) bool { return other == name })
 }
 
+func listenOnLoopback(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
+	require.NoError(t, err)
+	return listener
+}
+
+// idleListener has no socket, whose Accept would keep the clock of a synctest bubble from advancing.
+type idleListener struct {
+	closed    chan struct{}
+	closeOnce sync.Once
+}
+
+func newIdleListener(testing.TB) net.Listener { return &idleListener{closed: make(chan struct{})} }
+
+func (l *idleListener) Accept() (net.Conn, error) {
+	<-l.closed
+	return nil, net.ErrClosed
+}
+
+func (l *idleListener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return nil
+}
+
+func (*idleListener) Addr() net.Addr { return &net.TCPAddr{} }
+
 func (g *testGroup) createConfig(name string) Config {
-	listener, err := net.Listen("tcp", porttest.ReserveAddress(g.t))
-	require.NoError(g.t, err)
+	listener := g.listen(g.t)
 	g.t.Cleanup(func() { listener.Close() })
 	return Config{
 		ClusterID: "test", Name: name, Members: g.names, FS: g.disks[name].FS(), Listener: listener,

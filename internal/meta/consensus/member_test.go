@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -58,20 +59,27 @@ func TestLargeCommandsAreReplicated(t *testing.T) {
 	require.Equal(t, 3, len(g.getHistory()))
 }
 
+// The test runs in simulated time, since the race detector can take over waitTimeout to copy the state on a busy machine.
 func TestLargeLogTriggersASnapshot(t *testing.T) {
-	g := startGroup(t, 1)
-	for index := range minSnapshotLogSize / copyCount >> 20 {
-		g.commit(fmt.Sprint(index, strings.Repeat("a", 1<<20)))
-	}
-	for _, process := range g.getProcesses() {
-		waitUntil(t, "the log is compacted", func() bool {
-			return process.snapshots.position.Load() != nil && process.log.getFileSize() < minSnapshotLogSize
-		})
-	}
-	g.kill(g.names...)
-	g.start(g.names...)
-	g.commit("last")
-	g.waitForConvergence()
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		g := newGroup(t, 1)
+		g.listen = newIdleListener
+		g.start(g.names...)
+		g.commit("first")
+		for index := range minSnapshotLogSize / copyCount >> 20 {
+			g.commit(fmt.Sprint(index, strings.Repeat("a", 1<<20)))
+		}
+		for _, process := range g.getProcesses() {
+			waitUntil(t, "the log is compacted", func() bool {
+				return process.snapshots.position.Load() != nil && process.log.getFileSize() < minSnapshotLogSize
+			})
+		}
+		g.kill(g.names...)
+		g.start(g.names...)
+		g.commit("last")
+		g.waitForConvergence()
+	})
 }
 
 func TestAnyMajorityRestartsWithoutAnOperator(t *testing.T) {
