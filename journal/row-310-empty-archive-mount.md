@@ -15,4 +15,4 @@ An empty reply does not cancel an error. A position at the seal ends the read. S
 
 **Cost.** With a directory, an open dead partition takes about three reads in sequence, and one for each live node if nothing is archived. S3 is unchanged.
 
-**Limits.** If no live node has the mount, the archive looks empty. If two nodes have outdated directories, the simulated recovery lost nothing but took up to a minute; the cause of that delay was not examined.
+**Limits.** If no live node has the mount, the report only warns (row 315). If two nodes have outdated directories, the simulated recovery lost nothing but took up to a minute; the cause of that delay was not examined.

@@ -184,10 +184,14 @@ func (l *Leader) explainArchive(found *finding) string {
 		return ""
 	case l.checkServerArchiveAccess(found) != nil:
 		return "; " + l.checkServerArchiveAccess(found).Error()
-	case answer == nil || !l.needsArchive(found) && answer.Error == "" && l.archiveReads.isPending[found.record.Partition]:
+	case l.isArchiveReadPending(found):
 		return "; the archive has NOT been read yet, and may hold more: diagnose again before an approval"
 	case answer.Error != "":
 		return "; the archive could NOT be read, and may hold more: repair the access to it before an approval (" + answer.Error + ")"
+	case answer.Evidence == nil && !answer.IsDamaged && l.hasDirectoryStore():
+		// An empty mount point cannot be told from an empty archive.
+		return "; the archive was NOT found, and may hold more: no live node has a restorable position in its directory, " +
+			"so check that it is mounted before an approval"
 	case !l.needsArchive(found):
 		return ""
 	default:

@@ -175,5 +175,8 @@ func (l *Leader) describeFinding(found *finding) admin.PartitionDiagnosis {
 	diagnosis.WaitingFor = l.GetNodeNames(waitingFor)
 	l.describeMarkProofs(record, decision, &diagnosis)
 	diagnosis.Loss = report.DescribeLoss(l.completeLoss(record, decision), decision.Point)
+	if l.needsArchiveWaiver(found) {
+		diagnosis.Loss.Token += admin.ArchiveWaiverSuffix
+	}
 	return diagnosis
 }

@@ -91,6 +91,7 @@ func (l *Leader) checkApprovedBlocks(partition model.PartitionID, result admin.R
 				return survivor.Member.Node == holder.Node && !slices.ContainsFunc(survivor.LostBlocks, record.IsAccepted)
 			})
 		})
+		result.ApprovalEnded = l.hasEndedApproval(&findings[0])
 		hasLostBlocks := func(survivor recovery.Survivor) bool { return len(survivor.LostBlocks) > 0 }
 		if result.ApprovalPending && !record.Sealed {
 			result.InProgress = 1
@@ -137,15 +138,15 @@ func (l *Leader) Approve(partition model.PartitionID, token, operator string, do
 		switch {
 		case err != nil:
 			refuse(err)
-		case (loss == nil || loss.Token == token) && l.findApproval(partition, token) != nil:
+		case (loss == nil || matchesToken(loss, token)) && l.findApproval(partition, token) != nil:
 			resume()
 		case loss == nil:
 			refuse(errors.New("there is no loss to accept: the partition is proven complete"))
 		case state.approval != nil:
 			refuse(fmt.Errorf("another approval is being stored: %w", ErrNotLeader))
-		case loss.Token != token && len(silent) > 0:
+		case !matchesToken(loss, token) && len(silent) > 0:
 			refuse(fmt.Errorf("the nodes %v sent no evidence: %w", l.GetNodeNames(silent), ErrNotLeader))
-		case loss.Token != token:
+		case !matchesToken(loss, token):
 			refuse(errStaleToken)
 		case l.checkServerArchiveAccess(&findings[0]) != nil:
 			refuse(l.checkServerArchiveAccess(&findings[0]))
@@ -200,7 +201,7 @@ func (l *Leader) planApproval(record *model.Record) {
 	} else if !sameEpoch || decision.Problem != recovery.ProblemNone {
 		decision.Loss = nil
 	}
-	if decision.Loss == nil || decision.Loss.Token != pending.token {
+	if decision.Loss == nil || !matchesToken(decision.Loss, pending.token) {
 		pending.refusal = errStaleToken
 		return
 	}
@@ -209,13 +210,17 @@ func (l *Leader) planApproval(record *model.Record) {
 		Kind: metastate.EventApproval, Reason: l.ExplainDecision(record, &decision),
 		Operator: pending.operator, Loss: l.newApprovedLoss(record, &decision),
 	}
+	event.Loss.Token = pending.token
+	awaitsArchive := l.mustAwaitArchive(record, &decision, pending.token)
 	switch decision.Problem {
 	case recovery.ProblemNone:
 		next := metastate.NewEpoch(record)
-		next.AcceptedBlocks = planner.AcceptBlocks(record, decision.Loss.Blocks)
+		next.AcceptedBlocks, next.AwaitsArchive = planner.AcceptBlocks(record, decision.Loss.Blocks), awaitsArchive
 		event.Point, event.Evidence = decision.Point, metastate.SummarizeSurvivors(decision.Survivors)
 		l.proposeRecord(next, event)
 	default:
-		l.executeActions(record, l.planner.SealApproved(l.getView(record), &decision, event))
+		actions := l.planner.SealApproved(l.getView(record), &decision, event)
+		actions.Change.Record.AwaitsArchive = awaitsArchive
+		l.executeActions(record, actions)
 	}
 }

@@ -4945,8 +4945,8 @@ func (z *ReceiptTable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 3
@@ -5051,6 +5051,7 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.AwaitsArchive)
 	return
 }
 
@@ -5442,6 +5443,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AwaitsArchive, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitsArchive")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -5501,6 +5510,7 @@ func (z *Record) Msgsize() (s int) {
 	for za0010 := range z.FormerRuns {
 		s += z.FormerRuns[za0010].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

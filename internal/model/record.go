@@ -96,6 +96,8 @@ type Record struct {
 	FailoversSince Ballot
 	// FormerRuns lists, oldest first, a run of each node whose copy has lost its grant or was recently removed. It needs cluster version 3.
 	FormerRuns []FormerRun
+	// AwaitsArchive forbids the deletion of AcceptedBlocks unless the archive has answered the primary. It needs cluster version 3.
+	AwaitsArchive bool
 }
 
 // FormerRun is a run that the disk Member has stored. Registration is the entry that registered it, or a later one.

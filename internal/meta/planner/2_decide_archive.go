@@ -18,6 +18,8 @@ type ArchiveAnswer struct {
 	// Evidence is nil if the archive can restore nothing, or if Error is set.
 	Evidence *model.Evidence
 	Error    string
+	// IsDamaged is set if a node has found listed entries damaged.
+	IsDamaged bool
 	// ServerWithoutAccess is the partition's server if it has found nothing and another node has supplied Evidence, or else nil.
 	ServerWithoutAccess *model.NodeID
 
@@ -38,6 +40,7 @@ func (p *Progress) GetArchiveAnswer(record *model.Record) *ArchiveAnswer {
 // SetArchiveAnswer keeps the reply to a wire.TaskReadArchive for record.
 func (p *Progress) SetArchiveAnswer(record *model.Record, reply *wire.TaskReply, now time.Duration) {
 	answer := &ArchiveAnswer{Evidence: reply.Evidence, Error: reply.Error, laterRecord: reply.Record, ballot: record.Ballot, lifetime: minAnswerLifetime}
+	answer.IsDamaged = len(reply.Damaged) > 0
 	if previous := p.GetArchiveAnswer(record); previous != nil && previous.getHead() == answer.getHead() {
 		answer.lifetime = min(2*previous.lifetime, maxAnswerLifetime)
 	}

@@ -13,7 +13,7 @@ func NewRestoredRecord(record, archived *model.Record, seal model.Seal) *model.R
 	next.Seals, next.Sealed, next.Ballot, next.FailoversSince = AppendSeal(archived, seal), true, seal.Fence, 0
 	next.DecreeLimit, next.LostThrough, next.AcceptedBlocks = end, 0, archived.AcceptedBlocks
 	next.Deletions = slices.DeleteFunc(slices.Clone(archived.Deletions), func(deletion model.Deletion) bool { return deletion.Through > end })
-	next.LostEntries = nil
+	next.LostEntries, next.AwaitsArchive = nil, archived.AwaitsArchive
 	for _, lost := range archived.LostEntries {
 		if lost.Last = min(lost.Last, end); lost.First <= end {
 			next.LostEntries, next.LostThrough = append(next.LostEntries, lost), max(next.LostThrough, lost.Last)
@@ -26,7 +26,7 @@ func NewRestoredRecord(record, archived *model.Record, seal model.Seal) *model.R
 func AdoptArchivedSeals(record, archived *model.Record) *model.Record {
 	next := *record
 	next.Seals, next.LostThrough, next.LostEntries = archived.Seals, archived.LostThrough, archived.LostEntries
-	next.AcceptedBlocks, next.Deletions = archived.AcceptedBlocks, archived.Deletions
+	next.AcceptedBlocks, next.Deletions, next.AwaitsArchive = archived.AcceptedBlocks, archived.Deletions, archived.AwaitsArchive
 	next.DecreeLimit = max(record.DecreeLimit, max(archived.DecreeLimit, archived.LostThrough)+UnknownDecreeLead)
 	return &next
 }

@@ -20,7 +20,7 @@ const (
 	approvalIdle approvalPhase = iota
 	// approvalRepairing asks the holders once more, since one may have returned after the approval.
 	approvalRepairing
-	// approvalRepaired awaits a last round of salvage attempts.
+	// approvalRepaired awaits a last round of salvage attempts, and the archived tables.
 	approvalRepaired
 	// approvalReadingFilters finds the filter segments and the key sets that the deletion carries.
 	approvalReadingFilters
@@ -31,6 +31,8 @@ const (
 // approvalState is the state of a primary that applies approvals.
 type approvalState struct {
 	phase approvalPhase
+	// check is set in approvalRepaired.
+	check *archiveCheck
 	// request is set in approvalRequested.
 	request *model.Deletion
 	// suppliedAt is when the primary last had no pending install, or a source for its tables. It is 0 before the first tick.
@@ -72,14 +74,14 @@ func (r *Replica) advanceApproval() bool {
 	case state.phase == approvalIdle:
 		state.phase = approvalRepairing
 		r.env.Tables.RetryLostBlocks(r.partition, r.log.manifest, func() {
-			state.phase = approvalRepaired
+			state.phase, state.check = approvalRepaired, &archiveCheck{blocks: approved}
 			if r.primary == primary {
 				r.startSalvageRound()
 				r.advanceCheckpoints()
 			}
 		})
-	case state.phase == approvalRepaired && primary.checkpoints.salvage.phase == salvageIdle:
-		r.requestDeletion(approved)
+	case state.phase == approvalRepaired:
+		r.advanceArchiveCheck(approved)
 	}
 	return true
 }

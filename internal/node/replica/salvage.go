@@ -43,6 +43,14 @@ type salvageAttempt struct {
 	usesSource bool
 }
 
+// getTimeout returns how long the attempt waits for an answer of its donor.
+func (a salvageAttempt) getTimeout() time.Duration {
+	if a.donor == model.ArchiveNode {
+		return archiveTimeout
+	}
+	return donorTimeout
+}
+
 // salvageState is a primary's round of attempts.
 type salvageState struct {
 	phase    salvagePhase
@@ -54,6 +62,9 @@ type salvageState struct {
 	fetch   *tableFetch
 	// deadline ends the wait for the donor or, in salvageIdle, the pause of length interval.
 	deadline, interval time.Duration
+	// probe, which may be nil, tests the store of the running attempt. It is due at probeAt.
+	probe   func()
+	probeAt time.Duration
 	// epoch and blockCount are those at the start of the round. A change ends the pause.
 	epoch      model.Epoch
 	blockCount int
@@ -79,11 +90,18 @@ func (r *Replica) tickSalvage(now time.Duration) {
 			state.deadline, state.interval = 0, 0
 		}
 	case state.phase == salvageFetching && r.env.Tables.HasSource(r.partition, state.fetch.manifest):
-		state.deadline = now + donorTimeout
+		state.deadline = now + state.attempts[0].getTimeout()
 	case state.phase <= salvageFetching && now >= state.deadline:
 		silent := state.attempts[0]
+		for _, attempt := range state.attempts {
+			if attempt.donor == silent.donor {
+				r.noteArchiveFailure(attempt)
+			}
+		}
 		state.attempts = slices.DeleteFunc(state.attempts, func(other salvageAttempt) bool { return other.donor == silent.donor && other != silent })
 		r.endSalvageAttempt()
+	case state.probe != nil && now >= state.probeAt:
+		state.probe()
 	}
 }
 
@@ -126,19 +144,25 @@ func (r *Replica) startSalvageAttempt() {
 func (r *Replica) askSalvageDonor() {
 	state := &r.primary.checkpoints.salvage
 	attempt, donor := state.attempts[0], state.archive
-	state.phase, state.deadline = salvageAsking, r.env.Now()+donorTimeout
+	state.phase, state.deadline = salvageAsking, r.env.Now()+attempt.getTimeout()
 	switch {
 	case attempt.donor != model.ArchiveNode:
 		r.requestEntries(attempt.donor, salvageEpoch, state.end.Decree, attempt.through)
 	case donor == nil:
 		r.endSalvageAttempt()
 	default:
-		state.deadline = r.env.Now() + archiveTimeout
+		isAnswered := false
+		isReading := func() bool { return !isAnswered && r.primary != nil && r.primary.checkpoints.salvage.archive == donor }
+		r.probeArchive(donor, isReading)
 		request := archive.DonationRequest{After: state.end.Decree, Through: attempt.through, Lost: r.getLostBlocks()}
-		r.readArchive(donor, request, func(reply *wire.EntryReply, _ error) {
-			if r.primary != nil && r.primary.checkpoints.salvage.archive == donor {
-				r.acceptSalvageDonation(model.ArchiveNode, reply.Checkpoint, reply.Entries)
+		r.readArchive(donor, request, func(reply *wire.EntryReply, err error) {
+			if !isReading() {
+				return
 			}
+			if isAnswered = true; err != nil && !archive.IsDamage(err) {
+				r.noteArchiveFailure(attempt)
+			}
+			r.acceptSalvageDonation(model.ArchiveNode, reply.Checkpoint, reply.Entries)
 		})
 	}
 }
@@ -148,7 +172,7 @@ func (r *Replica) endSalvageAttempt() {
 	if state.fetch != nil {
 		state.fetch.cancel()
 	}
-	state.attempts, state.fetch = state.attempts[1:], nil
+	state.attempts, state.fetch, state.probe = state.attempts[1:], nil, nil
 	r.startSalvageAttempt()
 }
 
@@ -182,7 +206,7 @@ func (r *Replica) acceptSalvageDonation(donor model.NodeID, checkpoint *model.Ma
 		r.endSalvageAttempt()
 		return
 	}
-	state.phase, state.deadline = salvageFetching, r.env.Now()+donorTimeout
+	state.phase, state.deadline = salvageFetching, r.env.Now()+state.attempts[0].getTimeout()
 	state.fetch = r.startFetch(inputs, donor, transfer.CatchUp, func(fetch *tableFetch) {
 		if fetch.done {
 			state.phase = salvageReady

@@ -181,7 +181,13 @@ type Recovery struct {
 	InProgress int `json:"in_progress"`
 	// ApprovalPending is set if the request named a partition, and that still has an approved lost block.
 	ApprovalPending bool `json:"approval_pending,omitempty"`
+	// ApprovalEnded is set if the request named a partition, and a block of its last approval is lost and no longer approved.
+	ApprovalEnded bool `json:"approval_ended,omitempty"`
 }
+
+// ArchiveWaiverSuffix ends the token of a report of lost blocks that warns of an unread archive. Its approval deletes them even if
+// the archive does not answer.
+const ArchiveWaiverSuffix = "-noarchive"
 
 // Recovered is one partition that returned to service.
 type Recovered struct {

@@ -81,8 +81,10 @@ func (c *Client) followRecovery(
 	}
 }
 
-// IsComplete reports whether no partition is dead, and no approval is pending.
-func (r *Recovery) IsComplete() bool { return len(r.Unrecovered) == 0 && !r.ApprovalPending }
+// IsComplete reports whether no partition is dead, and no approval is pending or has ended without effect.
+func (r *Recovery) IsComplete() bool {
+	return len(r.Unrecovered) == 0 && !r.ApprovalPending && !r.ApprovalEnded
+}
 
 // getIsolationTimeout returns the stored setting, or 0 if the leader does not tell it.
 func (c *Client) getIsolationTimeout(ctx context.Context) (timeout time.Duration) {

@@ -108,6 +108,10 @@ func printRecovery(output io.Writer, recovery *admin.Recovery, elapsed time.Dura
 	if recovery.ApprovalPending {
 		fmt.Fprintln(output, "The approval is not in effect yet: its keys answer DAMAGED until the partition is writable and has applied it.")
 	}
+	if recovery.ApprovalEnded {
+		fmt.Fprintln(output, "The last approval has ended without a deletion, as when the primary cannot read the archive, and its keys answer DAMAGED.")
+		suggest.printNextCommand(output, "diagnose")
+	}
 	printUnrecovered(output, "Still dead", recovery.Unrecovered, suggest)
 	if recovery.IsComplete() {
 		suggest.printNextCommand(output, "status")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
@@ -37,7 +38,7 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 	for _, found := range diagnosis.Partitions {
 		point := found.RecoveryPoint
 		if token != nil {
-			if found.Loss == nil || found.Loss.Token != *token {
+			if found.Loss == nil || strings.TrimSuffix(found.Loss.Token, admin.ArchiveWaiverSuffix) != strings.TrimSuffix(*token, admin.ArchiveWaiverSuffix) {
 				return fmt.Errorf("token %q does not match the present loss report of partition %d\nRead the current report: %s",
 					*token, found.ID, o.formatCommand("diagnose --partition %d", found.ID))
 			}

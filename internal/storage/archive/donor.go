@@ -64,6 +64,12 @@ type Donor struct {
 // NewDonor returns a donor of the history that record describes. It performs no I/O.
 func (a *Archive) NewDonor(record *model.Record) *Donor { return &Donor{archive: a, record: record} }
 
+// ProbeStore makes one request, and returns its error. It may run at the same time as ReadDonation.
+func (d *Donor) ProbeStore() error {
+	_, err := d.archive.FindServer(d.record.Partition)
+	return err
+}
+
 // DonationRequest asks for the entries after After, up to Through.
 type DonationRequest struct {
 	After, Through model.Decree

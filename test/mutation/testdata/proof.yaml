@@ -291,13 +291,13 @@
   test: TestTokenBindsWhatAnApprovalLoses
 - name: token_checked_by_survey
   file: meta/recover.go
-  text: 'case loss.Token != token:'
+  text: 'case !matchesToken(loss, token):'
   replacement: 'case false:'
   package: testing/incident
   test: TestWrongTokenFencesNothing
 - name: token_checked_after_fence
   file: meta/recover.go
-  text: 'decision.Loss.Token != pending.token'
+  text: '!matchesToken(decision.Loss, pending.token)'
   replacement: 'false'
   package: testing/incident
   test: TestIncident07CopyThatArrivesDuringApprovalInvalidatesToken

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+)
+
+// Before a deletion, a primary asks the archive for the approved blocks, and for older data with their keys. If the archive
+// fails to answer, and the approved report did not warn of that, the approval ends without a deletion.
+
+const (
+	// archiveProbeInterval is the pause between the listings that test the store during a salvage's read.
+	archiveProbeInterval = time.Second
+	// maxArchiveReadDuration bounds one read from a store that answers those listings.
+	maxArchiveReadDuration = 30 * time.Minute
+)
+
+// archiveCheck is a primary's last attempt to get approved blocks from the archive.
+type archiveCheck struct {
+	// blocks lists the blocks that were approved at its start.
+	blocks []model.LostBlock
+	// repairDeadline ends the wait for the archived tables. It is 0 until they are requested.
+	repairDeadline time.Duration
+	isRepairDone   bool
+	// isRoundDone is set once the last round of salvage attempts has ended. A later round delays the deletion only if it has data.
+	isRoundDone bool
+	// hasFailed is set once a request has failed or timed out.
+	hasFailed bool
+}
+
+// isSalvagingFromSource reports whether the running attempt reads the source of a restore.
+func (r *Replica) isSalvagingFromSource() bool {
+	attempts := r.primary.checkpoints.salvage.attempts
+	return len(attempts) > 0 && attempts[0].usesSource
+}
+
+// noteArchiveFailure records that attempt has had no answer. The source of a restore may have been deleted, so it counts only
+// in a cluster without an archive of its own.
+func (r *Replica) noteArchiveFailure(attempt salvageAttempt) {
+	state := &r.primary.checkpoints.approval
+	isRequired := attempt.donor == model.ArchiveNode && (!attempt.usesSource || r.env.Identity.Definition.Settings.Archive == "")
+	if isRequired && state.phase == approvalRepaired && !state.check.isRoundDone {
+		state.check.hasFailed = true
+	}
+}
+
+// probeArchive extends the salvage's deadline with each listing that the store answers, while isReading holds. A read
+// consists of many requests, so its duration alone does not tell a slow store from a hung one.
+func (r *Replica) probeArchive(donor *archive.Donor, isReading func() bool) {
+	state := &r.primary.checkpoints.salvage
+	limit := r.env.Now() + maxArchiveReadDuration
+	state.probeAt = r.env.Now() + archiveProbeInterval
+	state.probe = func() {
+		if !isReading() {
+			return
+		}
+		var err error
+		state.probeAt = limit
+		r.env.Go(func() { err = donor.ProbeStore() }, func() {
+			if now := r.env.Now(); isReading() {
+				if state.probeAt = now + archiveProbeInterval; err == nil {
+					state.deadline = min(now+archiveTimeout, limit)
+				}
+			}
+		})
+	}
+}
+
+// advanceArchiveCheck takes the next step in approvalRepaired.
+func (r *Replica) advanceArchiveCheck(approved []model.LostBlock) {
+	state, salvage := &r.primary.checkpoints.approval, &r.primary.checkpoints.salvage
+	check := state.check
+	check.isRoundDone = check.isRoundDone || salvage.phase == salvageIdle
+	switch {
+	case check.repairDeadline == 0:
+		if !r.isSalvagingFromSource() { // Such an attempt hides the cluster's own archive from the repair.
+			r.startArchiveRepair(check)
+		}
+	case !check.isRepairDone && r.env.Now() < check.repairDeadline:
+	case !check.isRoundDone || salvage.end.Decree > 0:
+	case slices.ContainsFunc(approved, func(block model.LostBlock) bool { return !block.IsIn(check.blocks) }):
+		state.phase = approvalIdle // A later approval has its own last attempt.
+	case (check.hasFailed || !check.isRepairDone) && r.record.AwaitsArchive && r.env.Identity.Definition.HasArchive(r.record):
+		state.phase = approvalIdle
+		r.env.ReportError(r.partition, fmt.Errorf("the approval of %d lost blocks ends without a deletion, because the archive did not answer", len(approved)))
+		r.endApprovals(approved)
+	default:
+		r.requestDeletion(approved)
+	}
+}
+
+func (r *Replica) startArchiveRepair(check *archiveCheck) {
+	primary := r.primary
+	extendDeadline := func() { check.repairDeadline = r.env.Now() + archiveTimeout }
+	extendDeadline()
+	r.env.Tables.RepairFromArchive(r.partition, r.log.manifest, extendDeadline, func(err error) {
+		if check.isRepairDone = true; err != nil {
+			check.hasFailed = true
+			// The cause is not wrapped, as in readArchive.
+			r.env.ReportError(r.partition, fmt.Errorf("repair approved blocks from the archive: %s", err.Error()))
+		}
+		if r.primary == primary {
+			r.advanceCheckpoints()
+		}
+	})
+}
+
+// endApprovals requests that the record no longer accept blocks, although they are still lost.
+func (r *Replica) endApprovals(blocks []model.LostBlock) {
+	state := &r.tables.approvalEnd
+	state.ended = slices.DeleteFunc(slices.Clone(r.listUnusedApprovals()), func(block model.LostBlock) bool {
+		return !block.IsIn(blocks) && !block.IsIn(state.ended)
+	})
+	r.env.ScheduleChanges(r)
+}
