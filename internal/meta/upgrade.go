@@ -13,11 +13,27 @@ func (s *Service) SetMemberSoftware(name string, software model.Software) {
 	s.memberSoftware[name] = software
 }
 
+// CheckMemberSoftware returns an error if this member must stop, because the named leader or a majority of the members
+// runs a program that cannot decode what this one would propose. A minority of such followers stops nobody else.
+func (s *Service) CheckMemberSoftware(leaderName string) error {
+	outdatedCount := 0
+	for _, member := range s.file.Metas {
+		software := s.memberSoftware[member.Name]
+		if software.Max < s.cluster.Version || software.GetCompleteVersion() >= s.cluster.Version {
+			continue
+		}
+		if outdatedCount++; member.Name == leaderName || outdatedCount > len(s.file.Metas)/2 {
+			return fmt.Errorf("this program cannot run beside member %s: %w", member.Name, software.CheckVersion(s.cluster.Version))
+		}
+	}
+	return nil
+}
+
 // getCommonMemberVersion returns the highest version that every member with a known program supports.
 func (s *Service) getCommonMemberVersion() model.ClusterVersion {
 	version := model.MaxClusterVersion
 	for _, software := range s.memberSoftware {
-		version = min(version, software.Max)
+		version = min(version, software.GetCompleteVersion())
 	}
 	return version
 }
@@ -38,7 +54,7 @@ func (l *Leader) FinalizeUpgrade(done func(admin.Upgrade, error)) {
 	}
 	var outdated []string
 	for _, process := range processes {
-		if process.Max < next.Version && next.Version > result.PreviousVersion {
+		if model.Software(process.Software).GetCompleteVersion() < next.Version && next.Version > result.PreviousVersion {
 			outdated = append(outdated, process.Name)
 		}
 	}

@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"runtime/debug"
+	"strings"
 	"sync"
 )
 
@@ -19,9 +20,13 @@ const (
 	MaxClusterVersion ClusterVersion = 3
 )
 
+// completeVersion3Suffix ends the Build of a program that knows every field of cluster version 3. It is no field of
+// Software, because older programs must decode that.
+const completeVersion3Suffix = "/3.1"
+
 // Software identifies the program of one process.
 type Software struct {
-	// Build is the module version.
+	// Build is the module version, and completeVersion3Suffix.
 	Build    string
 	Min, Max ClusterVersion
 }
@@ -31,13 +36,26 @@ func (s Software) CheckVersion(version ClusterVersion) error {
 	if version < s.Min || version > s.Max {
 		return fmt.Errorf("the cluster has version %d, and program %s supports versions %d to %d", version, s.Build, s.Min, s.Max)
 	}
+	if version > s.GetCompleteVersion() {
+		return fmt.Errorf("the cluster has version %d, of which the unreleased program %s lacks fields; "+
+			"stop every process, and then start each with the new program", version, s.Build)
+	}
 	return nil
 }
 
-// GetSoftware describes the running program. Build is what the Go toolchain recorded: a tag, or a pseudo-version.
+// GetCompleteVersion returns the highest version of which the program knows every field. Unreleased builds declared
+// version 3 before it was complete.
+func (s Software) GetCompleteVersion() ClusterVersion {
+	if s.Max == 3 && s.Build != "" && !strings.HasSuffix(s.Build, completeVersion3Suffix) {
+		return 2
+	}
+	return s.Max
+}
+
+// GetSoftware describes the running program. Build begins with what the Go toolchain recorded: a tag, or a pseudo-version.
 var GetSoftware = sync.OnceValue(func() Software {
 	info, _ := debug.ReadBuildInfo() // Every binary that is built in module mode has it.
-	return Software{Build: info.Main.Version, Min: MinClusterVersion, Max: MaxClusterVersion}
+	return Software{Build: info.Main.Version + completeVersion3Suffix, Min: MinClusterVersion, Max: MaxClusterVersion}
 })
 
 // HasVersion reports whether the cluster may use the entry kinds, fields and formats of version. The receiver may be nil.

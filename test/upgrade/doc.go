@@ -9,6 +9,7 @@
 // as that commit wrote it: a cluster file, NAME/data of each process, and expected.json.
 //
 // The other two build a released commit from the repository's history, and need git and tar. The second runs 877d2b1
-// beside the current binary under load. The third writes the archives, and requires the released binary to pass the same
+// beside the current binary under load, and stops a cluster of
+// the unreleased commit 3f2b902 for its upgrade. The third writes the archives, and requires the released binary to pass the same
 // checks. It needs unshare too. Never regenerate an archive to make a test pass.
 package upgrade
