@@ -1,6 +1,6 @@
 # A store that fails after an approval lets archived keys be deleted (row 313)
 
-**Found by** a review of the fix of row 311. A report had no warning, the store then failed, and the approval deleted 36 of 1,000 keys that the archive held.
+**Found by** the work on row 311, which left it open. A report had no warning, the store then failed, and the approval deleted 36 of 1,000 keys that the archive held.
 
 **Cause.** The primary took an error or a timeout of the archive for "no data". It could not wait instead, since an approval must also work while no node
 reads the store, and nothing told it which report the operator had seen. The token did not either, so a failure between the report and the approval had the same effect.

@@ -1,6 +1,6 @@
 # The last salvage times out on a slow store (row 314)
 
-**Found by** a review of the fix of row 311. With 12 s of simulated latency, an approval deleted keys that the archive held.
+**Found by** the work on row 311, which left it open. With 12 s of simulated latency, an approval deleted keys that the archive held.
 
 **Cause.** Three waits were too short for a store that answers. A salvage gave a read of many requests 30 s in all, and the fetch of its tables 2 s.
 The last repair gave the archived table between 1 and 16 s.

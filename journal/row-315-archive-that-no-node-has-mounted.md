@@ -1,6 +1,6 @@
 # A directory that no live node has mounted looks like an empty archive (row 315)
 
-**Found by** a review of the fix of row 310. Every copy was wiped, and every node restarted with an empty mount point. The report offered an empty restart,
+**Found by** the work on row 310, which left it open. Every copy was wiped, and every node restarted with an empty mount point. The report offered an empty restart,
 and stated that the archive held no restorable position. It held all 1,000 writes. A report of a lost block did not mention the archive.
 
 **Cause.** The leader took the absence of objects in a directory for a fact about the archive.
