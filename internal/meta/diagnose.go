@@ -25,7 +25,8 @@ type finding struct {
 	decision recovery.Decision
 }
 
-// surveyPartitions evaluates partitions with one request to each live node. It fences nothing.
+// surveyPartitions evaluates partitions with one request to each live node. It fences nothing. silent lists the nodes
+// without complete evidence.
 func (l *Leader) surveyPartitions(partitions []model.PartitionID, done func(findings []finding, silent []model.NodeID, err error)) {
 	findings := make([]finding, len(partitions))
 	saved := make([]model.Decree, len(partitions))
@@ -38,7 +39,7 @@ func (l *Leader) surveyPartitions(partitions []model.PartitionID, done func(find
 			items[holder.Node] = append(items[holder.Node], wire.FenceItem{Partition: partition, Epoch: record.Epoch})
 		}
 	}
-	var nodes []model.NodeID
+	var nodes, incomplete []model.NodeID
 	for _, session := range l.sessions {
 		if session.isLive() && len(items[session.node]) > 0 {
 			nodes = append(nodes, session.node)
@@ -47,8 +48,11 @@ func (l *Leader) surveyPartitions(partitions []model.PartitionID, done func(find
 	id := l.newReplyID()
 	l.askNodes(id, nodes, func(node model.NodeID) wire.Message {
 		return &wire.Fence{Run: l.getRun(node), Survey: id, Items: items[node]}
-	}, surveyTimeout, func(_ model.NodeID, message wire.Message) {
+	}, surveyTimeout, func(node model.NodeID, message wire.Message) {
 		if reply, isEvidence := message.(*wire.FenceReply); isEvidence {
+			if reply.HasUnreadFiles {
+				incomplete = append(incomplete, node)
+			}
 			for _, item := range reply.Evidence {
 				if index, found := slices.BinarySearch(partitions, item.Partition); found {
 					evidence[index] = append(evidence[index], item)
@@ -56,6 +60,8 @@ func (l *Leader) surveyPartitions(partitions []model.PartitionID, done func(find
 			}
 		}
 	}, func(silent []model.NodeID, err error) {
+		silent = slices.Concat(silent, incomplete)
+		slices.Sort(silent)
 		for index := range findings {
 			if current := l.getRecord(partitions[index]); findings[index].record.Sealed && !current.Sealed {
 				// The partition has opened during the survey, so its new writes would seem to contradict the seal.
@@ -131,16 +137,38 @@ func (l *Leader) listDiagnosedPartitions(partition *model.PartitionID) (partitio
 	return partitions
 }
 
+// addUnreportedPartitions returns the sorted union of listed and the partitions whose server has had no occasion to report its lost
+// blocks: it has sent no periodic heartbeat since it applied the partition's record.
+func (l *Leader) addUnreportedPartitions(listed []model.PartitionID) []model.PartitionID {
+	all := slices.Clone(listed)
+	for index := range l.partitions {
+		id := model.PartitionID(index)
+		if server := l.getReportedServer(id); server != nil && l.getRecord(id).Revision.IsAfter(l.getSession(server.Node).changesRevision) {
+			all = append(all, id)
+		}
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
 // DiagnoseBriefly is Diagnose without the drop histories, which are half of its size.
 func (l *Leader) DiagnoseBriefly(partition *model.PartitionID, done func(admin.Diagnosis, error)) {
-	l.surveyPartitions(l.listDiagnosedPartitions(partition), func(findings []finding, silent []model.NodeID, err error) {
+	listed := l.listDiagnosedPartitions(partition)
+	surveyed := listed
+	if partition == nil {
+		surveyed = l.addUnreportedPartitions(listed)
+	}
+	l.surveyPartitions(surveyed, func(findings []finding, silent []model.NodeID, err error) {
 		diagnosis := admin.Diagnosis{
 			Partitions: make([]admin.PartitionDiagnosis, 0, len(findings)), LocalErrors: l.listLocalErrors(),
 			Unresponsive: l.GetNodeNames(silent), Provenance: l.getProvenance(), Conditions: l.GetStatus().Conditions,
 		}
 		for index := range findings {
 			found := &findings[index]
-			if partition != nil || found.decision.Loss != nil || l.getReportedServer(found.record.Partition) == nil {
+			// A serving partition whose server gave no evidence may seem to have lost decrees.
+			_, isListed := slices.BinarySearch(listed, found.record.Partition)
+			hasLoss := found.decision.Loss != nil && (isListed || len(found.decision.Loss.Blocks) > 0)
+			if partition != nil || hasLoss || l.getReportedServer(found.record.Partition) == nil {
 				diagnosis.Partitions = append(diagnosis.Partitions, l.describeFinding(found))
 			}
 		}

@@ -84,11 +84,12 @@ func (l *Leader) Recover(partition *model.PartitionID, done func(admin.Recovery,
 // checkApprovedBlocks completes result with whether a replica that serves partition may still have an approved lost
 // block. Only a primary can delete one, so a read-only partition is not in progress.
 func (l *Leader) checkApprovedBlocks(partition model.PartitionID, result admin.Recovery, done func(admin.Recovery, error)) {
-	l.surveyPartitions([]model.PartitionID{partition}, func(findings []finding, _ []model.NodeID, err error) {
+	l.surveyPartitions([]model.PartitionID{partition}, func(findings []finding, silent []model.NodeID, err error) {
 		record, survivors := findings[0].record, findings[0].decision.Survivors
 		result.ApprovalPending = slices.ContainsFunc(record.Copies, func(holder model.Copy) bool {
 			return (holder.Role.IsMember() || holder.Role.IsServer()) && !slices.ContainsFunc(survivors, func(survivor recovery.Survivor) bool {
-				return survivor.Member.Node == holder.Node && !slices.ContainsFunc(survivor.LostBlocks, record.IsAccepted)
+				return survivor.Member.Node == holder.Node && !slices.Contains(silent, holder.Node) &&
+					!slices.ContainsFunc(survivor.LostBlocks, record.IsAccepted)
 			})
 		})
 		result.ApprovalEnded = l.hasEndedApproval(&findings[0])
@@ -140,6 +141,8 @@ func (l *Leader) Approve(partition model.PartitionID, token, operator string, do
 			refuse(err)
 		case (loss == nil || matchesToken(loss, token)) && l.findApproval(partition, token) != nil:
 			resume()
+		case loss == nil && len(silent) > 0:
+			refuse(fmt.Errorf("the nodes %v sent no complete evidence: %w", l.GetNodeNames(silent), ErrNotLeader))
 		case loss == nil:
 			refuse(errors.New("there is no loss to accept: the partition is proven complete"))
 		case state.approval != nil:

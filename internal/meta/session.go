@@ -43,6 +43,8 @@ type session struct {
 
 	// applied is the revision index that the run has reported, and sent the one that it has been sent.
 	applied, sent uint64
+	// changesRevision is the revision that the run had applied when it last listed the change requests of all its replicas.
+	changesRevision model.Revision
 	// sentOwnIndex is the argument of listOwnAddresses.
 	sentOwnIndex uint64
 	// waiters lists the partitions to plan when the run is next heard from.
@@ -255,6 +257,7 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 		return
 	}
 	if heartbeat.Sequence != 0 {
+		session.changesRevision = heartbeat.Applied
 		l.endSilence(session)
 		l.requestRenewal(session, heartbeat.Sequence)
 		l.handleHealthReport(session, heartbeat.Health)

@@ -48,7 +48,7 @@ type (
 	Digest [16]byte
 )
 
-// ArchiveNode identifies the archive as a donor and in evidence. It is in no record.
+// ArchiveNode identifies the archive as a donor and in evidence. A record has it only in the contradictions of a restore's source.
 const ArchiveNode = ^NodeID(0)
 
 // ArchiveName is the name of ArchiveNode in reports.

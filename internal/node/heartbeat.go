@@ -164,6 +164,10 @@ func (n *Node) handleFence(fence *wire.Fence) {
 			if reply.Evidence[index] = r.GetEvidence(item.Epoch, member); item.Ballot != 0 && r.HasEntriesInFlight() {
 				n.repeatEvidence(item)
 			}
+			reply.HasUnreadFiles = reply.HasUnreadFiles || fence.Survey != 0 && r.HasUnreadFiles()
+		}
+		if reply.HasUnreadFiles && !n.identity.current.Definition.HasVersion(3) {
+			return // An older leader cannot decode the field. Without a reply it also lists the node as unresponsive.
 		}
 		limitEvidenceSize(reply.Evidence)
 		n.driver.SendMeta(reply)

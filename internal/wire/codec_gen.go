@@ -1870,8 +1870,8 @@ func (z *FenceItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FenceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -1886,6 +1886,7 @@ func (z *FenceReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.HasUnreadFiles)
 	return
 }
 
@@ -1935,6 +1936,14 @@ func (z *FenceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasUnreadFiles, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUnreadFiles")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1953,6 +1962,7 @@ func (z *FenceReply) Msgsize() (s int) {
 	for za0001 := range z.Evidence {
 		s += z.Evidence[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

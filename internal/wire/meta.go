@@ -101,4 +101,6 @@ type FenceReply struct {
 	Run      model.RunID
 	Survey   uint64
 	Evidence []model.Evidence
+	// HasUnreadFiles is set for a survey whose Evidence may lack a lost block that an earlier run knew. It needs cluster version 3.
+	HasUnreadFiles bool
 }

@@ -36,7 +36,7 @@ func findMissingReports(state *metastate.State, partition model.PartitionID, eve
 		missing.LastDecree = record.LostThrough
 	}
 	for _, found := range record.Contradictions {
-		if found.Approved && !hasContradiction {
+		if found.Approved && !hasContradiction && found.Node != model.ArchiveNode { // describeRestoredHistory bounds those of a source.
 			missing.LastDecree = max(missing.LastDecree, found.Last.Decree)
 		}
 	}

@@ -43,3 +43,17 @@ func TestRestoredRecordBoundsLossesOfItsSource(t *testing.T) {
 		require.Equal(t, risk.AtRisk, risk.PrecedesRestore, name)
 	}
 }
+
+func TestRestoredRecordBoundsContradictionsOfItsSource(t *testing.T) {
+	archived := &model.Record{Contradictions: []model.Contradiction{{First: 5, Last: model.Position{Ballot: 3, Decree: 7}}}}
+	record := metastate.NewRestoredRecord(&model.Record{}, archived, model.Seal{Position: model.Position{Ballot: 6, Decree: 120}, Fence: 20})
+	require.False(t, record.IsStopped())
+	state := &metastate.State{
+		Definition: &model.Definition{RestoreSource: &model.RestoreSource{Fence: 20}}, Partitions: []metastate.Partition{{Record: record}},
+	}
+	require.Nil(t, findMissingReports(state, 0, nil))
+	index := triage.LossIndex{}
+	index.AddRestoredHistory(*describeRestoredHistory(state, 0, nil))
+	require.True(t, index.AssessKey(triage.KeyQuery{Receipt: &admin.Point{Ballot: 3, Decree: 7}}).AtRisk)
+	require.False(t, index.AssessKey(triage.KeyQuery{Receipt: &admin.Point{Ballot: 6, Decree: 8}}).AtRisk)
+}

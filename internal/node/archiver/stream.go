@@ -82,7 +82,7 @@ func (a *Archiver) updateStreams(replicas []*replica.Replica) {
 
 func hasSameApprovals(a, b *model.Record) bool {
 	return a.GetNextDeletionSequence() == b.GetNextDeletionSequence() && len(a.AcceptedBlocks) == len(b.AcceptedBlocks) &&
-		a.LastSeal() == b.LastSeal()
+		a.LastSeal() == b.LastSeal() && len(a.Contradictions) == len(b.Contradictions)
 }
 
 func (a *Archiver) newStream(r *replica.Replica) *stream {

@@ -27,6 +27,9 @@ func (r *Replica) hasLostBlocks() bool {
 	return len(r.tables.damage.files) > 0 || r.countLostBlocks() > 0
 }
 
+// HasUnreadFiles reports whether the evidence may lack a lost block, because this run has yet to read a file that had one.
+func (r *Replica) HasUnreadFiles() bool { return r.tables.damage.isStale }
+
 // updateDamagedFiles reports whether the list has changed.
 func (r *Replica) updateDamagedFiles() bool {
 	damage := &r.tables.damage

@@ -13,7 +13,7 @@ type Diagnosis struct {
 	Partitions []PartitionDiagnosis `json:"partitions"`
 	// LocalErrors has "name: cause" for each live node that a local error keeps from holding roles.
 	LocalErrors []string `json:"local_errors"`
-	// Unresponsive names the live nodes that sent no evidence in time.
+	// Unresponsive names the live nodes that sent no evidence in time, or have yet to read a damaged file after a restart.
 	Unresponsive []string `json:"unresponsive"`
 	Provenance
 	// Conditions is that of the Status.

@@ -133,7 +133,7 @@ func diagnoseCluster(o operation) error {
 
 func printUnresponsive(output io.Writer, nodes []string) {
 	if len(nodes) > 0 {
-		fmt.Fprintf(output, "Alive, but sent no evidence in time: %s\n", formatList(nodes, maxListedRows))
+		fmt.Fprintf(output, "Alive, but sent no complete evidence in time: %s\n", formatList(nodes, maxListedRows))
 	}
 }
 

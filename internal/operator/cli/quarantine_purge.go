@@ -103,7 +103,7 @@ func listPartitionsInNeed(o operation, items []admin.QuarantineItem) (partitions
 		return nil, fmt.Errorf("nothing was purged, because a loss report may be missing; these nodes gave no complete evidence: %s",
 			formatList(slices.Concat(diagnosis.Unresponsive, diagnosis.LocalErrors), maxListedNames))
 	}
-	// A restarted replica reports a lost block only after it has read the damaged file again. It sets Damaged once it has a role.
+	// A copy other than the server can have a lost block without a loss report.
 	states, err := o.client.GetPartitions(o.Context())
 	if err != nil {
 		return nil, err
@@ -124,7 +124,7 @@ func listPartitionsInNeed(o operation, items []admin.QuarantineItem) (partitions
 			continue
 		}
 		err := errNeeded
-		if !slices.ContainsFunc(diagnosis.Partitions, func(listed admin.PartitionDiagnosis) bool { return listed.ID == id && listed.Loss != nil }) {
+		if !slices.ContainsFunc(diagnosis.Partitions, func(listed admin.PartitionDiagnosis) bool { return listed.ID == id }) {
 			err = runReplay(o, itemsByPartition[id], options)
 		}
 		if errors.Is(err, errNeeded) || errors.Is(err, replay.ErrMissingReport) {

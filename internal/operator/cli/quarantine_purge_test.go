@@ -7,7 +7,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 func TestPurgeKeepsDamagedOrDeadPartitionWithoutLossReport(t *testing.T) {
@@ -27,11 +26,17 @@ func TestPurgeKeepsDamagedOrDeadPartitionWithoutLossReport(t *testing.T) {
 	}
 }
 
-// The responses are those of a leader whose restarted nodes have yet to read their damaged files.
-func TestDiagnoseOfDamagedPartitionWithoutLossReport(t *testing.T) {
-	startFakeLeader(t, map[string]any{
-		admin.PathStatus:   admin.Status{Partitions: admin.PartitionCounts{Healthy: 64, Damaged: 1}},
-		admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{}},
+// The partition was dead in the diagnosis, and has opened before its new primary has reported a lost block.
+func TestPurgeKeepsPartitionThatHasJustOpened(t *testing.T) {
+	leader := startFakeLeader(t, map[string]any{
+		admin.PathStatus:           admin.Status{ClusterVersion: model.MaxClusterVersion},
+		admin.PathDiagnose:         admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{{State: "dead"}}},
+		admin.PathPartitions:       admin.PartitionList{Partitions: []admin.Partition{{State: "healthy"}}},
+		admin.PathHistory:          admin.History{},
+		admin.PathQuarantineList:   admin.QuarantineList{Items: []admin.QuarantineItem{{Node: "n0"}}},
+		admin.PathQuarantineExport: admin.QuarantinePage{},
+		admin.PathQuarantinePurge:  admin.TaskState{Done: true},
 	})
-	knownbug.ExpectSymptom(t, 301, runCommandLine(t, "diagnose", "--json").exitCode == exitDone, "diagnose exits with 0 for a damaged partition")
+	requireOutput(t, runCommandLine(t, "quarantine", "purge"), exitFailed)
+	require.Empty(t, leader.getRequests(admin.PathQuarantinePurge))
 }

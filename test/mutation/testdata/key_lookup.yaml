@@ -22,3 +22,27 @@
   replacement: ''
   package: operator/cli
   test: TestPurgeKeepsDamagedOrDeadPartitionWithoutLossReport
+- name: purge_keeps_a_diagnosed_partition
+  file: operator/cli/quarantine_purge.go
+  text: 'return listed.ID == id })'
+  replacement: 'return listed.ID == id && listed.Loss != nil })'
+  package: operator/cli
+  test: TestPurgeKeepsPartitionThatHasJustOpened
+- name: unread_file_makes_a_diagnosis_incomplete
+  file: meta/diagnose.go
+  text: 'if reply.HasUnreadFiles {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestDiagnosisAfterARestartHidesNoLostBlock
+- name: diagnosis_asks_a_server_that_has_yet_to_report
+  file: meta/diagnose.go
+  text: 'surveyed = l.addUnreportedPartitions(listed)'
+  replacement: ''
+  package: testing/incident
+  test: TestDiagnosisAfterARestartHidesNoLostBlock
+- name: restore_drops_later_block_approvals
+  file: meta/state/archived_record.go
+  text: 'listRestoredApprovals(archived, end)'
+  replacement: 'archived.AcceptedBlocks'
+  package: testing/incident
+  test: TestRestoreIgnoresALaterBlockApproval

@@ -22,7 +22,7 @@ const provisionalServiceText = "PROVISIONAL: every partition still serves, until
 /** @param {Triage} triage @returns {Node[]} */
 export function renderTriage(triage) {
   const time = createElement("p", { className: "muted" }, `As of ${new Date().toISOString().slice(11, 19)} UTC.`);
-  const warning = triage.unresponsive?.length ? `Incomplete: ${triage.unresponsive.join(", ")} sent no evidence in time.` : "";
+  const warning = triage.unresponsive?.length ? `Incomplete: ${triage.unresponsive.join(", ")} sent no complete evidence in time.` : "";
   if (triage.causes.length === 0) {
     return [createParagraph(warning || (triage.provisional ? provisionalServiceText : "No partition is dead or damaged.")), time];
   }

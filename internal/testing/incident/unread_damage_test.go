@@ -1,0 +1,64 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+)
+
+// diagnoseUntilLossReport diagnoses the cluster repeatedly, and requires that no diagnosis before the loss report is all well.
+func (s *scenario) diagnoseUntilLossReport() {
+	s.t.Helper()
+	var diagnoses []admin.Diagnosis
+	for range 500 {
+		sim.StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Diagnosis, error)) { leader.Diagnose(nil, done) },
+			func(diagnosis admin.Diagnosis, err error) {
+				if err == nil {
+					diagnoses = append(diagnoses, diagnosis)
+				}
+			})
+		s.Run(10 * time.Millisecond)
+	}
+	for index, diagnosis := range diagnoses {
+		require.False(s.t, diagnosis.IsAllWell(), "diagnosis %d", index)
+	}
+	last := diagnoses[len(diagnoses)-1]
+	require.True(s.t, last.IsComplete())
+	require.Len(s.t, last.Partitions, 1)
+	require.NotEmpty(s.t, last.Partitions[0].Loss.KeyRanges)
+}
+
+func TestDiagnosisAfterARestartHidesNoLostBlock(t *testing.T) {
+	for name, options := range map[string]sim.Options{"cluster version 2": {Version: 2}, "cluster version 3": {}} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, options, func(s *scenario) {
+				s.writeTable(20)
+				s.loseBlock(1)
+				s.Run(observationPeriod)
+				for _, node := range s.Nodes {
+					node.Kill()
+				}
+				s.Run(observationPeriod)
+				for _, node := range s.Nodes {
+					node.Start()
+				}
+				s.diagnoseUntilLossReport()
+			})
+		})
+	}
+}
+
+func TestDiagnosisOfANewLeaderHidesNoLostBlock(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeTable(20)
+		s.loseBlock(1)
+		s.Run(observationPeriod)
+		s.ElectLeader()
+		s.diagnoseUntilLossReport()
+	})
+}
