@@ -9,7 +9,7 @@
 **Fix.** Its connections get a colon after these prefixes. A colon for everyone would have ended the exception classes of redis-py, and broken programs that
 compare the first word. A colon only in pipelines would race: the first reply can precede the second command.
 
-By their source, node-redis resends nothing, and ioredis repeats a pipeline only if none of its writes has succeeded. The asynchronous cluster client of redis-py
+By its source, node-redis resends nothing. For ioredis, see [the later fix](ioredis-reorders-refused-commands.md). The asynchronous cluster client of redis-py
 repeats each `TRYAGAIN` after the rest of the pipeline, which would reorder two writes of a key, so its pipelines get `TRYAGAIN:` too.
 
 **Tests.** `TestGoRedisResendsNoPipeline`, `TestOnlyUnsafeResendsChangeAPrefix`.

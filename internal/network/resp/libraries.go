@@ -13,6 +13,8 @@ func (s *session) isGoRedis() bool {
 	return strings.HasPrefix(s.labels.libraryName, "go-redis") || s.labels.libraryName == "" && s.hasLowerCaseCommand
 }
 
+func (s *session) isIORedis() bool { return strings.HasPrefix(s.labels.libraryName, "ioredis") }
+
 // resendRule says after which errors a library's resend would repeat or reorder other commands.
 type resendRule uint8
 
@@ -23,6 +25,8 @@ const (
 	resendsPipeline
 	// resendsAfterPipeline: the asynchronous cluster client of redis-py repeats each TRYAGAIN after the pipeline's other commands.
 	resendsAfterPipeline
+	// resendsAfterDelay: the cluster client of ioredis repeats each TRYAGAIN 100 ms later on any node, so later commands overtake it.
+	resendsAfterDelay
 )
 
 func (s *session) getResendRule() resendRule {
@@ -31,6 +35,8 @@ func (s *session) getResendRule() resendRule {
 		return resendsPipeline
 	case strings.HasPrefix(s.labels.libraryName, "redis-py"):
 		return resendsAfterPipeline
+	case s.isIORedis():
+		return resendsAfterDelay
 	}
 	return resendsSafely
 }
@@ -43,7 +49,7 @@ func (c *command) preventResend(output []byte, start int) []byte {
 		return output
 	}
 	prefix, isFollowed := output[start:start+prefixSize+1], c.mayHaveSuccessor || c.next != nil
-	if string(prefix) == "-TRYAGAIN " && (c.resendRule == resendsPipeline || isFollowed) ||
+	if string(prefix) == "-TRYAGAIN " && (c.resendRule != resendsAfterPipeline || isFollowed) ||
 		string(prefix) == "-READONLY " && c.resendRule == resendsPipeline {
 		return slices.Insert(output, start+prefixSize, ':')
 	}

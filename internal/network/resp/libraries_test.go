@@ -39,13 +39,26 @@ func TestOnlyUnsafeResendsChangeAPrefix(t *testing.T) {
 	limits.requestTimeout /= 40
 	f := startServer(t, routertest.Start(t, 1), limits)
 	f.cluster.SetRoute(0, wire.RouteReconfiguring, 0)
-	for library, pipelined := range map[string]string{`""`: "-TRYAGAIN .*", "ioredis": "-TRYAGAIN .*", "redis-py": "-TRYAGAIN: .*"} {
+	for library, pipelined := range map[string]string{`""`: "-TRYAGAIN .*", "redis-py": "-TRYAGAIN: .*"} {
 		client := f.dialServer()
 		client.sendInput("CLIENT SETINFO LIB-NAME %s\nSET key value\nPING\n", library)
 		client.requireLines(`\+OK`, pipelined, `\+PONG`)
 		client.sendInput("SET key value\n")
 		client.requireLines("-TRYAGAIN .*")
 	}
+}
+
+// The cluster client of ioredis resends a refused command 100 ms later, to any node, whether or not it was in a pipeline.
+func TestIORedisGetsNoResendablePrefix(t *testing.T) {
+	limits := defaultLimits
+	limits.requestTimeout /= 40
+	f := startServer(t, routertest.Start(t, 1), limits)
+	f.cluster.SetRoute(0, wire.RouteReconfiguring, 0)
+	client := f.dialServer()
+	client.sendInput("CLIENT SETINFO LIB-NAME ioredis\nSET key value\nPING\n")
+	client.requireLines(`\+OK`, "-TRYAGAIN: .*", `\+PONG`)
+	client.sendInput("SET key value\n")
+	client.requireLines("-TRYAGAIN: .*")
 }
 
 // go-redis 9.7 reads no further reply of a transaction whose first is an error.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -103,7 +102,7 @@ func (t *slotTracker) noteSlot(slot int) (isOutdated bool) {
 
 // checkSlot returns the redirection, to this same node, that makes ioredis ask for the slots, or nil.
 func (c *connection) checkSlot(command *command) error {
-	if command.spec.handle != nil || !strings.HasPrefix(c.labels.libraryName, "ioredis") {
+	if command.spec.handle != nil || !c.isIORedis() {
 		return nil
 	}
 	if command.arrivalTime >= c.slots.nextCheckAt {
