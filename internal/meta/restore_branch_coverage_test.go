@@ -7,7 +7,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // newLoneCopy returns the only member of a record with seals. Its log ends at end.
@@ -43,11 +42,15 @@ func TestBranchThatPrunedTheCommonSealOutranksItsPossiblePrefix(t *testing.T) {
 	require.Same(t, stale, chooseBranch([]*heldCopy{stale, current}, nil).head, "current has another entry at decree 20")
 }
 
-func TestApprovalCoversLaterWritesOfAnEarlierBallot(t *testing.T) {
+func TestApprovalCoversNoLaterWriteOfAnEarlierBallot(t *testing.T) {
 	common, kept := model.Seal{Fence: 1, Time: 10}, model.Position{Ballot: 2, Decree: 20}
 	approved := newLoneCopy(0, kept, common, model.Seal{Position: kept, Fence: 100, Time: 50, Approved: true})
 	approved.record.LostThrough = 1 << 40
+	approved.record.Epoch++
 	other := newLoneCopy(1, model.Position{Ballot: 2, Decree: 60}, common)
-	other.log.Spans[0].Time = 1 << 50
-	knownbug.ExpectSymptom(t, 244, other.isCoveredBy(approved), "an approval covers an entry of a later time")
+	for entryTime, isCovered := range map[int64]bool{40: true, 60: false} {
+		other.log.Spans[0].Time = entryTime
+		require.Equal(t, isCovered, other.isCoveredBy(approved), "entryTime %d", entryTime)
+		require.Equal(t, isCovered, other.mayPrecede(approved), "entryTime %d", entryTime)
+	}
 }

@@ -79,6 +79,23 @@ func (h *heldCopy) getAcknowledgedEnd() model.Position {
 	return h.settled
 }
 
+// getAcknowledgedTime returns a wall time at or after that of the entry at getAcknowledgedEnd, or 0 without a log.
+func (h *heldCopy) getAcknowledgedTime() int64 {
+	if h.log == nil {
+		return 0
+	}
+	end := h.getAcknowledgedEnd().Decree
+	if index := slices.IndexFunc(h.log.Spans, func(span model.Span) bool { return span.First <= end && end <= span.Last.Decree }); index >= 0 {
+		return h.log.Spans[index].Time
+	}
+	return h.log.CheckpointTime
+}
+
+// hasEntryAfterApproval reports whether h may have acknowledged a write after an approval in record had given up its decree.
+func (h *heldCopy) hasEntryAfterApproval(record *model.Record) bool {
+	return metastate.FollowsApproval(record, h.getAcknowledgedEnd(), h.getAcknowledgedTime())
+}
+
 // settleEntries raises each heldCopy.settled to what its whole write set holds, since a disk learns of a commit late.
 func settleEntries(copies []*heldCopy) {
 	for _, held := range copies {
@@ -100,7 +117,7 @@ func settleEntries(copies []*heldCopy) {
 // mayPrecede reports whether nothing shows h to be on another branch than later, or after it.
 func (h *heldCopy) mayPrecede(later *heldCopy) bool {
 	return h == later || (later.isLost || !h.isLost) && metastate.MayPrecede(h.record, later.record) &&
-		!metastate.ExcludesWithoutApproval(later.record, h.settled) && !later.hasOtherEntry(h.settled)
+		!metastate.ExcludesWithoutApproval(later.record, h.settled) && !later.hasOtherEntry(h.settled) && !h.hasEntryAfterApproval(later.record)
 }
 
 // hasOtherEntry reports whether the log has committed another entry at the decree of position, beyond every approved loss.
@@ -143,7 +160,8 @@ func (h *heldCopy) isSucceeded(copies []*heldCopy, gone []model.NodeID) bool {
 // isCoveredBy reports whether each entry of h that may be acknowledged is in the history of head, or is an approved loss.
 func (h *heldCopy) isCoveredBy(head *heldCopy) bool {
 	end := h.getAcknowledgedEnd()
-	return h.log != nil && metastate.CoversEntry(head.record, h.record, end, head.isLost && !h.isLost) && !head.hasOtherEntry(end)
+	return h.log != nil && metastate.CoversEntry(head.record, h.record, end, head.isLost && !h.isLost) && !head.hasOtherEntry(end) &&
+		!h.hasEntryAfterApproval(head.record)
 }
 
 // describeContradiction returns the entries of h that the history of record is not known to have. h.log must not be nil.

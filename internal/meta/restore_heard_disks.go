@@ -45,7 +45,7 @@ func (h *heldCopy) isRetired() bool {
 func (h *heldCopy) summarizeCopy() metastate.HeardCopy {
 	heard := metastate.HeardCopy{
 		Partition: h.record.Partition, Ballot: max(h.record.Ballot, h.getPrepared().Ballot), Committed: h.settled.Decree,
-		IsVerified: h.log != nil && h.log.Tail == model.TailVerified,
+		IsVerified: h.log != nil && h.log.Tail == model.TailVerified, Last: h.getAcknowledgedEnd(), LastTime: h.getAcknowledgedTime(),
 	}
 	// The last of runs is the current one. If it holds a role, its log may have grown since the dump.
 	own := h.record.FindCopy(h.node)
@@ -160,6 +160,29 @@ func (l *Leader) stopRelocatedPartitions(node model.NodeID, dump *wire.RecordDum
 			continue
 		}
 		isReported = l.proposeWithdrawal(node, metastate.HeardCopy{Partition: partition}) && isReported
+	}
+	return isReported
+}
+
+// reportWritesAfterApprovals gives a loss report to each partition of which dump, from the returned disk of node, has writes that
+// follow an approval. It reports whether they all have one already.
+func (l *Leader) reportWritesAfterApprovals(node model.NodeID, dump *wire.RecordDump) (isReported bool) {
+	isReported = true
+	for _, held := range l.listHeldCopies(node, dump, len(l.partitions)) {
+		record := l.getRecord(held.record.Partition)
+		if !held.hasEntryAfterApproval(record) {
+			continue
+		}
+		found := held.describeContradiction(record)
+		if record.HasContradiction(found) {
+			continue
+		}
+		if isReported = false; !l.partitions[record.Partition].proposed {
+			next := metastate.NewEpoch(record)
+			next.Contradictions = append(slices.Clip(record.Contradictions), *found)
+			l.logger.Error("alarm", "text", l.DescribeStop(next))
+			l.proposeRecord(next, nil)
+		}
 	}
 	return isReported
 }

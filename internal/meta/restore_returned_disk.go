@@ -27,7 +27,8 @@ func (l *Leader) mergeReturnedDisk(connection Connection, session *session, dump
 	isMerging := slices.ContainsFunc(l.listPendingCommands(), func(c *metastate.Command) bool {
 		return c.ReturnedDisk != nil || len(c.Images) > 0
 	}) || slices.ContainsFunc(l.state.Unheard.HeardDisks, metastate.HeardDisk.IsUnreportedImage)
-	if l.halted || isMerging || !slices.Contains(l.state.Unheard.Nodes, session.node) || !l.stopRelocatedPartitions(session.node, dump) {
+	if l.halted || isMerging || !slices.Contains(l.state.Unheard.Nodes, session.node) || !l.stopRelocatedPartitions(session.node, dump) ||
+		!l.reportWritesAfterApprovals(session.node, dump) {
 		return
 	}
 	l.command.Images = l.findExposedImages(session.node, dump)

@@ -6439,8 +6439,8 @@ func (z RunID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Seal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Position")
@@ -6450,6 +6450,7 @@ func (z *Seal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendBool(o, z.Approved)
 	o = msgp.AppendUint8(o, uint8(z.Pruned))
+	o = msgp.AppendInt64(o, z.ApprovalTime)
 	return
 }
 
@@ -6510,6 +6511,14 @@ func (z *Seal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ApprovalTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ApprovalTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -6524,7 +6533,7 @@ func (z *Seal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Seal) Msgsize() (s int) {
-	s = 1 + z.Position.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size
+	s = 1 + z.Position.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size + msgp.Int64Size
 	return
 }
 

@@ -26,6 +26,8 @@ type Seal struct {
 	Approved bool
 	// Pruned applies to the ballots from the preceding seal's Fence up to, and excluding, Position.Ballot.
 	Pruned Pruning
+	// ApprovalTime, if nonzero, is the Time of the seal that stored the approval. It needs cluster version 3.
+	ApprovalTime int64
 }
 
 // LastSeal returns the newest seal.

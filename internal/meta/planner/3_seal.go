@@ -23,6 +23,12 @@ func (p *Planner) newSealedRecord(
 ) *model.Record {
 	next := metastate.NewEpoch(record)
 	seal := model.Seal{Position: decision.Point, Fence: fence, Time: p.Clock.GetWallTime(), Approved: event.Loss != nil}
+	if seal.Approved && p.Definition.HasVersion(3) {
+		if seal.ApprovalTime = seal.Time; record.Sealed && event.Loss.Last < record.LostThrough {
+			// This report lacks the decrees of the previous one, so it covers no later write of theirs.
+			seal.ApprovalTime = cmp.Or(record.LastSeal().ApprovalTime, seal.Time)
+		}
+	}
 	next.Seals, next.Sealed, next.Ballot, next.Rebuilt = metastate.AppendSeal(record, seal), true, fence, false
 	if p.Definition.HasVersion(3) && slices.ContainsFunc(decision.Survivors, hasDamagedEntry) {
 		// The decision may count on the entries of a stale copy, which only an old seal shows to be valid.

@@ -53,6 +53,21 @@ func (u *UnheardDisks) hasUncheckedMember(record *model.Record) bool {
 	})
 }
 
+// listEntriesAfterApproval returns a contradiction for each heard copy whose last entry follows an approval in record.
+func (u *UnheardDisks) listEntriesAfterApproval(record *model.Record) (list []model.Contradiction) {
+	for node, disk := range u.HeardDisks {
+		for _, heard := range disk.Copies {
+			if heard.Partition == record.Partition && FollowsApproval(record, heard.Last, heard.LastTime) {
+				// The decree at which the two histories fork is unknown.
+				list = append(list, model.Contradiction{
+					Partition: heard.Partition, Node: model.NodeID(node), First: 1, Committed: heard.Committed, Last: heard.Last, ToTime: heard.LastTime,
+				})
+			}
+		}
+	}
+	return list
+}
+
 // applyImages executes Command.Images and Command.ReportedImages, and discards the evidence once nothing can need it.
 func (u *UnheardDisks) applyImages(command *Command) {
 	u.MarkImages(command.Images)

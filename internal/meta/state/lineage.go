@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -49,6 +50,13 @@ func mayHaveHadSeal(record *model.Record, seal model.Seal) bool {
 // ExcludesWithoutApproval reports whether the history of record lacks the entry at position, and no approval covers that.
 func ExcludesWithoutApproval(record *model.Record, position model.Position) bool {
 	return (record.IsVoid(position) || record.ConflictsWithSeal(position)) && !record.MayBeApprovedLoss(position)
+}
+
+// FollowsApproval reports whether an approved seal of record excludes the entry at position, although entryTime, its wall time, is
+// after the approval. The operator cannot have known of that write.
+func FollowsApproval(record *model.Record, position model.Position, entryTime int64) bool {
+	_, seal := record.GetDecreeBound(position.Ballot)
+	return (record.IsVoid(position) || record.ConflictsWithSeal(position)) && seal.Approved && entryTime > cmp.Or(seal.ApprovalTime, seal.Time)
 }
 
 // CoversEntry reports whether the entry at position, which is in the history of other, is also in that of record or in one

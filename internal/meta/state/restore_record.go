@@ -104,7 +104,7 @@ func ResumeRecord(record *model.Record) *model.Record {
 }
 
 // AdoptLaterRecord returns the suspended successor of later. It keeps the copies and lease holders of current, so that
-// their nodes receive the later seals.
+// their nodes receive the later seals. It also keeps the unapproved contradictions, and adds those that the seals of later cause.
 func AdoptLaterRecord(current, later *model.Record, unheard *UnheardDisks) *model.Record {
 	merged := *later
 	merged.DecreeLimit = max(later.DecreeLimit+UnknownDecreeLead, current.DecreeLimit) - UnknownDecreeLead // Other disks may still be unheard.
@@ -112,6 +112,11 @@ func AdoptLaterRecord(current, later *model.Record, unheard *UnheardDisks) *mode
 	for _, holder := range current.Copies {
 		if merged.FindCopy(holder.Node) == nil {
 			merged.Copies = append(slices.Clip(merged.Copies), model.Copy{Node: holder.Node})
+		}
+	}
+	for _, found := range slices.Concat(current.Contradictions, unheard.listEntriesAfterApproval(later)) {
+		if !found.Approved && !merged.HasContradiction(&found) {
+			merged.Contradictions = append(slices.Clip(merged.Contradictions), found)
 		}
 	}
 	return SuspendRecord(&merged, unheard)

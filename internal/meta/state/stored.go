@@ -108,6 +108,9 @@ type HeardCopy struct {
 	IsVerified bool
 	// NextDecree, if nonzero, is the first decree that its log lacked.
 	NextDecree model.Decree
+	// Last is its last entry that may have been acknowledged. LastTime is at or after the Time of that entry.
+	Last     model.Position
+	LastTime int64
 }
 
 // HaltedLog identifies the entries of the log that a rebuild has replaced. Its fields are those of State.

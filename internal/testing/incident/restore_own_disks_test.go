@@ -58,3 +58,99 @@ func TestRebuildKeepsTheBranchThatHasPrunedTheCommonSeal(t *testing.T) {
 		s.requireValues(writes...)
 	})
 }
+
+// forkAfterApproval approves the loss of a and b, and has a write on other nodes. a and b, which were only cut off, then acknowledge
+// laterWrites under their old ballot, with the members' original disks. rebuilt is the disks of the rebuilt service.
+func (s *scenario) forkAfterApproval(hasApprovedWrite bool) (rebuilt sim.MetaImage, laterWrites []*sim.Call) {
+	s.t.Helper()
+	first, others := s.writeKey(), s.listNodesExcept(s.a, s.b)
+	s.Run(time.Second)
+	s.LeaveFaultModel()
+	s.DeposeLeader(0)
+	original := s.SnapshotMeta()
+	s.cutPower(others...)
+	for _, node := range []*sim.Node{s.a, s.b} {
+		s.Block(node.Address(), sim.Meta)
+		s.CutFromNodes(node.Address(), true, true)
+	}
+	s.RollBack(0)
+	s.ElectLeader()
+	s.haltMetadata(restoreVariant{}, s.a, s.b)
+	s.rebuildMetadata(s.a, s.b)
+	s.Run(time.Second)
+	s.approveLoss(0, s.diagnosePartition(0).Loss)
+	s.Run(2 * s.Config.Settings.IsolationTimeout)
+	if hasApprovedWrite {
+		s.putKey(s.newKey(0))
+	}
+	s.Run(time.Second)
+	s.cutPower(others...)
+	rebuilt = s.SnapshotMeta()
+	s.RestoreMeta(original)
+	s.Heal()
+	s.ElectLeader()
+	s.waitForWriteSet(s.a, s.b)
+	s.Run(quietPeriod)
+	laterWrites = s.writeKeys(3)
+	require.Equal(s.t, first.Response.Ballot, laterWrites[0].Response.Ballot)
+	return rebuilt, laterWrites
+}
+
+// requireLaterWritesReported approves a report of writes, and of nothing else.
+func (s *scenario) requireLaterWritesReported(writes []*sim.Call) {
+	s.t.Helper()
+	s.Run(2 * s.Config.Settings.IsolationTimeout)
+	require.True(s.t, s.GetRecord(0).IsStopped())
+	loss := s.diagnosePartition(0).Loss
+	for _, write := range writes {
+		require.True(s.t, loss.HasReceipt(write.Response.Ballot, write.Response.Decree), "%+v", loss)
+	}
+	s.approveLoss(0, loss)
+	s.waitUntil("the partition serves", func() bool { return s.Get(writes[0].Key).IsOK() })
+}
+
+func TestSecondRebuildReportsTheWritesThatFollowAnApproval(t *testing.T) {
+	variants := map[string]restoreVariant{"halted": {}, "emptied": {isWiped: true}}
+	runVariants(t, sim.Options{Nodes: 5}, variants, func(s *scenario, variant restoreVariant) {
+		_, writes := s.forkAfterApproval(true)
+		s.haltMetadata(variant)
+		require.Equal(s.t, []model.PartitionID{0}, s.rebuildMetadata().Unproven)
+		s.requireLaterWritesReported(writes)
+	})
+}
+
+func TestReturnedDiskReportsTheWritesThatFollowAnApproval(t *testing.T) {
+	variants := map[string]bool{"written": true, "sealed again at the approved position": false}
+	runVariants(t, sim.Options{Nodes: 5}, variants, func(s *scenario, hasApprovedWrite bool) {
+		rebuilt, writes := s.forkAfterApproval(hasApprovedWrite)
+		s.switchMetadata(rebuilt, s.listNodesExcept(s.a, s.b)...)
+		s.waitUntilHealthy()
+		s.startNodes(s.a, s.b)
+		s.requireLaterWritesReported(writes)
+	})
+}
+
+func TestReturnedApprovalCoversNoLaterWriteOfTheHeardDisks(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 5}, func(s *scenario) {
+		_, writes := s.forkAfterApproval(true)
+		s.Run(time.Second)
+		gone := s.listNodesExcept(s.a, s.b)
+		s.loseMetadata(gone...)
+		s.rebuildMetadata(gone...)
+		s.startNodes(gone...)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		require.True(s.t, s.GetRecord(0).IsStopped())
+		s.requireRefusal(s.c, writes[0].Key)
+	})
+}
+
+func TestSecondRebuildPrefersLaterWritesToAnApprovalWithoutWrites(t *testing.T) {
+	variants := map[string]restoreVariant{"halted": {}, "emptied": {isWiped: true}}
+	runVariants(t, sim.Options{Nodes: 5}, variants, func(s *scenario, variant restoreVariant) {
+		_, writes := s.forkAfterApproval(false)
+		s.haltMetadata(variant)
+		s.approveLosses(s.rebuildMetadata().Unproven)
+		s.waitUntil("the partition serves", func() bool { return s.Get(writes[0].Key).IsOK() })
+		s.requireValues(writes...)
+	})
+}

@@ -10,3 +10,33 @@
   replacement: 'true,'
   package: testing/incident
   test: TestRebuildKeepsTheBranchThatHasPrunedTheCommonSeal
+- name: later_write_precedes_no_approval
+  file: meta/restore_branches.go
+  text: ' && !h.hasEntryAfterApproval(later.record)'
+  replacement: ''
+  package: testing/incident
+  test: TestSecondRebuildReportsTheWritesThatFollowAnApproval
+- name: approval_covers_no_later_write
+  file: meta/restore_branches.go
+  text: '!h.hasEntryAfterApproval(head.record)'
+  replacement: 'true'
+  package: testing/incident
+  test: TestSecondRebuildReportsTheWritesThatFollowAnApproval
+- name: returned_disk_reports_later_writes
+  file: meta/restore_returned_disk.go
+  text: '!l.reportWritesAfterApprovals(session.node, dump)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestReturnedDiskReportsTheWritesThatFollowAnApproval
+- name: approval_time_outlasts_subsumption
+  file: meta/state/seals.go
+  text: 'cmp.Or(seal.ApprovalTime, earlier.ApprovalTime)'
+  replacement: 'cmp.Or(seal.ApprovalTime)'
+  package: testing/incident
+  test: TestReturnedDiskReportsTheWritesThatFollowAnApproval
+- name: adopted_approval_covers_no_later_write
+  file: meta/state/restore_record.go
+  text: 'unheard.listEntriesAfterApproval(later)'
+  replacement: 'nil'
+  package: testing/incident
+  test: TestReturnedApprovalCoversNoLaterWriteOfTheHeardDisks
