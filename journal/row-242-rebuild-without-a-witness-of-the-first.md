@@ -1,12 +1,15 @@
-# A second rebuild's report ends below the writes since an unseen first one
+# A second rebuild's report ended below the writes since an unseen first one
 
 **Found by** an independent test. No node that a second `meta rebuild --gone` heard had seen the first. Its report matched 0 of 50 lost receipts.
 
-**Cause.** The decree limit counts earlier rebuilds by the terms on the heard disks, so both rebuilds choose the same one.
+**Cause.** The decree limit counted earlier rebuilds by the terms on the heard disks, so both rebuilds chose the same one.
 
-**Partial fix.** `diagnose --keys` ignores the upper end of a rebuilt record's pending report. The printed and the approved range are still too short.
+**Fix.** The limit follows the term offset, which now [follows the clock](row-243-two-rebuilds-share-terms.md), at 2^20 decrees for each term. No
+finite limit covers an unseen history whose clock was ahead, or that had more rebuilds. So the report, pending or approved, also names the ballots
+of the present service, and puts every other receipt above its range at risk.
 
-**Rejected.** No finite limit that depends only on the heard disks is correct: an unseen rebuild can have heard the same, and continued above it.
-A limit from the wall clock does not fit, since each step takes 2^44 decrees. An approved report without an end needs a bound on ballots (row 243).
+**Wrong guess.** A limit from the clock was first rejected, because each rebuild needs 2^44 decrees. It fits if each rebuild skips 2^24 terms.
 
-**Test.** `TestSecondRebuildWithoutAWitnessOfTheFirst`.
+**Tests.** `TestSecondRebuildWithoutAWitnessOfTheFirst`, `TestReportCoversAnUnseenRebuildWithHigherTerms`.
+
+**Cost.** A report that was saved over 32 metadata elections ago puts newer writes at risk too.

@@ -1,10 +1,17 @@
-# Two rebuilds with disjoint nodes use the same terms
+# Two rebuilds with disjoint nodes used the same terms
 
 **Found by** an independent test. Different writes got identical receipts, and the service halted when the first rebuild's nodes returned.
 
-**Cause.** Each rebuild adds a constant to the highest term that it hears.
+**Cause.** Each rebuild added a constant to the highest term that it heard.
 
-**Open.** The offset needs a source that the branches do not share, such as the wall clock. The decree limit derives from the offset and would overflow, so
-both must change. That was not implemented.
+**Fix.** The term offset comes from the leader's wall clock. Where that is not far enough above the heard terms, the offset keeps the clock's
+remainder modulo the lead.
 
-**Test.** `TestSecondRebuildWithoutAWitnessOfTheFirst`.
+**Rejected.** The larger of the clock and the heard term plus a lead collides again, if both rebuilds heard a recent earlier one. A clock in
+milliseconds gives ballots above 2^53, which JavaScript clients round.
+
+**Tests.** `TestSecondRebuildWithoutAWitnessOfTheFirst`, `TestNodesOfAnUnseenRebuildReturnBeforeTheApproval`, and on processes
+`TestRebuildsOfDisjointNodesIssueDifferentReceipts`.
+
+**Cost.** Ballots and decrees have 15 digits after a rebuild without a node. Two clocks that read within seconds of each other at the two rebuilds,
+modulo 48.5 days, still give the same terms. The rebuilds share no state, so any fix leaves such a chance.

@@ -124,6 +124,7 @@ func (l *Leader) handleArchiveReply(read *archiveRead, reply *wire.TaskReply) {
 	}
 	record := read.task.Record
 	state := &l.partitions[record.Partition]
+	l.checkArchivedTerm(record, read.result.Record)
 	state.SetArchiveAnswer(record, &read.result, l.now)
 	if read.serverLacksEvidence && read.result.Evidence != nil {
 		state.GetArchiveAnswer(record).ServerWithoutAccess = read.server

@@ -202,7 +202,7 @@ func (l *Leader) describeFinding(found *finding) admin.PartitionDiagnosis {
 	diagnosis.Reason += l.explainArchive(found)
 	diagnosis.WaitingFor = l.GetNodeNames(waitingFor)
 	l.describeMarkProofs(record, decision, &diagnosis)
-	diagnosis.Loss = report.DescribeLoss(l.completeLoss(record, decision), decision.Point)
+	diagnosis.Loss = l.AddOwnBallots(report.DescribeLoss(l.completeLoss(record, decision), decision.Point))
 	if l.needsArchiveWaiver(found) {
 		diagnosis.Loss.Token += admin.ArchiveWaiverSuffix
 	}

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"fmt"
 	"time"
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
@@ -55,4 +56,20 @@ func getMinDecreeLimit(state *metastate.State) model.Decree {
 	// Only the unheard copies may know of the approvals after earlier rebuilds. Each rebuild without a node has skipped terms.
 	// Invariant: each skip adds a lead, so the limit exceeds that of every earlier rebuild, even one that skipped none.
 	return model.Decree(scaleTermOffset(state.TermOffset))*decreesPerTerm + metastate.UnknownDecreeLead
+}
+
+// checkArchivedTerm halts the leader if archived, the archive's successor of record or nil, has a term that this service has
+// not reached. The ballots of an approval would be below the archived ones. The next rebuild starts above that term.
+func (l *Leader) checkArchivedTerm(record, archived *model.Record) {
+	if l.halted || !record.Rebuilt || archived == nil {
+		return
+	}
+	if term := uint64(archived.Ballot / model.BallotsPerTerm); term > l.term+l.state.TermOffset {
+		l.halted = true
+		l.command = metastate.Command{
+			Rollback:   fmt.Sprintf("the archive of partition %d has term %d, which the last rebuild did not hear", record.Partition, term),
+			TermOffset: term,
+		}
+		l.logger.Error("the metadata service needs another rebuild, or this leader is deposed", "evidence", l.command.Rollback)
+	}
 }

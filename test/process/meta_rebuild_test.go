@@ -1,6 +1,8 @@
 package process
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -64,4 +66,47 @@ func TestIncident59RebuildWithoutTheNodesOfAnApprovedRestartProvesNothing(t *tes
 	require.NoError(t, c.Start(second...))
 	_, conn = sendCommand("GET key")
 	require.Equal(t, []string{"$7", "current"}, []string{conn.readLine(), conn.readLine()})
+}
+
+func TestRebuildsOfDisjointNodesIssueDifferentReceipts(t *testing.T) {
+	c := createCluster(t, local.Options{
+		Nodes: 6, Metas: 1, Partitions: 1, Foreground: true, Settings: config.Settings{IsolationTimeout: 3 * time.Second},
+	})
+	require.NoError(t, c.Up(c.newContext()))
+	var ignored any
+	var names []string
+	for _, node := range c.Config.Nodes {
+		names = append(names, node.Name)
+	}
+	// rebuildAndWrite returns the report of a rebuild that hears only the nodes in heard, and a receipt from after its approval.
+	rebuildAndWrite := func(heard, gone []string) (loss *admin.Loss, receipt admin.Point) {
+		require.NoError(t, c.Stop("all")) // After a power cut, a spare may have no revision with which to halt the service.
+		require.NoError(t, c.Wipe("metas"))
+		require.NoError(t, c.Start(slices.Concat(heard, []string{"metas"})...))
+		c.requireSuccess(&ignored, "meta", "rebuild", "--gone", strings.Join(gone, ","))
+		require.Eventually(t, func() bool {
+			var diagnosis admin.Diagnosis
+			if c.runCommand(&diagnosis, "diagnose") != 3 || len(diagnosis.Partitions) == 0 || diagnosis.Provisional {
+				return false
+			}
+			loss = diagnosis.Partitions[0].Loss
+			return loss != nil && c.runCommand(&ignored, "recover", "--partition", "0", "--accept-loss", loss.Token) != 1
+		}, testTimeout, 50*time.Millisecond)
+		c.waitForStatus(func(status *admin.Status) bool { return status.Partitions.Healthy == 1 })
+		var list admin.PartitionList
+		c.requireSuccess(&list, "partitions")
+		primary, _ := c.Config.FindNode(*list.Partitions[0].Primary)
+		conn := c.dialAddress(c.Config.Nodes[primary].ClientAddress).sendLine("PUT key %s", heard[0])
+		reply := strings.Join([]string{conn.readLine(), conn.readLine(), conn.readLine(), conn.readLine()}, " ")
+		_, err := fmt.Sscanf(reply, "*3 :0 :%d :%d", &receipt.Ballot, &receipt.Decree)
+		require.NoError(t, err, reply)
+		return loss, receipt
+	}
+
+	c.waitForStatus(func(status *admin.Status) bool { return status.Partitions.Healthy == 1 })
+	_, lost := rebuildAndWrite(names[:3], names[3:])
+	loss, later := rebuildAndWrite(names[3:], names[:3])
+	require.NotEqual(t, lost.Ballot, later.Ballot)
+	require.True(t, loss.HasReceipt(lost.Ballot, lost.Decree))
+	require.False(t, loss.HasReceipt(later.Ballot, later.Decree))
 }

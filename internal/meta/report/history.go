@@ -62,7 +62,7 @@ func (r Reporter) describeEvent(stored *metastate.Event) admin.Event {
 		return event
 	}
 	event.Rule, event.Evidence = stored.Rule, describeSurvivors(stored.Evidence, r.source.GetNodeName)
-	event.Loss = DescribeLoss(stored.Loss, stored.Point)
+	event.Loss = r.AddOwnBallots(DescribeLoss(stored.Loss, stored.Point))
 	if stored.Loss == nil || stored.Loss.First != 0 && stored.Loss.LastBallot == 0 {
 		event.RecoveryPoint = new(ToPoint(stored.Point))
 	}

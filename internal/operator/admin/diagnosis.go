@@ -103,6 +103,8 @@ type Loss struct {
 	LikelyToTime     time.Time    `json:"likely_to_time"`
 	// Ballot is that of the last primary that may have assigned a decree at risk. An approval before cluster version 3 lacks it.
 	Ballot model.Ballot `json:"ballot,omitempty"`
+	// OwnBallots is set after a rebuild of the metadata. A decree above LastDecree is at risk too, unless it has such a ballot.
+	OwnBallots *BallotRange `json:"own_ballots,omitempty"`
 }
 
 // KeyRange is the keys from Start to End, both included, that need one lost block. An empty End means

@@ -6,7 +6,13 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-// ListDecreeRanges returns, in order, exactly the decrees that an approval gives up.
+// BallotRange is the ballots from First to Last, both included.
+type BallotRange struct {
+	First model.Ballot `json:"first"`
+	Last  model.Ballot `json:"last"`
+}
+
+// ListDecreeRanges returns, in order, exactly the decrees through LastDecree that an approval gives up.
 func (l *Loss) ListDecreeRanges() []model.DecreeRange {
 	last := model.DecreeRange{First: max(1, l.FirstDecree), Last: l.LastDecree}
 	if len(l.DamagedDecrees) > 0 {
@@ -30,6 +36,9 @@ func (l *Loss) CountDecrees(through model.Decree) (count int64) {
 
 // HasReceipt reports whether an approval gives up the write with that receipt.
 func (l *Loss) HasReceipt(ballot model.Ballot, decree model.Decree) bool {
+	if own := l.OwnBallots; own != nil && decree > l.LastDecree {
+		return ballot < own.First || ballot > own.Last
+	}
 	hasKeptDecrees := len(l.DamagedDecrees) > 0
 	if l.LastDecreeSource == "decree_limit" && l.LastBallot == 0 && decree > l.CommittedThrough {
 		// After a rebuild of the metadata, a higher ballot may have reused the last decrees of the best copy.

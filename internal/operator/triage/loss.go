@@ -38,6 +38,9 @@ func ExplainLoss(loss *admin.Loss) (facts []Fact) {
 			{"Kept", explainKept(loss)}, {"At risk", formatDecrees(loss, loss.LastDecree)},
 			{"Certainly lost", explainCertainLoss(loss)}, {"Likely end", explainLikelyEnd(loss)}, {"Proven bound", explainBound(loss)},
 		}
+		if own := loss.OwnBallots; own != nil {
+			addFact("Also at risk", "each higher decree whose ballot is not from %d to %d, after an earlier rebuild that no heard node saw", own.First, own.Last)
+		}
 	}
 	if len(facts) > 0 {
 		addFact("Written between", "%s and %s", FormatTime(loss.FromTime), FormatTime(loss.ToTime))

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -70,5 +72,75 @@ func TestNodesOfAnUnseenRebuildReturnBeforeTheApproval(t *testing.T) {
 		require.Empty(s.t, s.GetState().Rollback)
 		s.waitUntilHealthy()
 		s.requireValues(write)
+	})
+}
+
+// writeAfterRebuildWithClockOffset returns a write that follows a rebuild from a and b, whose leader's clock is wrong by offset.
+func (s *scenario) writeAfterRebuildWithClockOffset(offset time.Duration) *sim.Call {
+	gone := s.listNodesExcept(s.a, s.b)
+	s.loseMetadata(gone...)
+	s.ShiftLeaderWallClock(offset)
+	s.rebuildMetadata(gone...)
+	s.ElectLeader()
+	s.Run(2 * time.Second)
+	return s.approveAndWrite(s.diagnosePartition(0).Loss)
+}
+
+// higherBranchVariants has ways in which a history without c and the spares gets terms above those of a later rebuild. Each
+// returns a write of that history.
+var higherBranchVariants = map[string]func(*scenario) *sim.Call{
+	"clock an hour ahead": func(s *scenario) *sim.Call { return s.writeAfterRebuildWithClockOffset(time.Hour) },
+	"clock a year ahead":  func(s *scenario) *sim.Call { return s.writeAfterRebuildWithClockOffset(365 * 24 * time.Hour) },
+	"two unseen rebuilds": func(s *scenario) *sim.Call {
+		s.approveAndWrite(s.rebuildWithout(s.listNodesExcept(s.a, s.b)...))
+		return s.approveAndWrite(s.rebuildWithout(s.listNodesExcept(s.a, s.b)...))
+	},
+}
+
+func TestReportCoversAnUnseenRebuildWithHigherTerms(t *testing.T) {
+	runVariants(t, sim.Options{Nodes: 6}, higherBranchVariants, func(s *scenario, writeHigherBranch func(*scenario) *sim.Call) {
+		s.writeKeys(3)
+		s.LeaveFaultModel()
+		lost := writeHigherBranch(s).Response
+		pending := s.rebuildWithout(s.a, s.b)
+		require.Greater(s.t, lost.Decree, pending.LastDecree)
+		later := s.approveAndWrite(pending).Response
+		for _, loss := range []*admin.Loss{pending, s.GetLeader().GetHistory(0).Approvals[0].Loss} {
+			require.True(s.t, loss.HasReceipt(lost.Ballot, lost.Decree))
+			require.False(s.t, loss.HasReceipt(later.Ballot, later.Decree))
+		}
+
+		for range 100 {
+			s.ElectLeader()
+			s.Run(quietPeriod)
+		}
+		s.cutPower(s.Nodes[s.GetRecord(0).FindServer().Node])
+		s.Run(5 * time.Second)
+		later = s.putKey(s.newKey(0)).Response
+		require.False(s.t, s.GetLeader().GetHistory(0).Approvals[0].Loss.HasReceipt(later.Ballot, later.Decree))
+	})
+}
+
+func TestArchiveWithHigherTermsCallsForAnotherRebuild(t *testing.T) {
+	options := sim.Options{Nodes: 6, Configure: configureDonor}
+	runVariants(t, options, higherBranchVariants, func(s *scenario, writeHigherBranch func(*scenario) *sim.Call) {
+		s.writeKeys(3)
+		s.LeaveFaultModel()
+		archived := writeHigherBranch(s)
+		require.NoError(s.t, s.SyncArchive())
+		_, err := s.Approve(0, s.rebuildWithout(s.a, s.b).Token)
+		require.ErrorIs(s.t, err, meta.ErrRolledBack)
+		s.Run(time.Second)
+		s.ElectLeader()
+		s.Run(time.Second)
+		s.rebuildMetadata(s.a, s.b)
+		s.Run(time.Second)
+
+		later := s.approveAndWrite(s.diagnosePartition(0).Loss)
+		require.Greater(s.t, later.Response.Ballot, archived.Response.Ballot)
+		s.waitUntilHealthy()
+		s.requireValues(archived, later)
+		require.NoError(s.t, s.SyncArchive())
+		s.restoreToTime(archive.Latest).requireValues(archived, later)
 	})
 }

@@ -41,3 +41,21 @@
   replacement: 'model.Decree(unknownTermLead)'
   package: testing/incident
   test: TestSecondRebuildReportsTheDecreesAboveTheFirstApproval
+- name: report_covers_the_ballots_of_an_unseen_rebuild
+  file: operator/admin/loss.go
+  text: 'ballot < own.First || ballot > own.Last'
+  replacement: 'ballot < own.First'
+  package: testing/incident
+  test: TestReportCoversAnUnseenRebuildWithHigherTerms
+- name: archived_term_halts_a_rebuilt_service
+  file: meta/restore_terms.go
+  text: 'term > l.term+l.state.TermOffset'
+  replacement: 'false'
+  package: testing/incident
+  test: TestArchiveWithHigherTermsCallsForAnotherRebuild
+- name: next_rebuild_exceeds_the_archived_term
+  file: meta/restore_terms.go
+  text: 'TermOffset: term,'
+  replacement: ''
+  package: testing/incident
+  test: TestArchiveWithHigherTermsCallsForAnotherRebuild
