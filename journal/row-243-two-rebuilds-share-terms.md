@@ -13,5 +13,4 @@ milliseconds gives ballots above 2^53, which JavaScript clients round.
 **Tests.** `TestSecondRebuildWithoutAWitnessOfTheFirst`, `TestNodesOfAnUnseenRebuildReturnBeforeTheApproval`, and on processes
 `TestRebuildsOfDisjointNodesIssueDifferentReceipts`.
 
-**Cost.** Ballots and decrees have 15 digits after a rebuild without a node. Two clocks that read within seconds of each other at the two rebuilds,
-modulo 48.5 days, still give the same terms. The rebuilds share no state, so any fix leaves such a chance.
+**Cost.** Ballots and decrees have 15 digits after a rebuild without a node. [Equal clock readings](row-346-equal-clocks-share-terms.md) still give the same terms.

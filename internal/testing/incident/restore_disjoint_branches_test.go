@@ -9,6 +9,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -142,5 +143,37 @@ func TestArchiveWithHigherTermsCallsForAnotherRebuild(t *testing.T) {
 		s.requireValues(archived, later)
 		require.NoError(s.t, s.SyncArchive())
 		s.restoreToTime(archive.Latest).requireValues(archived, later)
+	})
+}
+
+func TestRebuildsAtTheSameClockReadingShareTerms(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 6}, func(s *scenario) {
+		s.LeaveFaultModel()
+		var offsets []uint64
+		startedAt := s.Now()
+		for _, gone := range [][]*sim.Node{s.listNodesExcept(s.a, s.b), {s.a, s.b}} {
+			s.loseMetadata(gone...)
+			s.ShiftLeaderWallClock(startedAt - s.Now())
+			s.rebuildMetadata(gone...)
+			offsets = append(offsets, s.GetState().TermOffset)
+		}
+		knownbug.ExpectSymptom(s.t, 346, max(offsets[0], offsets[1])-min(offsets[0], offsets[1]) <= 1, "both rebuilds use the same terms")
+	})
+}
+
+func TestApprovalWithoutTheArchiveContinuesBelowItsBallots(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 6, Configure: configureDonor}, func(s *scenario) {
+		s.LeaveFaultModel()
+		s.writeAfterRebuildWithClockOffset(time.Hour)
+		require.NoError(s.t, s.SyncArchive())
+		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
+		later := s.approveAndWrite(s.rebuildWithout(s.a, s.b))
+		s.Store.Filter = nil
+		s.Run(time.Minute)
+		require.NoError(s.t, s.SyncArchive())
+		s.requireValues(later)
+		read := s.restoreToTime(archive.Latest).Get(later.Key)
+		require.True(s.t, read.IsOK())
+		knownbug.ExpectSymptom(s.t, 347, read.Value != later.Value, "a restore lacks the writes since the approval")
 	})
 }
