@@ -18,6 +18,8 @@ type Source struct {
 	archive *archive.Archive
 	// fallback also uses void checkpoints, as the nodes of a restored cluster do.
 	fallback *archive.Archive
+	// CheckRemoval, unless it is nil, is called after the scan of Verify and before its first deletion. An error prevents them all.
+	CheckRemoval func() error
 }
 
 // Selection picks one of the clusters in a store.
@@ -51,7 +53,7 @@ func Open(store archive.Store, url model.ArchiveURL, selection Selection, concur
 		return nil, fmt.Errorf("%s holds the archives of several clusters; pass --source with one of: %s", url, list)
 	}
 	cluster := matches[0].Cluster
-	return &Source{matches[0], url, archive.New(store, cluster, concurrency), archive.NewRestoreSource(store, cluster, concurrency)}, nil
+	return &Source{matches[0], url, archive.New(store, cluster, concurrency), archive.NewRestoreSource(store, cluster, concurrency), nil}, nil
 }
 
 // visitPartitions calls visit, concurrently, with each partition's index or with the damage that hides it.

@@ -49,6 +49,11 @@ func (s *Source) Verify(removesDamaged bool) (*Verification, error) {
 		damaged = append(append(damaged, problem.Name), problem.Owners...)
 	}
 	if slices.Sort(damaged); removesDamaged && len(damaged) > 0 {
+		if s.CheckRemoval != nil {
+			if err := s.CheckRemoval(); err != nil {
+				return nil, err
+			}
+		}
 		damaged = slices.Compact(damaged)
 		if err := s.archive.RemoveDamagedObjects(damaged); err != nil {
 			return nil, err

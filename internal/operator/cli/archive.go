@@ -64,7 +64,11 @@ func newSourceCommand(command *cobra.Command, run func(report *admin.Archive, op
 			return err
 		}
 		return run(report, func() (*archives.Source, error) {
-			return openSource(command, report.URL, archives.Selection{Name: report.Cluster})
+			source, err := openSource(command, report.URL, archives.Selection{Name: report.Cluster})
+			if err == nil {
+				source.CheckRemoval = func() error { return checkRemovalIsSafe(o) } // The scan can take hours.
+			}
+			return source, err
 		})
 	}).RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -90,6 +94,14 @@ func checkRemovalIsSafe(o operation) error {
 	status, err := o.client.GetStatus(o.Context())
 	if err == nil && status.Partitions.Dead+status.Partitions.ReadOnly+status.Partitions.Damaged > 0 {
 		return fmt.Errorf("--%s needs every partition writable and intact, and they are: %s", removeDamagedFlag, status.Partitions)
+	} else if err != nil {
+		return err
+	}
+	// The status lacks the lost blocks of a partition that has just opened.
+	diagnosis, err := o.client.Diagnose(o.Context(), nil)
+	if err == nil && len(diagnosis.Partitions) > 0 {
+		return fmt.Errorf("--%s needs every partition writable and intact, and `salvor diagnose` lists %s",
+			removeDamagedFlag, formatCount(len(diagnosis.Partitions), "partition"))
 	}
 	return err
 }
