@@ -64,6 +64,8 @@ type Leader struct {
 
 	// connections holds each node's newest connection, whether or not its run is registered.
 	connections map[string]uint64
+	// messageTimes holds the time of each node's last message, by name, whether or not its run is registered.
+	messageTimes map[string]time.Duration
 	// dumps is not nil while a rebuild collects the nodes' records, by name.
 	dumps map[string]*wire.RecordDump
 
@@ -88,6 +90,7 @@ func newLeader(service *Service, term, stamp uint64) *Leader {
 	l := &Leader{Service: service, Reporter: report.NewReporter(service), term: term, stamp: stamp, now: now, startedAt: now, tickedAt: now}
 	l.halted, l.bootstrapped = service.state.Rollback != "", len(service.state.Partitions) > 0
 	l.connections, l.planner = make(map[string]uint64), l.newPlanner()
+	l.messageTimes = make(map[string]time.Duration)
 	l.startDefinition()
 	l.startClusterTime()
 	for node := range max(len(service.cluster.NodeNames), len(service.state.Nodes)) {

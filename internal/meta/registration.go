@@ -183,3 +183,12 @@ func (l *Leader) answerRegistration(connection uint64, request *wire.Register) {
 	}
 	l.driver.SendNode(connection, reply)
 }
+
+// sendRebuiltGeneration repeats the answer to the registration of node's run if a rebuild may have raised its generation since.
+// It must precede every assignment and fence on connection, so that the run's evidence has the stored generation.
+func (l *Leader) sendRebuiltGeneration(connection uint64, node model.NodeID) {
+	if stored := l.state.GetNode(node); stored.Generation >= unknownGenerationLead {
+		run := stored.Address.Run
+		l.driver.SendNode(connection, &wire.Registered{Run: run, Generation: stored.Generation, Current: run, IsUnstored: stored.HasUnstoredRun()})
+	}
+}

@@ -128,6 +128,7 @@ func (l *Leader) HandleNodeMessage(connection Connection, message wire.Message) 
 		l.driver.SendNode(connection.ID, newDumpTask()) // The running rebuild has asked only the earlier connections.
 	}
 	l.connections[connection.Name] = max(l.connections[connection.Name], connection.ID)
+	l.messageTimes[connection.Name] = l.now
 	session := l.findSession(connection.Name)
 	isRegistered := session != nil && session.connection == connection.ID
 	switch message := message.(type) {
@@ -226,6 +227,9 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 		return
 	case connection.ID < session.connection:
 		return
+	}
+	if connection.ID != session.connection || heartbeat.Resume {
+		l.sendRebuiltGeneration(connection.ID, session.node)
 	}
 	session.connection = connection.ID
 	l.addresses.noteOwnIndex(l.state.GetNode(session.node).Index)

@@ -45,9 +45,14 @@ func (l *Leader) GetStatus() admin.Status {
 	return status
 }
 
-// isReportedAlive reports whether the node of session runs. A halted leader registers no run, so it counts an open connection.
+// isReportedAlive reports whether the node of session runs. A halted leader registers no run, so it counts an open connection
+// with a message within the last lease.
 func (l *Leader) isReportedAlive(session *session) bool {
-	return session.isLive() || l.halted && l.connections[l.GetNodeName(session.node)] != 0
+	if session.isLive() || !l.halted {
+		return session.isLive()
+	}
+	name := l.GetNodeName(session.node)
+	return l.connections[name] != 0 && l.now < l.messageTimes[name]+l.cluster.Settings.Lease
 }
 
 func (l *Leader) getStatusWithoutMembers() admin.Status {

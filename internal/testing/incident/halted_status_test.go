@@ -19,3 +19,20 @@ func TestHaltedServiceReportsConnectedNodesAsAlive(t *testing.T) {
 		}
 	})
 }
+
+func TestHaltedServiceReportsAPausedNodeAsDown(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		length := s.backUpMetadata(restoreVariant{})
+		s.stopNodes(s.c)
+		s.restoreMetadata(restoreVariant{}, length)
+		s.haltMetadata(restoreVariant{})
+		s.c.Pause()
+		s.Run(2 * s.Config.Settings.Lease)
+		for _, node := range s.GetLeader().GetStatus().Nodes {
+			require.Equal(s.t, node.Name != getName(s.c), node.Alive, node.Name)
+		}
+		s.c.Resume()
+		s.Run(s.Config.Settings.Lease)
+		require.True(s.t, s.GetLeader().GetStatus().Nodes[s.c.ID].Alive)
+	})
+}
