@@ -18,33 +18,45 @@
 #define MAX_LEADER_CHANGES 1
 #endif
 
-mtype = { NO_GUARD, FORMER_RUN, REBUILT_FORMER_RUN, FORGOTTEN_BOUND, FORGOTTEN_RUN };
+/* The node changes between two disks, of which the second is empty at first. */
+#ifndef MAX_DISK_SWAPS
+#define MAX_DISK_SWAPS 0
+#endif
+
+mtype = { NO_GUARD, FORMER_RUN, REBUILT_FORMER_RUN, FORGOTTEN_BOUND, FORGOTTEN_RUN, EARLIER_GENERATION, LATER_GENERATION, RESUMED_GENERATION, REPLACED_RUN };
 #include "guard.pml"
 
 /* Element 0 is the newest. revisions holds the newest revision that each run has logged. */
 typedef Disk {
   byte runs[LISTED_RUNS];
   byte revisions[LISTED_RUNS];
+  bit generation;
+  byte replaced_run; /* The last run of the other generation, from the disk's definition. */
 };
 
-Disk disk, image;
+Disk disk, image, spare;
+hidden Disk swapped;
 hidden byte run_index;
 
 /* The metadata service. Run IDs count from 1. */
-byte revision, backup_revision, run_count, registration, leader_change_count, restored_run_count;
+byte revision, backup_revision, run_count, registration, leader_change_count, restored_run_count, swap_count;
 
 /* The record on the peer: a grant or a FormerRun, and its revision. The peer hears no restored service. */
 byte named_run, named_revision, granted_run;
-bit has_grant;
+bit has_grant, named_generation;
+/* The last run of the generation other than named_generation, from the peer's definition. */
+byte named_replaced_run;
 
-/* Ghost state for the properties. is_image_stale is set once a run that the image lacks has held a role. */
-bit is_image_stale, is_restored;
+/* Ghost state for the properties. is_image_stale is set once a run that the image lacks has held a role, unless the image
+ * is the complete disk of an ended generation. is_named_run_superseded is set if a later run continues named_run. */
+bit is_image_stale, is_restored, is_named_run_superseded;
 hidden byte stale_image_exposed, intact_disk_heard;
 
 inline copy_disk(target, source) {
   for (run_index : 0 .. LISTED_RUNS - 1) {
     target.runs[run_index] = source.runs[run_index]; target.revisions[run_index] = source.revisions[run_index]
-  }
+  };
+  target.generation = source.generation; target.replaced_run = source.replaced_run
 }
 
 /* deriveIdentity, State.applyRegistration and saveRevision */
@@ -54,13 +66,25 @@ inline register_run() {
     disk.revisions[LISTED_RUNS - run_index] = disk.revisions[LISTED_RUNS - run_index - 1]
   };
   run_count++; revision++;
-  registration = revision; disk.runs[0] = run_count; disk.revisions[0] = revision
+  registration = revision; disk.runs[0] = run_count; disk.revisions[0] = revision;
+  is_named_run_superseded = is_named_run_superseded || MAX_DISK_SWAPS > 0 && disk.generation == named_generation
+}
+
+/* NodeRecord.GetGeneration and proposeRetainedState */
+inline swap_disks() {
+  copy_disk(swapped, disk); copy_disk(disk, spare); copy_disk(spare, swapped);
+  swap_count++; disk.generation = 1 - spare.generation; disk.replaced_run = spare.runs[0];
+  register_run()
+}
+
+inline name_generation() {
+  named_generation = disk.generation; named_replaced_run = disk.replaced_run; is_named_run_superseded = false
 }
 
 /* ListFormerRuns */
 inline drop_copy() {
   revision++; has_grant = false;
-  named_run = (has_guard(FORMER_RUN) -> run_count : 0); named_revision = registration
+  named_run = (has_guard(FORMER_RUN) -> run_count : 0); named_revision = registration; name_generation()
 }
 
 /* branch.restoreRecord, with the node in --gone */
@@ -71,12 +95,19 @@ inline rebuild_without_node() {
 
 /* predatesFormerRun */
 #define get_forgotten_bound() (has_guard(FORGOTTEN_BOUND) -> disk.revisions[LISTED_RUNS - 1] : disk.revisions[0])
+#define ends_its_generation(checked) (checked.generation != named_generation && checked.runs[0] == named_replaced_run)
+#define may_have_forked() \
+  (named_revision > get_forgotten_bound() && (disk.replaced_run != named_run || !has_guard(REPLACED_RUN)) && \
+   (disk.generation <= named_generation || named_replaced_run != 0 && has_guard(RESUMED_GENERATION)))
 hidden byte is_exposed;
 inline check_disk() {
-  is_exposed = named_run != 0 && (named_revision > get_forgotten_bound() || !has_guard(FORGOTTEN_RUN));
+  is_exposed = named_run != 0 && (named_revision > disk.revisions[0] || may_have_forked() || !has_guard(FORGOTTEN_RUN));
+  is_exposed = is_exposed && (disk.generation >= named_generation || has_guard(EARLIER_GENERATION));
+  is_exposed = is_exposed && (disk.generation <= named_generation || has_guard(LATER_GENERATION));
   for (run_index : 0 .. LISTED_RUNS - 1) { is_exposed = is_exposed && disk.runs[run_index] != named_run };
+  is_exposed = is_exposed && !ends_its_generation(disk);
   check_property(stale_image_exposed, is_exposed || !is_restored || !is_image_stale);
-  check_property(intact_disk_heard, !is_exposed || is_restored)
+  check_property(intact_disk_heard, !is_exposed || is_restored || is_named_run_superseded && disk.generation != named_generation)
 }
 
 #define step(condition, action) d_step { (condition) -> action; skip }
@@ -86,8 +117,9 @@ end:
   do
   :: step(!is_restored && run_count < MAX_RUNS, register_run())
   :: step(!is_restored && registration != 0 && granted_run != run_count,
-      revision++; has_grant = true; granted_run = run_count; named_run = run_count; named_revision = revision;
-      is_image_stale = image.runs[0] != 0 && image.runs[0] != run_count)
+      revision++; has_grant = true; granted_run = run_count; named_run = run_count; named_revision = revision; name_generation();
+      is_image_stale = image.runs[0] != 0 && image.runs[0] != run_count && !ends_its_generation(image))
+  :: step(!is_restored && run_count > 0 && run_count < MAX_RUNS && swap_count < MAX_DISK_SWAPS, swap_disks())
   :: step(!is_restored && has_grant, drop_copy())
   :: step(!is_restored && registration != 0, rebuild_without_node())
   :: step(leader_change_count < MAX_LEADER_CHANGES, leader_change_count++; revision = revision + 3 * MAX_RUNS)

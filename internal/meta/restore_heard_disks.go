@@ -15,8 +15,8 @@ import (
 // summarizeDisk returns what the disk of node knows. copies lists those of dump.
 func summarizeDisk(node model.NodeID, dump *wire.RecordDump, copies []*heldCopy) metastate.HeardDisk {
 	disk := metastate.HeardDisk{
-		Generation: dump.Generation, Newest: dump.Newest, Runs: slices.Clone(dump.Runs), EarlierRuns: dump.EarlierRuns,
-		ForgottenThrough: dump.ForgottenThrough,
+		Generation: dump.Generation, Newest: dump.Newest, Runs: slices.Clone(dump.Runs),
+		EarlierRuns: slices.Concat(dump.EarlierRuns, listReplacedRuns(node, dump)), ForgottenThrough: dump.ForgottenThrough,
 	}
 	for _, held := range copies {
 		for _, grant := range held.record.Copies {
@@ -34,6 +34,20 @@ func summarizeDisk(node model.NodeID, dump *wire.RecordDump, copies []*heldCopy)
 	slices.Sort(disk.Peers)
 	disk.Runs, disk.Peers = slices.Compact(disk.Runs), slices.Compact(disk.Peers)
 	return disk
+}
+
+// listReplacedRuns returns the last runs of the other generations of node that the definition in dump lists. The disk has registered
+// after them on their branch.
+func listReplacedRuns(node model.NodeID, dump *wire.RecordDump) (runs []model.RunID) {
+	if dump.Definition == nil {
+		return nil
+	}
+	for _, ended := range dump.Definition.Retained.FormerDisks {
+		if ended.Member.Node == node && ended.Member.Generation != dump.Generation && dump.Generation != 0 {
+			runs = append(runs, ended.LastRun)
+		}
+	}
+	return runs
 }
 
 // isRetired reports whether the copy's own record has retired or removed it. Its node may then have deleted the log.
@@ -81,6 +95,10 @@ func (l *Leader) findExposedImages(node model.NodeID, dump *wire.RecordDump) (im
 		disk = unheard.GetHeardDisk(id)
 		return id, disk, found && !disk.IsImage && disk.Newest.Term != 0
 	}
+	getGeneration := func(recorded model.NodeID) model.Generation {
+		_, disk, _ := findDisk(recorded)
+		return disk.Generation
+	}
 	for _, held := range l.listHeldCopies(node, dump, len(l.partitions)) {
 		record := held.record
 		if record.Revision.Term > l.state.TermOffset {
@@ -96,8 +114,8 @@ func (l *Leader) findExposedImages(node model.NodeID, dump *wire.RecordDump) (im
 				images = append(images, id)
 			}
 		}
-		for _, former := range record.FormerRuns {
-			if id, disk, found := findDisk(former.Member.Node); found && predatesFormerRun(id, disk, former, l.cluster, unheard.HaltedLog.Contains, dump.Newest) {
+		for _, former := range held.listEndedRuns(getGeneration) {
+			if id, disk, found := findDisk(former.Member.Node); found && predatesFormerRun(id, disk, former, l.cluster, unheard.HaltedLog.Contains, dump) {
 				images = append(images, id)
 			}
 		}

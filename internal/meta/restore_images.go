@@ -28,6 +28,12 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 		}
 		images[node] = images[node] || mayFollowRestore && l.mayReplaceLostDisk(node, dump, definition.Partitions)
 	}
+	getGeneration := func(node model.NodeID) model.Generation {
+		if knownRuns[node] == nil {
+			return 0
+		}
+		return dumps[node].Generation
+	}
 	for _, chosen := range branches {
 		if chosen == nil {
 			continue
@@ -44,14 +50,14 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 			}
 		}
 		for _, held := range chosen.copies {
-			named := held.record.FormerRuns
+			named := held.listEndedRuns(getGeneration)
 			if definition.HasVersion(3) && (held.record.Revision != chosen.head.record.Revision || len(chosen.foreign) > 0) {
 				named = held.listNamedRuns() // The image may have replaced this grant on another branch.
 			}
 			for _, former := range named {
 				if node := former.Member.Node; knownRuns[node] != nil && (!knownRuns[node][former.Run] || precedesGeneration(dumps[node].Generation, former)) {
 					disk := summarizeDisk(node, dumps[node], nil)
-					images[node] = images[node] || predatesFormerRun(node, disk, former, definition, l.state.Contains, dumps[held.node].Newest)
+					images[node] = images[node] || predatesFormerRun(node, disk, former, definition, l.state.Contains, dumps[held.node])
 				}
 			}
 		}
@@ -62,24 +68,45 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 	return images
 }
 
+// listEndedRuns returns the former runs of the record, and the granted runs whose nodes claim a later generation.
+func (h *heldCopy) listEndedRuns(getGeneration func(model.NodeID) model.Generation) []model.FormerRun {
+	replaced := slices.DeleteFunc(metastate.ListGrantedRuns(h.record, model.Position{}), func(granted model.FormerRun) bool {
+		return getGeneration(granted.Member.Node) <= granted.Member.Generation
+	})
+	return metastate.MergeFormerRuns(h.record.FormerRuns, replaced...)
+}
+
 // predatesFormerRun reports whether disk, of node, has neither the run of former nor an entry since its registration, after
-// which later runs may have replaced it. isInHaltedLog is State.Contains of the halted service, and sourceNewest is the newest
-// revision on the disk that names former.
+// which later runs may have replaced it. That holds for any two generations, because an earlier one can resume. isInHaltedLog is
+// State.Contains of the halted service. source is the disk that names former, or nil if that is unknown.
 func predatesFormerRun(
 	node model.NodeID, disk metastate.HeardDisk, former model.FormerRun, definition *model.Definition, isInHaltedLog func(model.Revision) bool,
-	sourceNewest model.Revision,
+	source *wire.RecordDump,
 ) bool {
 	endsItsGeneration := disk.Generation != former.Member.Generation && slices.ContainsFunc(definition.Retained.FormerDisks, func(ended model.RetainedDisk) bool {
 		return ended.Member == model.Member{Node: node, Generation: disk.Generation} && slices.Contains(disk.Runs, ended.LastRun)
 	})
 	hasRun := slices.Contains(slices.Concat(disk.Runs, disk.EarlierRuns), former.Run) && !precedesGeneration(disk.Generation, former)
-	if disk.Generation > former.Member.Generation || hasRun || endsItsGeneration {
+	if hasRun || endsItsGeneration {
 		return false
 	}
 	if isLost := !isInHaltedLog(former.Registration); isLost == isInHaltedLog(disk.Newest) {
 		return isLost // The revisions of two branches have no order.
 	}
-	return former.Registration.IsAfter(disk.Newest) || mayHaveForkedBeforeRun(disk, former.Run, former.Registration, sourceNewest, isInHaltedLog)
+	sourceNewest, mayFollowDisk := former.Registration, true
+	if source != nil {
+		// A run of an earlier generation follows the disk only if the disk's generation has ended.
+		sourceNewest = source.Newest
+		mayFollowDisk = disk.Generation <= former.Member.Generation ||
+			hasFormerDisk(source.Definition, model.Member{Node: former.Member.Node, Generation: disk.Generation})
+	}
+	return former.Registration.IsAfter(disk.Newest) ||
+		mayFollowDisk && mayHaveForkedBeforeRun(disk, former.Run, former.Registration, sourceNewest, isInHaltedLog)
+}
+
+// hasFormerDisk reports whether another disk had replaced member when definition was written. definition may be nil.
+func hasFormerDisk(definition *model.Definition, member model.Member) bool {
+	return definition != nil && slices.ContainsFunc(definition.Retained.FormerDisks, func(disk model.RetainedDisk) bool { return disk.Member == member })
 }
 
 // precedesGeneration reports whether a disk claims an earlier generation than that of former. If it has the run of former, a service
@@ -139,15 +166,16 @@ func collectRuns(node model.NodeID, dump *wire.RecordDump, partitionCount int) m
 // listKnownRuns returns the runs of the nodes in unheard that the halted service has registered, or that a record in copies
 // names. The rebuild erases both sources, so it stores the result for the disks that return.
 func (l *Leader) listKnownRuns(definition *model.Definition, unheard []model.NodeID, copies [][]*heldCopy) (runs []metastate.KnownRun) {
-	indexByRun := make(map[model.RunID]int)
+	indexByRun := make(map[model.RetainedDisk]int)
 	addRun := func(member model.Member, run model.RunID, bound, namedAt model.Revision) {
-		if index, isListed := indexByRun[run]; isListed {
+		key := model.RetainedDisk{Member: member, LastRun: run} // A service that finds an image gives its run a new generation.
+		if index, isListed := indexByRun[key]; isListed {
 			runs[index].Term, runs[index].Index = min(runs[index].Term, bound.Term), min(runs[index].Index, bound.Index)
 			if runs[index].NamedAt.IsAfter(namedAt) {
 				runs[index].NamedAt = namedAt
 			}
 		} else if run != 0 && slices.Contains(unheard, member.Node) {
-			indexByRun[run] = len(runs)
+			indexByRun[key] = len(runs)
 			runs = append(runs, metastate.KnownRun{Member: member, Run: run, Term: bound.Term, Index: bound.Index, NamedAt: namedAt})
 		}
 	}
@@ -169,11 +197,18 @@ func (l *Leader) listKnownRuns(definition *model.Definition, unheard []model.Nod
 	return runs
 }
 
-// predatesKnownRun reports whether dump, from a returned disk of node, lacks a known run of its generation, and has seen no
+// predatesKnownRun reports whether dump, from a returned disk of node, lacks a known run of any generation, and has seen no
 // entry late enough for a later run to have replaced that one.
 func (l *Leader) predatesKnownRun(node model.NodeID, dump *wire.RecordDump) bool {
 	member, runs := model.Member{Node: node, Generation: dump.Generation}, collectRuns(node, dump, len(l.partitions))
+	disk := summarizeDisk(node, dump, l.listHeldCopies(node, dump, len(l.partitions)))
 	return slices.ContainsFunc(l.state.Unheard.KnownRuns, func(known metastate.KnownRun) bool {
+		former := model.FormerRun{Member: known.Member, Run: known.Run, Registration: known.NamedAt}
+		// The rebuilt service may have registered a substitute, which says nothing about the disk that the rebuild lacked.
+		isBeforeRebuild := known.NamedAt.Term != 0 && known.NamedAt.Term <= l.state.TermOffset
+		if known.Member.Node == node && isBeforeRebuild && predatesFormerRun(node, disk, former, l.cluster, l.state.Unheard.HaltedLog.Contains, nil) {
+			return true
+		}
 		hasRun := runs[known.Run] || slices.Contains(dump.EarlierRuns, known.Run)
 		isUnseen := dump.Newest.Term <= known.Term && dump.Newest.Index < known.Index
 		mayBeOtherBranch := !l.state.Unheard.HaltedLog.Contains(known.NamedAt) && dump.Newest.Stamp != known.NamedAt.Stamp

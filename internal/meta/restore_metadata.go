@@ -241,6 +241,17 @@ func getMinRelocationQuorum(definition *model.Definition, dumps []*wire.RecordDu
 	return quorum
 }
 
+// mayBeReplacedBy reports whether member, of the write set at revision, has a later generation than its node's element of dumps,
+// and that disk is not known to have resumed its own generation since.
+func mayBeReplacedBy(dumps []*wire.RecordDump, member model.Member, revision model.Revision) bool {
+	if int(member.Node) >= len(dumps) || dumps[member.Node] == nil {
+		return false
+	}
+	dump := dumps[member.Node]
+	hasResumed := dump.Generation != 0 && hasFormerDisk(dump.Definition, member) && !revision.IsAfter(dump.Newest)
+	return dump.Generation < member.Generation && !hasResumed
+}
+
 // mergeDumps builds a state from the dumps, which are indexed by node and nil for a node that is gone.
 func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDump) (*metastate.State, admin.MetaRebuild) {
 	state := &metastate.State{
@@ -248,6 +259,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 		Time: l.state.Time,
 	}
 	var gone []model.NodeID
+	isReplaced := make(map[model.NodeID]bool)
 	copies := make([][]*heldCopy, definition.Partitions)
 	for _, address := range listFileAddresses(l.file, definition) {
 		state.GetOrCreateNode(address.Node).Address = address
@@ -267,6 +279,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 			for _, member := range held.record.WriteSet {
 				named := state.GetOrCreateNode(member.Node)
 				named.HighestGeneration = max(named.HighestGeneration, member.Generation)
+				isReplaced[member.Node] = isReplaced[member.Node] || mayBeReplacedBy(dumps, member, held.record.Revision)
 			}
 		}
 	}
@@ -279,7 +292,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 	var result admin.MetaRebuild
 	for index := range state.Nodes {
 		stored, isNamed := &state.Nodes[index], index < len(dumps) && definition.NodeNames[index] != ""
-		if isNamed && isWholeDisk(dumps[index], definition) && stored.Generation >= stored.HighestGeneration && !images[model.NodeID(index)] {
+		if isNamed && isWholeDisk(dumps[index], definition) && !isReplaced[model.NodeID(index)] && !images[model.NodeID(index)] {
 			if dump := dumps[index]; dump.UnchangedRun != 0 {
 				stored.UnchangedDisk = metastate.FormerDisk{Generation: stored.Generation, LastRun: dump.UnchangedRun, MinEnd: dump.UnchangedRunEnd}
 			}

@@ -92,7 +92,7 @@ type HeardDisk struct {
 	// Copies is emptied once IsImage is set and each of the partitions has a loss report.
 	Copies  []HeardCopy
 	IsImage bool
-	// EarlierRuns is that of its identity.
+	// EarlierRuns is that of its identity, and the last runs of the other generations that it has followed.
 	EarlierRuns []model.RunID
 	// ForgottenThrough is as in wire.RecordDump.
 	ForgottenThrough model.Revision
