@@ -120,6 +120,7 @@ func (r *Replica) advanceCheckpoints() {
 	case state.flush != nil || r.advanceApproval():
 	case r.isFetchedByAll(state.compaction):
 		r.installCompaction()
+	case r.isApplyingOwnInstall():
 	case (state.requested || state.merges.mayBeDue) && r.env.Now() >= state.retryAt:
 		if state.merges.mayBeDue && state.compaction == nil {
 			r.maybeStartCompaction()
@@ -129,6 +130,14 @@ func (r *Replica) advanceCheckpoints() {
 		}
 		state.requested, state.merges.mayBeDue = false, false
 	}
+}
+
+// isApplyingOwnInstall reports whether a primary's last install awaits a fetch that has a source, as when a table file is
+// missing. A flush would write the same entries again, and its output would stay until the switch.
+func (r *Replica) isApplyingOwnInstall() bool {
+	fetch, installs := r.tables.installing, r.tables.installs
+	return fetch != nil && len(installs) > 0 && installs[0].decree == r.primary.checkpoints.installDecree &&
+		(r.isSwitching() || r.env.Tables.HasSource(r.partition, fetch.manifest))
 }
 
 // withdrawOffers abandons the jobs whose output was damaged before a follower had fetched it. They start again.

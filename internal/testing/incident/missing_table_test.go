@@ -76,3 +76,29 @@ func TestCopyThatMissedOnlyAnInstallEntrySalvages(t *testing.T) {
 		s.verifySalvage(s.c)
 	})
 }
+
+// The primary's fetch of the missing table awaits the silence of C, which outlasts a flush.
+func TestTableMissingOnBothLiveCopiesStopsNoFlush(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		writes := s.writeTable(200)
+		file := s.getManifest().Files[0]
+		s.dropReplica(s.c)
+		s.stopNodes(s.a, s.b)
+		s.removeTable(s.a, file)
+		s.removeTable(s.b, file)
+		s.startNodes(s.a, s.b)
+		s.waitForWriteSet(s.a, s.b)
+		require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
+		writes = append(writes, s.writeKeys(5)...)
+		last, primary := writes[len(writes)-1].Response.Decree, s.getServer().GetReplica(0)
+		for start := s.Now(); primary.HasUnflushedWrites(last) && s.Now()-start < waitTimeout; {
+			primary.RequestCheckpoint()
+			s.Run(100 * time.Millisecond)
+		}
+		require.False(s.t, primary.HasUnflushedWrites(last))
+		require.Equal(s.t, last+1, primary.GetLastDecree(), "the number of install entries is not 1")
+		s.startNodes(s.c)
+		s.verifySalvage(s.c)
+		s.requireValues(writes...)
+	})
+}
