@@ -16,5 +16,5 @@ On real processes with a `file://` store, 36 keys were lost before the fix, and 
 
 **Cost.** A field of the record in cluster version 3. One failed request costs a second approval.
 
-**Limits.** The fix needs cluster version 3. The source of a restore may be deleted, so its errors do not count in a cluster with its own archive.
-A primary that loses the mount of a directory after the approval may read its own disk without an error.
+**Limits.** The fix needs cluster version 3. It ignored the errors of a restore's source ([row 319](row-319-unreadable-restore-source.md)),
+and a later primary without the mount of a directory ([row 317](row-317-outdated-directory.md)).

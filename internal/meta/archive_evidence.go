@@ -29,6 +29,8 @@ type archiveReadState struct {
 	queue     []model.PartitionID
 	// nextReader rotates through the sessions.
 	nextReader int
+	// overtakenServers has the server of each running read that has yet to reply, although another node has found a position.
+	overtakenServers map[model.PartitionID]model.NodeID
 }
 
 // archiveRead is one running read.
@@ -40,8 +42,11 @@ type archiveRead struct {
 	// isDirectory is set if a store is a directory, whose content can differ between nodes.
 	isDirectory bool
 	// server is the node that serves the partition, or nil.
-	server              *model.NodeID
-	serverLacksEvidence bool
+	server *model.NodeID
+	access serverAccess
+	// nodeError is the first error of any reply, which failedNode has sent.
+	nodeError  string
+	failedNode model.NodeID
 	// result combines the replies of answeredNodes, of which matchCount have its position.
 	result        wire.TaskReply
 	answeredNodes []model.NodeID
@@ -75,7 +80,7 @@ func (l *Leader) startArchiveReads() {
 			read.reader = record.Copies[index].Node
 		}
 		// Only the server's own access repairs or salvages a lost block.
-		if server := l.getActiveServer(record.Partition); server != nil && l.hasLostBlocks(record.Partition) {
+		if server := l.getActiveServer(record.Partition); server != nil && (server.Role == model.RolePrimary || l.hasLostBlocks(record.Partition)) {
 			read.reader, read.server = server.Node, new(server.Node)
 		}
 		read.isDirectory = l.hasDirectoryStore()
@@ -96,9 +101,16 @@ func (l *Leader) takeNextReader() model.NodeID {
 
 func (l *Leader) sendArchiveRead(read *archiveRead) {
 	var reply *wire.TaskReply
-	collect := func(_ model.NodeID, message wire.Message) { reply, _ = message.(*wire.TaskReply) }
+	collect := func(node model.NodeID, message wire.Message) {
+		if received, _ := message.(*wire.TaskReply); node == read.reader {
+			reply = received
+		} else {
+			l.handleProbeReply(read, node, received)
+		}
+	}
+	nodes := append([]model.NodeID{read.reader}, read.listProbedNodes()...)
 	getTask := func(model.NodeID) wire.Message { return read.task }
-	l.askNodes(read.task.ID, []model.NodeID{read.reader}, getTask, archiveRetryInterval, collect, func(_ []model.NodeID, err error) {
+	l.askNodes(read.task.ID, nodes, getTask, archiveRetryInterval, collect, func(_ []model.NodeID, err error) {
 		if err == nil {
 			l.handleArchiveReply(read, reply)
 		}
@@ -111,6 +123,7 @@ func (l *Leader) handleArchiveReply(read *archiveRead, reply *wire.TaskReply) {
 		reply = &wire.TaskReply{Error: "no answer within " + archiveReadTimeout.String()}
 	}
 	if reply == nil && l.getSession(read.reader).isLive() {
+		l.selectProbedNodes(read)
 		l.sendArchiveRead(read)
 		return
 	}
@@ -126,9 +139,7 @@ func (l *Leader) handleArchiveReply(read *archiveRead, reply *wire.TaskReply) {
 	state := &l.partitions[record.Partition]
 	l.checkArchivedTerm(record, read.result.Record)
 	state.SetArchiveAnswer(record, &read.result, l.now)
-	if read.serverLacksEvidence && read.result.Evidence != nil {
-		state.GetArchiveAnswer(record).ServerWithoutAccess = read.server
-	}
+	l.completeArchiveAnswer(read)
 	state.rebuild.size = max(state.rebuild.size, read.result.CheckpointSize)
 	delete(l.archiveReads.isPending, record.Partition)
 	l.markDirty(record.Partition)
@@ -181,8 +192,10 @@ func (l *Leader) addArchiveToSurvey(findings []finding, evidence [][]model.Evide
 // explainArchive continues the reason of a diagnosis that lacks the archive among its survivors.
 func (l *Leader) explainArchive(found *finding) string {
 	switch answer := l.partitions[found.record.Partition].GetArchiveAnswer(found.record); {
-	case !l.mayBenefitFromArchive(found) || found.decision.UsesArchive():
+	case !l.mayBenefitFromArchive(found):
 		return ""
+	case found.decision.UsesArchive():
+		return explainPartialRead(answer)
 	case l.checkServerArchiveAccess(found) != nil:
 		return "; " + l.checkServerArchiveAccess(found).Error()
 	case l.isArchiveReadPending(found):
@@ -193,8 +206,8 @@ func (l *Leader) explainArchive(found *finding) string {
 		// An empty mount point cannot be told from an empty archive.
 		return "; the archive was NOT found, and may hold more: no live node has a restorable position in its directory, " +
 			"so check that it is mounted before an approval"
-	case !l.needsArchive(found):
-		return ""
+	case !l.needsArchive(found) || answer.PartialError != "":
+		return explainPartialRead(answer)
 	default:
 		return "; the archive holds no restorable position"
 	}

@@ -2,10 +2,10 @@ package meta
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/meta/planner"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -16,16 +16,7 @@ import (
 // archiveComparisonTimeout bounds the wait for further nodes once a read has a position.
 const archiveComparisonTimeout = 10 * time.Second
 
-func isDirectoryStore(url model.ArchiveURL) bool {
-	location, err := url.Parse()
-	return url != "" && err == nil && location.Bucket == ""
-}
-
-// hasDirectoryStore reports whether the cluster's archive or the source of its restore is a directory.
-func (l *Leader) hasDirectoryStore() bool {
-	source := l.cluster.GetRestoreSource()
-	return isDirectoryStore(l.cluster.Settings.Archive) || source != nil && isDirectoryStore(source.URL)
-}
+func (l *Leader) hasDirectoryStore() bool { return l.cluster.HasDirectoryStore() }
 
 func getArchivedDecree(reply *wire.TaskReply) model.Decree {
 	if reply.Evidence == nil {
@@ -38,11 +29,11 @@ func getArchivedDecree(reply *wire.TaskReply) model.Decree {
 func (r *archiveRead) addReply(reply *wire.TaskReply, now time.Duration) {
 	r.answeredNodes = append(r.answeredNodes, r.reader)
 	if reply.Error != "" {
-		r.failureCount++
+		if r.failureCount++; r.failureCount == 1 {
+			r.nodeError, r.failedNode = reply.Error, r.reader
+		}
 	}
-	if r.server != nil && *r.server == r.reader {
-		r.serverLacksEvidence = reply.Evidence == nil
-	}
+	r.access.addReply(reply, r.server != nil && *r.server == r.reader)
 	switch decree, highest := getArchivedDecree(reply), getArchivedDecree(&r.result); {
 	case !r.isDirectory || reply.Error == "" && len(reply.Damaged) > 0:
 		r.result = *reply
@@ -55,14 +46,18 @@ func (r *archiveRead) addReply(reply *wire.TaskReply, now time.Duration) {
 	}
 }
 
+func (r *archiveRead) reachesSeal() bool {
+	record := r.task.Record
+	return record.Sealed && !record.Rebuilt && r.result.Evidence != nil && getArchivedDecree(&r.result) >= record.LastSeal().Position.Decree
+}
+
 // selectNextReader returns the next node to ask, or false if read.result is final.
 func (l *Leader) selectNextReader(read *archiveRead) (model.NodeID, bool) {
 	if len(read.answeredNodes) == 0 || !read.isDirectory && read.result.Error != "" && read.failureCount < maxArchiveFailureCount {
 		return l.takeNextReader(), true
 	}
 	record := read.task.Record
-	reachesSeal := record.Sealed && !record.Rebuilt && read.result.Evidence != nil && getArchivedDecree(&read.result) >= record.LastSeal().Position.Decree
-	if !read.isDirectory || reachesSeal || len(read.result.Damaged) > 0 || read.server != nil && read.result.Evidence != nil {
+	if !read.isDirectory || read.reachesSeal() || len(read.result.Damaged) > 0 || read.access.replyCount > 1 {
 		return 0, false
 	}
 	isCandidate := func(node model.NodeID) bool {
@@ -75,20 +70,37 @@ func (l *Leader) selectNextReader(read *archiveRead) (model.NodeID, bool) {
 		}
 	}
 	// Two nodes with the same position count as sharing the mount.
-	for index := 0; index < len(l.sessions) && read.matchCount < 2; index++ {
+	isAtLimit := read.server != nil && read.result.Evidence != nil && len(read.answeredNodes) >= maxComparedReplyCount
+	for index := 0; index < len(l.sessions) && read.matchCount < 2 && !isAtLimit; index++ {
 		if node := l.takeNextReader(); isCandidate(node) {
 			return node, true
 		}
 	}
+	// The archive may have advanced since the server's reply.
+	if read.isServerBehind() && read.access.evidence != nil && l.getSession(*read.server).isLive() {
+		read.deadline = l.now + archiveComparisonTimeout
+		return *read.server, true
+	}
 	return 0, false
 }
 
-// checkServerArchiveAccess fails if the lost blocks of found may be in an archive that other nodes can read, and its server cannot.
-func (l *Leader) checkServerArchiveAccess(found *finding) error {
-	answer, server := l.partitions[found.record.Partition].GetArchiveAnswer(found.record), l.getActiveServer(found.record.Partition)
-	if answer == nil || answer.ServerWithoutAccess == nil || server == nil || server.Node != *answer.ServerWithoutAccess || !l.mayBenefitFromArchive(found) {
-		return nil
+// completeArchiveAnswer adds the differences between the nodes to the stored result of read.
+func (l *Leader) completeArchiveAnswer(read *archiveRead) {
+	record := read.task.Record
+	delete(l.archiveReads.overtakenServers, record.Partition)
+	answer := l.partitions[record.Partition].GetArchiveAnswer(record)
+	if answer.IncludesServer = read.access.replyCount > 0; read.isServerBehind() || read.access.lacksOlderHistory {
+		answer.ServerWithoutAccess = read.server
 	}
-	return fmt.Errorf("the archive could NOT be read by %s, which serves the partition, but by another node, and may hold the lost keys: "+
-		"repair the access of %[1]s, or stop it so that another copy serves, before an approval", l.GetNodeName(server.Node))
+	if read.isDirectory && read.nodeError != "" && !read.reachesSeal() {
+		answer.PartialError = l.GetNodeName(read.failedNode) + ": " + read.nodeError
+	}
+}
+
+// explainPartialRead warns of a position that may be from a node's own disk, because another node could not read the directory.
+func explainPartialRead(answer *planner.ArchiveAnswer) string {
+	if answer == nil || answer.PartialError == "" {
+		return ""
+	}
+	return "; the archive could NOT be read by every node, and may hold more: repair the access to it before an approval (" + answer.PartialError + ")"
 }

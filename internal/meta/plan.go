@@ -71,7 +71,7 @@ func (l *Leader) planPartition(partition model.PartitionID) {
 	l.resetRebuildPlan(record)
 	if state.StartPlanning(record); state.awaitsApproval() {
 		l.planApproval(record)
-	} else {
+	} else if !l.maybeRevokeArchiveWaiver(record) {
 		l.executeActions(record, l.planner.Plan(l.getView(record)))
 	}
 	l.advancingCount += state.countAdvancing()

@@ -77,8 +77,10 @@ func (n *Node) readArchiveEvidence(record *model.Record, done func(wire.TaskRepl
 		if reply, err = preferred.readEvidence(mustVerify); !lacksRestoredPosition(reply.Evidence) || err != nil && !source.HoldsHistory(record) {
 			return
 		}
-		if second, _ := other.readEvidence(mustVerify); !lacksRestoredPosition(second.Evidence) {
+		if second, secondErr := other.readEvidence(mustVerify); !lacksRestoredPosition(second.Evidence) {
 			reply, err = second, nil
+		} else if err == nil && reply.Evidence == nil && len(reply.Damaged) == 0 && other.archive != nil {
+			err = secondErr // The unread archive may hold the restored position.
 		}
 	}, func() { done(reply, err) })
 }

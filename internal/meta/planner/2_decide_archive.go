@@ -20,8 +20,12 @@ type ArchiveAnswer struct {
 	Error    string
 	// IsDamaged is set if a node has found listed entries damaged.
 	IsDamaged bool
-	// ServerWithoutAccess is the partition's server if it has found nothing and another node has supplied Evidence, or else nil.
+	// ServerWithoutAccess is the partition's server if another node has found more than it has, or else nil.
 	ServerWithoutAccess *model.NodeID
+	// IncludesServer is set if the partition's server was among the readers.
+	IncludesServer bool
+	// PartialError names a node that could not read a directory, and its error. Evidence is then only a lower bound.
+	PartialError string
 
 	// laterRecord is as wire.TaskReply.Record.
 	laterRecord         *model.Record

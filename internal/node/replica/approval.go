@@ -33,6 +33,8 @@ type approvalState struct {
 	phase approvalPhase
 	// check is set in approvalRepaired.
 	check *archiveCheck
+	// inherited lists the blocks that were approved before the role began.
+	inherited []model.LostBlock
 	// request is set in approvalRequested.
 	request *model.Deletion
 	// suppliedAt is when the primary last had no pending install, or a source for its tables. It is 0 before the first tick.

@@ -38,12 +38,10 @@ func (r *Replica) isSalvagingFromSource() bool {
 	return len(attempts) > 0 && attempts[0].usesSource
 }
 
-// noteArchiveFailure records that attempt has had no answer. The source of a restore may have been deleted, so it counts only
-// in a cluster without an archive of its own.
+// noteArchiveFailure records that attempt has had no answer.
 func (r *Replica) noteArchiveFailure(attempt salvageAttempt) {
 	state := &r.primary.checkpoints.approval
-	isRequired := attempt.donor == model.ArchiveNode && (!attempt.usesSource || r.env.Identity.Definition.Settings.Archive == "")
-	if isRequired && state.phase == approvalRepaired && !state.check.isRoundDone {
+	if attempt.donor == model.ArchiveNode && state.phase == approvalRepaired && !state.check.isRoundDone {
 		state.check.hasFailed = true
 	}
 }
@@ -88,9 +86,23 @@ func (r *Replica) advanceArchiveCheck(approved []model.LostBlock) {
 		state.phase = approvalIdle
 		r.env.ReportError(r.partition, fmt.Errorf("the approval of %d lost blocks ends without a deletion, because the archive did not answer", len(approved)))
 		r.endApprovals(approved)
+	case r.hasUncheckedDirectory(approved):
+		state.phase = approvalIdle
+		state.inherited = slices.DeleteFunc(state.inherited, func(block model.LostBlock) bool { return block.IsIn(approved) })
+		r.env.ReportError(r.partition, fmt.Errorf("the approval of %d lost blocks ends without a deletion, because it precedes this primary, "+
+			"which may lack the mount of the archive", len(approved)))
+		r.endApprovals(approved)
 	default:
 		r.requestDeletion(approved)
 	}
+}
+
+// hasUncheckedDirectory reports whether the primary may have read its own disk instead of the store. The leader compares a
+// server's directory with those of other nodes only before it stores an approval.
+func (r *Replica) hasUncheckedDirectory(approved []model.LostBlock) bool {
+	definition := r.env.Identity.Definition
+	return r.record.AwaitsArchive && definition.HasArchive(r.record) && definition.HasDirectoryStore() &&
+		slices.ContainsFunc(r.primary.checkpoints.approval.inherited, func(block model.LostBlock) bool { return block.IsIn(approved) })
 }
 
 func (r *Replica) startArchiveRepair(check *archiveCheck) {

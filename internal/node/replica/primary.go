@@ -66,6 +66,7 @@ type primaryState struct {
 
 func (r *Replica) becomePrimary() {
 	r.primary, r.primaryBallot = &primaryState{}, r.grantBallot
+	r.primary.checkpoints.approval.inherited = slices.Clone(r.record.AcceptedBlocks)
 	r.primary.limit.start(r.env.Now(), r.getNextDecree()-1)
 	r.applyInstalls()
 }

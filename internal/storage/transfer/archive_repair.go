@@ -19,8 +19,6 @@ type archiveRepairRead struct {
 	source *archive.Archive
 	lost   *LostFile
 	span   table.Span
-	// isOptional is set for the source of a restore if the cluster has its own archive. That source may have been deleted.
-	isOptional bool
 }
 
 // archiveRepair is a running call of RepairFromArchive.
@@ -37,13 +35,13 @@ func (m *Manager) RepairFromArchive(partition model.PartitionID, manifest *model
 	repair := &archiveRepair{onAnswer: onAnswer}
 	for _, file := range manifest.Files {
 		lost := m.FindLostFile(partition, &file)
-		for index, source := range m.listArchives(partition, file.ID) {
+		for _, source := range m.listArchives(partition, file.ID) {
 			// Pages precede the blocks that they cover.
 			for _, span := range slices.Backward(lost.GetSpans()) {
 				for end := span.GetEnd(); end > span.First; {
 					count := min(end-span.First, max(maxRequestSize/file.BlockSize, 1))
 					end -= count
-					repair.reads = append(repair.reads, archiveRepairRead{source, lost, table.Span{First: end, Count: count}, index > 0})
+					repair.reads = append(repair.reads, archiveRepairRead{source, lost, table.Span{First: end, Count: count}})
 				}
 			}
 		}
@@ -72,9 +70,7 @@ func (m *Manager) continueArchiveRepair(repair *archiveRepair, done func()) {
 	var err error
 	m.Host.Go(func() { err = readArchivedBlocks(read.source, request, reply) }, func() {
 		repair.onAnswer()
-		if !read.isOptional {
-			repair.err = cmp.Or(repair.err, err)
-		}
+		repair.err = cmp.Or(repair.err, err)
 		if reply.Presence != wire.FileComplete {
 			repair.reads = slices.DeleteFunc(repair.reads, func(other archiveRepairRead) bool {
 				return other.source == read.source && (err != nil || other.lost == read.lost)

@@ -5,9 +5,9 @@
   package: testing/incident
   test: TestEmptyMountPointDoesNotHideTheArchive
 - name: block_approval_needs_the_servers_archive_access
-  file: meta/archive_evidence.go
-  text: 'read.serverLacksEvidence && '
-  replacement: 'false && '
+  file: meta/archive_readers.go
+  text: 'read.isServerBehind() || '
+  replacement: ''
   package: testing/incident
   test: TestApprovalIsRefusedWhileOnlyThePrimaryCannotReadTheArchive
 - name: archive_slow_store_extends_the_salvage
@@ -18,8 +18,8 @@
   test: TestApprovalDuringASalvageFromASlowStore
 - name: archive_failure_ends_the_approval
   file: node/replica/approval_archive.go
-  text: 'r.record.AwaitsArchive && '
-  replacement: 'false && '
+  text: 'r.record.AwaitsArchive && r.env'
+  replacement: 'false && r.env'
   package: testing/incident
   test: TestPrimaryLosesTheStoreAfterAnApproval
 - name: archive_salvage_failure_is_noted
@@ -36,8 +36,8 @@
   test: TestApprovalEndsIfTheArchivedTableCannotBeRead
 - name: archive_table_failure_is_noted
   file: storage/transfer/archive_repair.go
-  text: 'if !read.isOptional {'
-  replacement: 'if false {'
+  text: "repair.onAnswer()\n\t\trepair.err = cmp.Or(repair.err, err)"
+  replacement: 'repair.onAnswer()'
   package: testing/incident
   test: TestApprovalEndsIfTheArchivedTableCannotBeRead
 - name: archive_empty_directory_is_reported
@@ -52,3 +52,57 @@
   replacement: 'true ||'
   package: testing/incident
   test: TestApprovalDuringASalvageFromASlowStore
+- name: archive_is_probed_beside_a_hung_server
+  file: meta/archive_server_access.go
+  text: 'isOvertaken && overtaken == server'
+  replacement: 'false && isOvertaken && overtaken == server'
+  package: testing/incident
+  test: TestApprovalIsRefusedWhileOnlyThePrimarysStoreHangs
+- name: archive_waiver_is_revoked
+  file: meta/plan.go
+  text: '!l.maybeRevokeArchiveWaiver(record)'
+  replacement: 'true'
+  package: testing/incident
+  test: TestLateReadOfAnotherNodeRevokesAWaiver
+- name: archive_position_of_the_server_is_compared
+  file: meta/archive_server_access.go
+  text: 'r.access.evidence.Committed.Decree < getArchivedDecree(&r.result)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestApprovalIsRefusedWhileThePrimaryHasAnOutdatedDirectory
+- name: archive_start_of_the_server_is_compared
+  file: meta/archive_server_access.go
+  text: 'a.lacksOlderHistory = true'
+  replacement: '_ = a'
+  package: testing/incident
+  test: TestApprovalIsRefusedWhileThePrimarysDirectoryLacksOlderHistory
+- name: archive_comparison_is_awaited
+  file: meta/archive_server_access.go
+  text: 'l.hasDirectoryStore() && (answer'
+  replacement: 'false && (answer'
+  package: testing/incident
+  test: TestApprovalAwaitsTheComparisonOfDirectories
+- name: archive_server_is_asked_again
+  file: meta/archive_readers.go
+  text: 'read.isServerBehind() && '
+  replacement: 'false && '
+  package: testing/incident
+  test: TestAdvancingDirectoryRefusesNoApproval
+- name: archive_partial_read_is_reported
+  file: meta/archive_readers.go
+  text: 'read.nodeError != ""'
+  replacement: 'false'
+  package: testing/incident
+  test: TestOutdatedDirectoryDoesNotHideAnUnreadableArchive
+- name: archive_inherited_approval_ends
+  file: node/replica/approval_archive.go
+  text: 'case r.hasUncheckedDirectory(approved):'
+  replacement: 'case false:'
+  package: testing/incident
+  test: TestPrimaryWithoutTheMountEndsAnInheritedApproval
+- name: archive_source_error_is_reported
+  file: node/archive_donor.go
+  text: 'err = secondErr'
+  replacement: '_ = secondErr'
+  package: testing/incident
+  test: TestReportWarnsOfAnUnreadableRestoreSource
