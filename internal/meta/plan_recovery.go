@@ -35,6 +35,7 @@ func (l *Leader) getView(record *model.Record) planner.View {
 	return planner.View{
 		Record: record, Progress: &l.partitions[record.Partition].Progress, Now: l.now, NodeReturnedAt: l.massRecovery.nodeReturnedAt,
 		Definition: l.cluster, SyncedDefinition: l.definition.relocations.synced, Verdicts: l.marks.verdicts,
+		ServerRun: l.getServerRun(record.Partition),
 	}
 }
 
@@ -117,4 +118,12 @@ func (l *Leader) isEvidenceOverdue(session *session) bool {
 		round := l.partitions[id].Round
 		return round != nil && !round.HasAnswered(l.getRun(session.node))
 	})
+}
+
+// getServerRun returns the run of the active server of partition, or 0.
+func (l *Leader) getServerRun(partition model.PartitionID) model.RunID {
+	if server := l.getActiveServer(partition); server != nil {
+		return server.Run
+	}
+	return 0
 }

@@ -75,6 +75,8 @@ type View struct {
 	*Progress
 	Record *model.Record
 	Now    time.Duration
+	// ServerRun is the run that serves the partition, or 0.
+	ServerRun model.RunID
 	// NodeReturnedAt is the last time at which a node that was down became live.
 	NodeReturnedAt time.Duration
 	// Definition has the longest periods that a renewal may still grant. SyncedDefinition is the newest that a quorum of
@@ -143,6 +145,9 @@ func (p *Planner) Decide(view View, reason string) (decision recovery.Decision, 
 		evidence, _, _ := p.requestEvidence(view.Record, reason)
 		incomplete = !p.decideWithArchive(view.Record, &decision, evidence)
 	}
+	if !incomplete && decision.Problem != recovery.ProblemNone {
+		incomplete = p.requestCurrentArchiveAnswer(view.Record)
+	}
 	return decision, incomplete, &p.actions
 }
 
@@ -159,6 +164,7 @@ func (p *Planner) SealApproved(view View, decision *recovery.Decision, approval 
 func (p *Planner) reset(view View) {
 	last := &p.actions
 	p.View = view
+	p.trackServer(view.ServerRun)
 	p.actions = Actions{FencedNodes: last.FencedNodes[:0], OverdueNodes: last.OverdueNodes[:0], AwaitedNodes: last.AwaitedNodes[:0]}
 	p.setDeadline(p.LostBlocksUntil)
 	p.setDeadline(p.Handoff.TimeoutAt)

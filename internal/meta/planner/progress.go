@@ -73,6 +73,8 @@ type Progress struct {
 	IsRestoring bool
 	archive     *ArchiveAnswer
 	Stages      StageTimes
+	// serverRun is the last argument of trackServer.
+	serverRun model.RunID
 }
 
 // GetKnownCommitted returns the saved committed point of stored, or a higher one that its primary has reported.
