@@ -152,8 +152,8 @@ func listOwnedKeys() []string {
 // dialWithKeys returns a connection of library that has read keys.
 func (f *fixture) dialWithKeys(library string, keys []string) *rawClient {
 	client := f.dialServer()
-	client.sendInput("CLIENT SETINFO LIB-NAME %s\nEXISTS %s\n", library, strings.Join(keys, "\nEXISTS "))
-	client.requireLines(append([]string{`\+OK`}, slices.Repeat([]string{":0"}, len(keys))...)...)
+	client.sendInput("CLIENT SETINFO LIB-NAME %s\nCLIENT SETINFO LIB-VER 6.2.0\nEXISTS %s\n", library, strings.Join(keys, "\nEXISTS "))
+	client.requireLines(append([]string{`\+OK`, `\+OK`}, slices.Repeat([]string{":0"}, len(keys))...)...)
 	return client
 }
 
@@ -163,13 +163,4 @@ func TestRedirectionKeepsTheOrderOfWrites(t *testing.T) {
 	client := f.dialWithKeys("ioredis", listOwnedKeys())
 	client.sendInput("SET foo a\nSET foo b\n")
 	client.requireLines(`\+OK`, `\+OK`)
-
-	tracker := slotTracker{use: slotUseProven}
-	for index, step := range []struct {
-		key, value   string
-		isRedirected bool
-	}{{"foo", "a", true}, {"foo", "b", true}, {"bar", "a", false}, {"foo", "a", false}, {"foo", "b", false}} {
-		write := &command{spec: &commandSpec{name: "SET"}, arguments: [][]byte{[]byte(step.key), []byte(step.value)}}
-		require.Equal(t, step.isRedirected, tracker.noteCommand(write, computeSlot(write.arguments[0]), true), "step %d", index)
-	}
 }

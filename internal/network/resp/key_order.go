@@ -52,13 +52,18 @@ func (o *operation) canShareRequest() bool {
 	return next.spec.operation == current.spec.operation && (isOverwritten || !current.spec.operation.IsWrite())
 }
 
+// getKeys returns the arguments of a parsed command on keys, without the value of a set.
+func (c *command) getKeys() [][]byte {
+	if c.spec.operation == wire.OperationSet {
+		return c.arguments[:1]
+	}
+	return c.arguments
+}
+
 // addKeyCommand adds one operation for each key of command. It blocks while the pipeline is full. It returns the
 // error of a command that has already failed.
 func (p *pipeline) addKeyCommand(command *command) error {
-	keyCount := len(command.arguments)
-	if command.spec.operation == wire.OperationSet {
-		keyCount = 1
-	}
+	keyCount := len(command.getKeys())
 	isGet := command.spec.operation == wire.OperationGet || command.options != nil && command.options.ReturnsValue
 	if isGet {
 		command.values = slices.Grow(command.firstValue[:0], keyCount)[:keyCount]

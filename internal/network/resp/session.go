@@ -47,9 +47,10 @@ type session struct {
 
 	hasRefusedMulti, hasRefusedSelect bool
 
-	hasLowerCaseCommand bool
-	labels              clientLabels
-	slots               slotTracker
+	hasLowerCaseCommand, hasRequestedNotifications bool
+
+	labels clientLabels
+	slots  slotTracker
 }
 
 func newSession(server *Server) session {

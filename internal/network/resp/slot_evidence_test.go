@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
@@ -19,4 +21,15 @@ func TestConsecutiveKeysProveNoClusterClient(t *testing.T) {
 		isProven = isProven || tracker.use == slotUseProven
 	}
 	knownbug.ExpectSymptom(t, 241, isProven, "a node takes a standalone ioredis client for a cluster client")
+}
+
+// The connection that replaces a redirected one starts without a proof, and outdated slots keep it from giving one.
+func TestConnectionThatStartsWithOutdatedSlotsIsNeverRedirected(t *testing.T) {
+	f := startFixture(t)
+	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
+	client := f.dialWithKeys("ioredis", append([]string{"foo"}, listOwnedKeys()...))
+	client.sendInput("EXISTS foo\n")
+	reply, err := client.reader.ReadString('\n')
+	require.NoError(t, err)
+	knownbug.ExpectSymptom(t, 382, reply == ":0\r\n", "the cluster client of ioredis never learns of a node that has returned")
 }

@@ -29,6 +29,7 @@ func setSlotNotifications(c *connection, arguments [][]byte) (any, error) {
 	case c.protocol != 3:
 		return nil, errors.New("ERR notifications need RESP3: send HELLO 3 first")
 	default:
+		c.hasRequestedNotifications = true
 		c.server.router.Start()
 		c.server.slotNotifier.addSubscriber(c.pipeline)
 	}

@@ -2,24 +2,29 @@ package resp
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 )
 
 // ioredis forgets a node whose connection closes, sends its keys to random others, and asks for the slots again only
 // after MOVED. Without one, a rolling restart would leave it with a single node (journal/cluster-clients.md). Its
-// standalone client, for which MOVED is an error, sends the same commands, so only the keys tell the two apart.
+// standalone client, for which MOVED is an error, can send the same commands, so only the keys tell the two apart.
+//
+// Invariant: after MOVED, no command on one of its keys runs on that connection. ioredis resends the redirected command
+// on a new connection, so such a command would overtake it. A second MOVED would be no safer: new commands overtake its resend.
+
+var errRedirectedKey = errors.New(
+	"TRYAGAIN: request not applied: an earlier command on the key got MOVED, and only a new connection may use the key")
 
 const (
 	// requiredEvidenceBits bounds the probability of mistaking a standalone client, for each change of the slots, to 2^-40.
 	requiredEvidenceBits = 40
 	// maxOwnedShare is the share of the slots above which a node collects no evidence.
 	maxOwnedShare = 0.75
-	// slotCheckInterval separates a connection's readings of its node's slots, and also its redirections.
+	// slotCheckInterval separates a connection's readings of its node's slots.
 	slotCheckInterval = time.Second
 )
 
@@ -39,46 +44,19 @@ const (
 type slotTracker struct {
 	use slotUse
 	// owned is the node's slots, until nextCheckAt.
-	owned         []slotRange
-	nextCheckAt   time.Duration
-	hasRedirected bool
-	// awaited is the redirected command until its resend arrives, or nil.
-	awaited *redirection
+	owned       []slotRange
+	nextCheckAt time.Duration
+	// redirectedKeys holds the keys of the connection's only command that got MOVED, or is nil.
+	redirectedKeys map[string]bool
 	// seenSlots holds the distinct slots of slotUseUnknown.
 	seenSlots []int
-}
-
-// redirection identifies a command that was answered with MOVED.
-type redirection struct {
-	slot   int
-	digest uint64
-}
-
-func (c *command) computeDigest() uint64 {
-	return xxh3.Hash(fmt.Appendf(nil, "%s %x %v", c.spec.name, c.arguments, c.options))
 }
 
 func (t *slotTracker) setOwnedSlots(owned []slotRange, now time.Duration) {
 	if t.use != slotUseProven && !slices.Equal(owned, t.owned) {
 		t.use, t.seenSlots = slotUseUnknown, nil
 	}
-	t.owned, t.nextCheckAt, t.hasRedirected, t.awaited = owned, now+slotCheckInterval, false, nil
-}
-
-// noteCommand reports whether command, whose first key has slot, must be redirected. Only one that has arrived alone starts a
-// redirection, since ioredis does not resend a part of a pipeline. Later commands of its slot must not overtake its resend.
-func (t *slotTracker) noteCommand(command *command, slot int, isAlone bool) (mustRedirect bool) {
-	switch {
-	case t.awaited != nil && t.awaited.slot == slot:
-		if command.computeDigest() != t.awaited.digest {
-			return true
-		}
-		t.awaited = nil
-	case t.noteSlot(slot) && isAlone && !t.hasRedirected:
-		t.nextCheckAt, t.hasRedirected, t.awaited = command.arrivalTime+slotCheckInterval, true, &redirection{slot, command.computeDigest()}
-		return true
-	}
-	return false
+	t.owned, t.nextCheckAt = owned, now+slotCheckInterval
 }
 
 // noteSlot reports whether the client routes by slots that are out of date.
@@ -100,19 +78,39 @@ func (t *slotTracker) noteSlot(slot int) (isOutdated bool) {
 	return false
 }
 
-// checkSlot returns the redirection, to this same node, that makes ioredis ask for the slots, or nil.
+// checkSlot returns the redirection, to this same node, that makes ioredis ask for the slots, errRedirectedKey, or nil.
 func (c *connection) checkSlot(command *command) error {
 	if command.spec.handle != nil || !c.isIORedis() {
+		return nil
+	}
+	if redirected := c.slots.redirectedKeys; redirected != nil {
+		if slices.ContainsFunc(command.getKeys(), func(key []byte) bool { return redirected[string(key)] }) {
+			return errRedirectedKey
+		}
 		return nil
 	}
 	if command.arrivalTime >= c.slots.nextCheckAt {
 		c.slots.setOwnedSlots(c.server.listOwnedSlots(command.arrivalTime), command.arrivalTime)
 	}
+	// A redirection inside a pipeline would make its later commands on the key fail.
 	isAlone := !command.arrivedWithPrevious && c.parser.reader.Buffered() == 0
-	if slot := computeSlot(command.arguments[0]); c.slots.noteCommand(command, slot, isAlone) {
-		return fmt.Errorf("MOVED %d %s", slot, c.server.getClientAddress())
+	slot := computeSlot(command.arguments[0])
+	if !c.slots.noteSlot(slot) || !isAlone || !c.reconnectsAfterRedirection() {
+		return nil
 	}
-	return nil
+	c.slots.redirectedKeys = make(map[string]bool)
+	for _, key := range command.getKeys() {
+		c.slots.redirectedKeys[string(key)] = true
+	}
+	return fmt.Errorf("MOVED %d %s", slot, c.server.getClientAddress())
+}
+
+// reconnectsAfterRedirection reports whether an ioredis connection may be that of a cluster client of version 6.2 or later, which
+// replaces it after a MOVED to the same node. Only the standalone client asks for notifications.
+func (s *session) reconnectsAfterRedirection() bool {
+	var major, minor int
+	_, _ = fmt.Sscanf(s.labels.libraryVersion, "%d.%d", &major, &minor)
+	return !s.hasRequestedNotifications && (major > 6 || major == 6 && minor >= 2)
 }
 
 // computeSlot is CRC-16/XMODEM of key, or of its hash tag: the text in its first pair of braces, unless that is empty.

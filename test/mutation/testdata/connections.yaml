@@ -102,13 +102,13 @@
   test: TestOnlyAClientThatRoutesBySlotsIsRedirected
 - name: no_command_overtakes_a_redirected_one
   file: network/resp/slot_refresh.go
-  text: 'command.computeDigest() != t.awaited.digest'
-  replacement: 'false'
+  text: 'return errRedirectedKey'
+  replacement: 'return nil'
   package: network/resp
-  test: TestRedirectionKeepsTheOrderOfWrites
+  test: TestNoCommandOnARedirectedKeyRunsOnTheOldConnection
 - name: pipeline_is_not_redirected
   file: network/resp/slot_refresh.go
-  text: ' && isAlone && '
-  replacement: ' && '
+  text: '!command.arrivedWithPrevious && c.parser.reader.Buffered() == 0'
+  replacement: 'true'
   package: network/resp
   test: TestRedirectionKeepsTheOrderOfWrites
