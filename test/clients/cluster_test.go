@@ -41,9 +41,13 @@ type cluster struct {
 
 // startCluster starts four nodes with credentials.
 func startCluster(t *testing.T, memberCount int) *cluster {
+	return startClusterWithTLS(t, memberCount, true)
+}
+
+func startClusterWithTLS(t *testing.T, memberCount int, hasTLS bool) *cluster {
 	t.Parallel()
 	created, err := local.Create(t.TempDir(), local.Options{
-		Nodes: 4, Racks: 4, Metas: memberCount, Partitions: 16, TLS: true, Foreground: true,
+		Nodes: 4, Racks: 4, Metas: memberCount, Partitions: 16, TLS: hasTLS, Foreground: true,
 		Settings: config.Settings{LogSize: 32 << 20, MemoryTableSize: 4 << 20},
 	})
 	require.NoError(t, err)
