@@ -137,6 +137,7 @@ func (l *Leader) getTimeAssignment(node model.NodeID) wire.TimeAssignment {
 	assignment := wire.TimeAssignment{Committed: l.state.Time}
 	if l.time.clock.IsAgreed() {
 		assignment.Current, assignment.Lead = l.time.clock.GetTime(l.now), model.ClusterTime(l.time.clock.GetLead(l.now).Milliseconds())
+		assignment.Lag = model.ClusterTime(l.time.clock.GetLag(l.now).Milliseconds())
 	} else {
 		assignment.Provisional = l.getProvisionalTime(node)
 		if reading, isKnown := l.time.readings[node]; isKnown && l.time.latest-reading > clustertime.Tolerance {

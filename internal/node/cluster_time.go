@@ -46,8 +46,8 @@ type timeState struct {
 	latestOffset model.ClusterTime
 	// agreementDeadline is 0 before the run's first renewal.
 	agreementDeadline time.Duration
-	// lead is how far renewal was ahead of the median wall clock.
-	lead        model.ClusterTime
+	// lead is how far renewal was ahead of the median wall clock, and lag how far it was behind the upper median.
+	lead, lag   model.ClusterTime
 	minEstimate model.ClusterTime
 	waiters     []timeWaiter
 	// awaited is the lowest expiry of a waiter that received has not passed, or 0.
@@ -76,15 +76,17 @@ func (n *Node) EstimateClusterTime() (estimate model.ClusterTime, isAgreed bool)
 }
 
 // GetExpiryStart implements replica.Host. Beyond maxRenewalAge it adds only the drift that the wall clock confirms.
+// It adds the lag, since a step of the cluster time to the later of two wall clocks would otherwise shorten the time to live.
 func (n *Node) GetExpiryStart() (start model.ClusterTime, isAgreed bool) {
 	state, now := &n.time, n.driver.Now()
 	elapsed := now - state.renewalSentAt
 	if state.renewal == 0 || elapsed <= maxRenewalAge {
-		return n.EstimateClusterTime()
+		start, isAgreed = n.EstimateClusterTime()
+		return start + state.lag, isAgreed
 	}
 	drift := state.measureDrift(elapsed, time.Duration(n.driver.GetWallTime())-now)
 	elapsed += max(drift, maxRenewalAge*model.MaxClockDriftPercent/100)
-	return max(state.received, state.minEstimate, state.renewal+model.ClusterTime(elapsed.Milliseconds())), true
+	return max(state.received, state.minEstimate, state.renewal+model.ClusterTime(elapsed.Milliseconds())) + state.lag, true
 }
 
 // measureDrift returns what the wall clock has gained in the time elapsed since the renewal, within the drift allowance.
@@ -157,6 +159,7 @@ func (n *Node) applyCurrentTime(assigned wire.TimeAssignment, sentAt time.Durati
 		n.time.minEstimate = min(previous, current+maxEstimatePause)
 	}
 	n.time.renewal, n.time.renewalSentAt, n.time.lead, n.time.renewalOffset = current, sentAt, assigned.Lead, offset
+	n.time.lag = assigned.Lag
 }
 
 // advanceRenewal follows a renewal without a time. The run then has every time that an earlier server has used, so it keeps only

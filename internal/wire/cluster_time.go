@@ -24,4 +24,6 @@ type TimeAssignment struct {
 	Provisional model.ClusterTime
 	// Latest is the latest time that the wall clocks leave possible, while Current is 0, for a node whose own is behind it. Otherwise it is 0.
 	Latest model.ClusterTime
+	// Lag is the milliseconds by which Current is behind the upper median of the wall clocks, at most 2 s. A time to live starts that much later.
+	Lag model.ClusterTime
 }

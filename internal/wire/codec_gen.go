@@ -7743,8 +7743,8 @@ func (z *TaskReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TimeAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Committed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Committed")
@@ -7768,6 +7768,11 @@ func (z *TimeAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Latest.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Latest")
+		return
+	}
+	o, err = z.Lag.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lag")
 		return
 	}
 	return
@@ -7822,6 +7827,14 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Lag.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -7836,7 +7849,7 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TimeAssignment) Msgsize() (s int) {
-	s = 1 + z.Committed.Msgsize() + z.Current.Msgsize() + z.Lead.Msgsize() + z.Provisional.Msgsize() + z.Latest.Msgsize()
+	s = 1 + z.Committed.Msgsize() + z.Current.Msgsize() + z.Lead.Msgsize() + z.Provisional.Msgsize() + z.Latest.Msgsize() + z.Lag.Msgsize()
 	return
 }
 

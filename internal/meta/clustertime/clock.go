@@ -34,6 +34,8 @@ type Clock struct {
 	committed   model.ClusterTime
 	committedAt time.Duration
 	offset      Offset
+	// upper is the upper median of the last update.
+	upper Offset
 	// isAgreed is set once offset has been confirmed by two wall clocks. Until then it is only a lower bound.
 	isAgreed   bool
 	aheadCount int
@@ -60,6 +62,11 @@ func (c *Clock) GetError(offset Offset) time.Duration { return offset - cmp.Or(c
 // GetLead returns how far the committed time keeps the clock ahead of the median wall clock.
 func (c *Clock) GetLead(now time.Duration) time.Duration {
 	return time.Duration(c.GetTime(now))*time.Millisecond - now - c.offset
+}
+
+// GetLag returns how far the clock steps forward if the later of two medians proves right, up to Tolerance.
+func (c *Clock) GetLag(now time.Duration) time.Duration {
+	return min(max(c.upper-c.offset-c.GetLead(now), 0), Tolerance)
 }
 
 // GetMedians sorts offsets, which is not empty, and returns its lower and its upper median.
@@ -104,6 +111,7 @@ func (c *Clock) Update(votes []Offset, own Offset) {
 		return
 	}
 	lower, upper := GetMedians(votes)
+	c.upper = upper
 	if c.aheadCount++; c.offset <= upper {
 		c.aheadCount = 0
 	}

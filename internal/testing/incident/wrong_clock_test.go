@@ -153,3 +153,27 @@ func TestOnlyMachineHasASlowClockAfterARestart(t *testing.T) {
 		knownbug.ExpectSymptom(s.t, 171, s.Get(write.Key).Response.Found, "a key that has expired in an outage is read")
 	})
 }
+
+// Two votes agree within 2 s, and the cluster time starts at the earlier one.
+func TestEndOfASlightlySlowVoteShortensNoTTL(t *testing.T) {
+	const clockError, ttl, maxEarliness, maxLateness = 1900 * time.Millisecond, 20 * time.Second, time.Second, 3 * time.Second
+	runVariants(t, sim.Options{}, map[string]bool{"corrected": true, "outvoted": false}, func(s *scenario, isCorrected bool) {
+		s.writeExpiringKey(time.Hour)
+		s.dropReplica(s.c)
+		s.b.ShiftWallClock(-clockError)
+		s.DeposeLeader(0)
+		s.ElectLeader()
+		s.Run(2 * observationPeriod)
+		write := s.writeExpiringKey(ttl)
+		expiresAt := s.Now() + ttl
+		if isCorrected {
+			s.b.ShiftWallClock(clockError)
+		} else {
+			s.startNodes(s.c)
+		}
+		s.Run(expiresAt - maxEarliness - s.Now())
+		s.requireValues(write)
+		s.Run(expiresAt + maxLateness - s.Now())
+		s.requireAbsent(write)
+	})
+}

@@ -131,3 +131,9 @@
   replacement: 'upper'
   package: meta/clustertime
   test: TestLargeStepBackNeedsTheLeadersWallClock
+- name: time_to_live_starts_at_the_later_median
+  file: node/cluster_time.go
+  text: 'n.time.lag = assigned.Lag'
+  replacement: 'n.time.lag = 0'
+  package: testing/incident
+  test: TestEndOfASlightlySlowVoteShortensNoTTL
