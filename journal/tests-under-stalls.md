@@ -25,3 +25,7 @@ original assertions must hold, and no leader may give up.
 
 **`TestLargeLogTriggersASnapshot`** timed out again with the race detector, at a load of about 400 on 32 cores. A profile puts half of its time in the detector's
 shadow memory. It has one member and needs no socket, so it now runs in simulated time, with the same workload and limit. It fails if the threshold is doubled.
+
+**`TestConfirmLeadershipDoesNotWaitForADisk`** failed once with the race detector: a confirmation returned false, which means that the term had ended. A stall of 400 ms does that,
+by design. The test now runs in simulated time over pipes, with the same assertions. `TestIncident50CopyThatOnlyOnePeerDialsDoesNotJoin` failed in the same run, for a
+[real bug](row-390-copy-of-a-member-joins.md).

@@ -104,6 +104,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	for _, member := range cluster.Metas {
 		raftConfig.Members, addresses[member.Name] = append(raftConfig.Members, member.Name), member.Address
 	}
+	raftConfig.Address = addresses[options.Name]
 	var err error
 	s.loop.run(func() { s.member, err = consensus.Start(raftConfig, s) })
 	if err != nil {

@@ -154,31 +154,68 @@ func listenOnLoopback(t testing.TB) net.Listener {
 	return listener
 }
 
-// idleListener has no socket, whose Accept would keep the clock of a synctest bubble from advancing.
-type idleListener struct {
+// pipeListener has no socket, whose Accept would keep the clock of a synctest bubble from advancing.
+type pipeListener struct {
+	accepted  chan net.Conn
 	closed    chan struct{}
 	closeOnce sync.Once
 }
 
-func newIdleListener(testing.TB) net.Listener { return &idleListener{closed: make(chan struct{})} }
-
-func (l *idleListener) Accept() (net.Conn, error) {
-	<-l.closed
-	return nil, net.ErrClosed
+// newSimulatedGroup is newGroup for a synctest bubble, in which no stall of the machine can cause a timeout.
+func newSimulatedGroup(t testing.TB, memberCount int) *testGroup {
+	g := newGroup(t, memberCount)
+	g.listen = func(testing.TB) net.Listener {
+		return &pipeListener{accepted: make(chan net.Conn), closed: make(chan struct{})}
+	}
+	return g
 }
 
-func (l *idleListener) Close() error {
+// startSimulatedGroup is startGroup for a synctest bubble.
+func startSimulatedGroup(t testing.TB, memberCount int) *testGroup {
+	g := newSimulatedGroup(t, memberCount)
+	g.start(g.names...)
+	g.commit("first")
+	g.waitForConvergence()
+	return g
+}
+
+func dialListener(ctx context.Context, listener net.Listener) (net.Conn, error) {
+	pipes, isSimulated := listener.(*pipeListener)
+	if !isSimulated {
+		return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+	}
+	dialed, accepted := net.Pipe()
+	go func() {
+		select {
+		case pipes.accepted <- accepted:
+		case <-pipes.closed:
+			accepted.Close()
+		}
+	}()
+	return dialed, nil
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	select {
+	case stream := <-l.accepted:
+		return stream, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *pipeListener) Close() error {
 	l.closeOnce.Do(func() { close(l.closed) })
 	return nil
 }
 
-func (*idleListener) Addr() net.Addr { return &net.TCPAddr{} }
+func (*pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 
 func (g *testGroup) createConfig(name string) Config {
 	listener := g.listen(g.t)
 	g.t.Cleanup(func() { listener.Close() })
 	return Config{
-		ClusterID: "test", Name: name, Members: g.names, FS: g.disks[name].FS(), Listener: listener,
+		ClusterID: "test", Name: name, Address: name + ":7400", Members: g.names, FS: g.disks[name].FS(), Listener: listener,
 		Dial:   func(ctx context.Context, peer string) (net.Conn, error) { return g.dial(ctx, name, peer) },
 		Logger: slog.New(slog.NewTextHandler(g, nil)).With("member", name),
 
@@ -193,7 +230,7 @@ func (g *testGroup) dial(ctx context.Context, source, target string) (net.Conn, 
 	if process.Member == nil || process.ctx.Err() != nil || g.isolated[source] || g.isolated[target] {
 		return nil, fmt.Errorf("%s cannot reach %s", source, target)
 	}
-	stream, err := new(net.Dialer).DialContext(ctx, "tcp", process.config.Listener.Addr().String())
+	stream, err := dialListener(ctx, process.config.Listener)
 	if err == nil {
 		g.streams[[2]string{source, target}] = append(g.streams[[2]string{source, target}], stream)
 	}

@@ -104,7 +104,11 @@ func (m *Member) sendGreeting(stream net.Conn, peer string, isCallback bool) (ha
 		return handshake{}, err
 	}
 	if status.IsCopy {
-		return handshake{}, newCopyError(m.config.Name, peer)
+		err := newCopyError(m.config.Name, peer)
+		if own.HasJoined { // The refusal is later than contradictionTimeout.
+			m.cancel(fmt.Errorf("member %q stops, since another process runs as this member: %w", m.config.Name, err))
+		}
+		return handshake{}, err
 	} else if status.Refusal != "" {
 		return handshake{}, errors.New(status.Refusal)
 	}

@@ -107,6 +107,7 @@ func TestIncident50CopyThatOnlyOnePeerDialsDoesNotJoin(t *testing.T) {
 	moved.replaceFiles("m0", g.readDirectory("m0"), fileNames...)
 	moved.start("m2")
 	config := moved.createConfig("m0")
+	config.Address = copyAddress
 	config.Dial = func(ctx context.Context, peer string) (net.Conn, error) {
 		return map[string]*testGroup{"m1": g, "m2": moved}[peer].dial(ctx, "m0", peer)
 	}

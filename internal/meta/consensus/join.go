@@ -51,6 +51,18 @@ func (p poll) listGroupIDs() (groupIDs []uint64) {
 	return groupIDs
 }
 
+// updateRefusingPeers adds the peers that failed with errCopy to refusingPeers, and removes those that answered.
+func (p poll) updateRefusingPeers(refusingPeers map[string]bool) {
+	for peer, err := range p.failures {
+		if errors.Is(err, errCopy) {
+			refusingPeers[peer] = true
+		}
+	}
+	for peer := range p.answers {
+		delete(refusingPeers, peer)
+	}
+}
+
 func isDiskValid(answer handshake) bool { return answer.Disk == diskValid }
 
 func hasJoined(answer handshake) bool { return answer.HasJoined }
@@ -70,7 +82,8 @@ func (m *Member) pollPeers(ctx context.Context, majorityTimeout time.Duration) p
 				mutex.Lock()
 				defer mutex.Unlock()
 				if err != nil {
-					if ctx.Err() == nil || result.failures[peer] == nil { // the end of the poll explains nothing
+					// The end of the poll explains nothing, and no failure withdraws errCopy.
+					if last := result.failures[peer]; errors.Is(err, errCopy) || last == nil || ctx.Err() == nil && !errors.Is(last, errCopy) {
 						result.failures[peer] = err
 					}
 					return false
@@ -99,6 +112,8 @@ func (m *Member) join() bool {
 		return false
 	}
 	var previous poll
+	// refusingPeers holds the peers that have taken this run for a copy, and have not accepted it since.
+	refusingPeers := map[string]bool{}
 	start := time.Now()
 	return retryUntil(m.ctx, urgentRetryDelay, func() bool {
 		var current poll
@@ -109,13 +124,21 @@ func (m *Member) join() bool {
 			previous = current
 		}
 		if m.state.getSaved().Disk == diskValid {
-			current = m.pollPeers(m.ctx, contradictionTimeout)
+			majorityTimeout := contradictionTimeout
+			if m.hasAddressChanged() {
+				majorityTimeout = pollTimeout
+			}
+			current = m.pollPeers(m.ctx, majorityTimeout)
 			reason = "a majority of members with valid disks is not reachable"
+			current.updateRefusingPeers(refusingPeers)
 			// Peers with different addresses for this member could each form a majority with one of its processes.
-			if errors.Is(errors.Join(slices.Collect(maps.Values(current.failures))...), errCopy) {
+			if len(refusingPeers) > 0 {
 				reason = "another process runs as this member"
 			} else if m.isForked.Load() {
 				reason = forkAdvice
+			} else if m.hasAddressChanged() && len(current.answers) < len(m.peers) {
+				reason = fmt.Sprintf("this member's address has changed from %s to %s, so every other member must reach it there",
+					m.state.getSaved().Address, m.config.Address)
 			} else if current.countAnswers(isDiskValid)+1 >= m.quorumSize && m.markJoined() {
 				m.joinedAt, m.latestLog = time.Now(), current.getLatestLog()
 				return true
@@ -131,10 +154,16 @@ func (m *Member) join() bool {
 	})
 }
 
+// hasAddressChanged reports whether the disk last joined at another address, where its original may still run.
+func (m *Member) hasAddressChanged() bool {
+	address := m.state.getSaved().Address
+	return address != "" && address != m.config.Address
+}
+
 // markJoined sets hasJoined unless a handshake has found the disk to be stale. It first stores the
 // configured members, so a disk that has exchanged Raft RPCs in a grown group never returns to the smaller one.
 func (m *Member) markJoined() bool {
-	if m.state.update(func(state *memberState) { state.Members = m.config.Members }) != nil {
+	if m.state.update(func(state *memberState) { state.Members, state.Address = m.config.Members, m.config.Address }) != nil {
 		return false
 	}
 	m.state.writeMutex.Lock()

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -75,17 +76,22 @@ func TestResponsesInFlightDoNotConfirmLeadership(t *testing.T) {
 	require.False(t, <-results)
 }
 
+// The test runs in simulated time, since a stall of heartbeatTimeout ends the term. That time stops while a goroutine
+// waits for writeMutex, so the test hangs if a confirmation needs the disk.
 func TestConfirmLeadershipDoesNotWaitForADisk(t *testing.T) {
-	g := startGroup(t, 3)
-	leader, term := g.waitForLeader()
-	for _, process := range g.getProcesses() {
-		process.log.writeMutex.Lock()
-		defer process.log.writeMutex.Unlock()
-	}
-	leader.Propose(term, []byte("blocked"))
-	for range 100 {
-		require.True(t, leader.ConfirmLeadership(term))
-	}
-	require.False(t, leader.ConfirmLeadership(term+1))
-	require.False(t, g.getProcess(g.getOthers(leader.config.Name)[0]).ConfirmLeadership(term))
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		g := startSimulatedGroup(t, 3)
+		leader, term := g.waitForLeader()
+		for _, process := range g.getProcesses() {
+			process.log.writeMutex.Lock()
+			defer process.log.writeMutex.Unlock()
+		}
+		leader.Propose(term, []byte("blocked"))
+		for range 100 {
+			require.True(t, leader.ConfirmLeadership(term))
+		}
+		require.False(t, leader.ConfirmLeadership(term+1))
+		require.False(t, g.getProcess(g.getOthers(leader.config.Name)[0]).ConfirmLeadership(term))
+	})
 }

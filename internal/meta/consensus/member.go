@@ -26,6 +26,8 @@ var errStopped = errors.New("the member was stopped")
 type Config struct {
 	ClusterID string
 	Name      string
+	// Address is the member's own address in its cluster file. After a change the member joins only if every peer answers.
+	Address string
 	// Members holds the names of all 1, 3 or 5 members. The only permitted change adds two to three.
 	Members []string
 	// FS holds the member's files, under raft/.

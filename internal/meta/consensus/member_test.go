@@ -63,10 +63,7 @@ func TestLargeCommandsAreReplicated(t *testing.T) {
 func TestLargeLogTriggersASnapshot(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		g := newGroup(t, 1)
-		g.listen = newIdleListener
-		g.start(g.names...)
-		g.commit("first")
+		g := startSimulatedGroup(t, 1)
 		for index := range minSnapshotLogSize / copyCount >> 20 {
 			g.commit(fmt.Sprint(index, strings.Repeat("a", 1<<20)))
 		}

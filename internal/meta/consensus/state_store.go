@@ -53,6 +53,8 @@ type memberState struct {
 	Name      string
 	// Members is the group in which this disk last joined, or was created.
 	Members []string
+	// Address is the Config.Address with which this disk last joined. It is empty if that program did not save it.
+	Address string `json:",omitempty"`
 
 	Term     uint64
 	VoteTerm uint64
