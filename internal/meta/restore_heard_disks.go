@@ -115,7 +115,9 @@ func (l *Leader) findExposedImages(node model.NodeID, dump *wire.RecordDump) (im
 			}
 		}
 		for _, former := range held.listEndedRuns(getGeneration) {
-			if id, disk, found := findDisk(former.Member.Node); found && predatesFormerRun(id, disk, former, l.cluster, unheard.HaltedLog.Contains, dump) {
+			id, disk, found := findDisk(former.Member.Node)
+			source := newRunSource(dump, model.Member{Node: former.Member.Node, Generation: disk.Generation})
+			if found && predatesFormerRun(id, disk, former, l.cluster, unheard.HaltedLog.Contains, source) {
 				images = append(images, id)
 			}
 		}

@@ -57,7 +57,8 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 			for _, former := range named {
 				if node := former.Member.Node; knownRuns[node] != nil && (!knownRuns[node][former.Run] || precedesGeneration(dumps[node].Generation, former)) {
 					disk := summarizeDisk(node, dumps[node], nil)
-					images[node] = images[node] || predatesFormerRun(node, disk, former, definition, l.state.Contains, dumps[held.node])
+					source := newRunSource(dumps[held.node], model.Member{Node: node, Generation: disk.Generation})
+					images[node] = images[node] || predatesFormerRun(node, disk, former, definition, l.state.Contains, source)
 				}
 			}
 		}
@@ -76,12 +77,23 @@ func (h *heldCopy) listEndedRuns(getGeneration func(model.NodeID) model.Generati
 	return metastate.MergeFormerRuns(h.record.FormerRuns, replaced...)
 }
 
+// runSource is what the disk that names a run knows.
+type runSource struct {
+	newest model.Revision
+	// hasSeenReplacement is set if another generation has replaced that of the compared disk.
+	hasSeenReplacement bool
+}
+
+func newRunSource(dump *wire.RecordDump, compared model.Member) runSource {
+	return runSource{newest: dump.Newest, hasSeenReplacement: hasFormerDisk(dump.Definition, compared)}
+}
+
 // predatesFormerRun reports whether disk, of node, has neither the run of former nor an entry since its registration, after
 // which later runs may have replaced it. That holds for any two generations, because an earlier one can resume. isInHaltedLog is
-// State.Contains of the halted service. source is the disk that names former, or nil if that is unknown.
+// State.Contains of the halted service.
 func predatesFormerRun(
 	node model.NodeID, disk metastate.HeardDisk, former model.FormerRun, definition *model.Definition, isInHaltedLog func(model.Revision) bool,
-	source *wire.RecordDump,
+	source runSource,
 ) bool {
 	endsItsGeneration := disk.Generation != former.Member.Generation && slices.ContainsFunc(definition.Retained.FormerDisks, func(ended model.RetainedDisk) bool {
 		return ended.Member == model.Member{Node: node, Generation: disk.Generation} && slices.Contains(disk.Runs, ended.LastRun)
@@ -93,15 +105,10 @@ func predatesFormerRun(
 	if isLost := !isInHaltedLog(former.Registration); isLost == isInHaltedLog(disk.Newest) {
 		return isLost // The revisions of two branches have no order.
 	}
-	sourceNewest, mayFollowDisk := former.Registration, true
-	if source != nil {
-		// A run of an earlier generation follows the disk only if the disk's generation has ended.
-		sourceNewest = source.Newest
-		mayFollowDisk = disk.Generation <= former.Member.Generation ||
-			hasFormerDisk(source.Definition, model.Member{Node: former.Member.Node, Generation: disk.Generation})
-	}
+	// A run of an earlier generation follows the disk only if the disk's generation has ended.
+	mayFollowDisk := disk.Generation <= former.Member.Generation || source.hasSeenReplacement
 	return former.Registration.IsAfter(disk.Newest) ||
-		mayFollowDisk && mayHaveForkedBeforeRun(disk, former.Run, former.Registration, sourceNewest, isInHaltedLog)
+		mayFollowDisk && mayHaveForkedBeforeRun(disk, former.Run, former.Registration, source.newest, isInHaltedLog)
 }
 
 // hasFormerDisk reports whether another disk had replaced member when definition was written. definition may be nil.
@@ -197,16 +204,39 @@ func (l *Leader) listKnownRuns(definition *model.Definition, unheard []model.Nod
 	return runs
 }
 
+// listReplacedDisks returns a KnownRun without revisions for each former disk of a node in unheard that a definition in dumps lists.
+// Elements of dumps may be nil.
+func listReplacedDisks(definition *model.Definition, unheard []model.NodeID, dumps ...*wire.RecordDump) (runs []metastate.KnownRun) {
+	for _, dump := range dumps {
+		if dump == nil || dump.Definition == nil {
+			continue
+		}
+		for _, ended := range dump.Definition.Retained.FormerDisks {
+			if int(ended.Member.Node) >= len(dump.Definition.NodeNames) {
+				continue
+			}
+			node, found := definition.FindNode(dump.Definition.NodeNames[ended.Member.Node])
+			known := metastate.KnownRun{Member: model.Member{Node: node, Generation: ended.Member.Generation}, Run: ended.LastRun}
+			if found && slices.Contains(unheard, node) && !slices.Contains(runs, known) {
+				runs = append(runs, known)
+			}
+		}
+	}
+	return runs
+}
+
 // predatesKnownRun reports whether dump, from a returned disk of node, lacks a known run of any generation, and has seen no
 // entry late enough for a later run to have replaced that one.
 func (l *Leader) predatesKnownRun(node model.NodeID, dump *wire.RecordDump) bool {
 	member, runs := model.Member{Node: node, Generation: dump.Generation}, collectRuns(node, dump, len(l.partitions))
 	disk := summarizeDisk(node, dump, l.listHeldCopies(node, dump, len(l.partitions)))
+	isReplaced := slices.ContainsFunc(l.state.Unheard.KnownRuns, func(known metastate.KnownRun) bool { return known.Member == member && known.Term == 0 })
 	return slices.ContainsFunc(l.state.Unheard.KnownRuns, func(known metastate.KnownRun) bool {
 		former := model.FormerRun{Member: known.Member, Run: known.Run, Registration: known.NamedAt}
 		// The rebuilt service may have registered a substitute, which says nothing about the disk that the rebuild lacked.
 		isBeforeRebuild := known.NamedAt.Term != 0 && known.NamedAt.Term <= l.state.TermOffset
-		if known.Member.Node == node && isBeforeRebuild && predatesFormerRun(node, disk, former, l.cluster, l.state.Unheard.HaltedLog.Contains, nil) {
+		source := runSource{newest: known.NamedAt, hasSeenReplacement: isReplaced}
+		if known.Member.Node == node && isBeforeRebuild && predatesFormerRun(node, disk, former, l.cluster, l.state.Unheard.HaltedLog.Contains, source) {
 			return true
 		}
 		hasRun := runs[known.Run] || slices.Contains(dump.EarlierRuns, known.Run)

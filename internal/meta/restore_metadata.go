@@ -311,7 +311,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 		unheard.HeardDisks = summarizeHeardDisks(dumps, copies, unheard.Nodes)
 		if definition.HasVersion(3) {
 			unheard.HaltedLog = &metastate.HaltedLog{Applied: l.state.Applied, Leaderships: l.state.Leaderships, TermOffset: l.state.TermOffset}
-			unheard.KnownRuns = l.listKnownRuns(definition, unheard.Nodes, copies)
+			unheard.KnownRuns = append(l.listKnownRuns(definition, unheard.Nodes, copies), listReplacedDisks(definition, unheard.Nodes, dumps...)...)
 			state.Unheard = unheard
 		}
 	}

@@ -47,6 +47,7 @@ func (l *Leader) mergeReturnedDisk(connection Connection, session *session, dump
 		Quorum: l.state.Unheard.Quorum, Heard: summarizeDisk(session.node, dump, copies),
 		KnownRuns: l.listKnownRuns(l.state.Definition, l.state.Unheard.Nodes, [][]*heldCopy{copies}),
 	}
+	returned.KnownRuns = append(returned.KnownRuns, listReplacedDisks(l.state.Definition, l.state.Unheard.Nodes, dump)...)
 	if dump.Definition != nil && (dump.Definition.HasVersion(3) || dump.Definition.Revision.IsAfter(l.state.Unheard.DefinitionRevision)) {
 		returned.Quorum = min(returned.Quorum, dump.Definition.GetRelocationQuorum())
 	}

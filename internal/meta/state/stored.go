@@ -121,6 +121,7 @@ type HaltedLog struct {
 }
 
 // KnownRun is a run of the disk Member. Term and Index are upper bounds on those of the entry that registered it.
+// They are zero if it is only known that another disk has replaced Member after Run.
 type KnownRun struct {
 	Member model.Member
 	Run    model.RunID

@@ -152,15 +152,21 @@ func (s *scenario) resumeDiskAfterSubstitute(restartCount int) *sim.Call {
 	return write
 }
 
+// requireNoImageFound empties the members and rebuilds them. It requires that the records of c leave a a witness.
+func (s *scenario) requireNoImageFound(path imagePath) {
+	s.t.Helper()
+	gone := map[imagePath][]*sim.Node{imageReturns: {s.a}, peerReturns: {s.c}}[path]
+	s.loseMetadata(gone...)
+	require.ElementsMatch(s.t, getNames(gone...), s.rebuildMetadata(gone...).Unheard)
+	s.startNodes(gone...)
+	s.waitUntilHealthy()
+}
+
 func TestRebuildAcceptsADiskThatHasResumedItsGeneration(t *testing.T) {
 	variants := map[string]imagePath{"heard": imageIsHeard, "returned": imageReturns, "stale peer returns": peerReturns}
 	runVariants(t, sim.Options{}, variants, func(s *scenario, path imagePath) {
 		write := s.resumeDiskAfterSubstitute(0)
-		gone := map[imagePath][]*sim.Node{imageReturns: {s.a}, peerReturns: {s.c}}[path]
-		s.loseMetadata(gone...)
-		require.ElementsMatch(s.t, getNames(gone...), s.rebuildMetadata(gone...).Unheard)
-		s.startNodes(gone...)
-		s.waitUntilHealthy()
+		s.requireNoImageFound(path)
 		s.requireValues(write)
 	})
 }
@@ -175,7 +181,8 @@ func TestStalePeerNamesAnEarlierRunOfASubstitute(t *testing.T) {
 
 // The stale c names a run of a that the restored disk, which has had a new generation since, never had.
 func TestRebuildHearsARestoredDiskThatHasRejoined(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	variants := map[string]imagePath{"heard": imageIsHeard, "returned": imageReturns, "stale peer returns": peerReturns}
+	runVariants(t, sim.Options{}, variants, func(s *scenario, path imagePath) {
 		s.repeatLoggedRuns(2, s.a)
 		s.stopNodes(s.a)
 		image := s.a.Disk.Snapshot()
@@ -185,7 +192,6 @@ func TestRebuildHearsARestoredDiskThatHasRejoined(t *testing.T) {
 		s.repeatLoggedRuns(1, s.a)
 		s.ElectLeader()
 		s.replaceDisks([]*sim.Node{s.a}, []fault.Image{image})
-		s.loseMetadata()
-		require.Empty(s.t, s.rebuildMetadata().Unheard)
+		s.requireNoImageFound(path)
 	})
 }

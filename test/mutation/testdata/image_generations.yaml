@@ -30,8 +30,8 @@
   test: TestRebuildFindsImagesOfAnotherGeneration
 - name: earlier_generation_precedes_a_rejoined_disk
   file: meta/restore_images.go
-  text: 'mayFollowDisk = disk.Generation <= former.Member.Generation'
-  replacement: 'mayFollowDisk = true'
+  text: 'mayFollowDisk := disk.Generation <= former.Member.Generation'
+  replacement: 'mayFollowDisk := true'
   package: testing/incident
   test: TestRebuildHearsARestoredDiskThatHasRejoined
 - name: resumed_disk_follows_the_replaced_run
@@ -46,3 +46,9 @@
   replacement: 'dump.Generation < member.Generation && (!hasResumed || true)'
   package: testing/incident
   test: TestRebuildAcceptsADiskThatHasResumedItsGeneration
+- name: returned_image_of_a_replaced_generation
+  file: meta/restore_images.go
+  text: 'known.Member == member && known.Term == 0'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRebuildFindsImagesOfAnotherGeneration
