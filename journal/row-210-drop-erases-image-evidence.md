@@ -41,7 +41,4 @@ the code and models the runs but not the commits.
 **Cost.** An identity grows by up to 16 revisions, and a `FormerRun` by two integers. On emptied members, a true disk counts as an image if a
 substitute of it has held a role under a restored service.
 
-**Still open (row 211).** An image that the restored members register about 15 times lists only starts of their branch, like an intact disk that has forgotten
-the run (`TestImagesThatListOnlyRunsOfTheRestoredBranchAreHeard`). Excusing no run without a common leadership would close that. It was not implemented:
-one node that was off for long would turn all its often restarted peers into images. An exact fix needs the lineage of leaderships on each disk.
-By reading, an image to which the restored members gave a new generation is excused too.
+An image that the restored members registered about 15 times was still excused: [row 211](row-211-image-forgets-its-own-starts.md).

@@ -23,13 +23,14 @@
 #define MAX_DISK_SWAPS 0
 #endif
 
-mtype = { NO_GUARD, FORMER_RUN, REBUILT_FORMER_RUN, FORGOTTEN_BOUND, FORGOTTEN_RUN, EARLIER_GENERATION, LATER_GENERATION, RESUMED_GENERATION, REPLACED_RUN };
+mtype = { NO_GUARD, FORMER_RUN, REBUILT_FORMER_RUN, COMMON_LEADERSHIP, LEADERSHIP_REVISION, FORGOTTEN_RUN, EARLIER_GENERATION, LATER_GENERATION, RESUMED_GENERATION, REPLACED_RUN };
 #include "guard.pml"
 
 /* Element 0 is the newest. revisions holds the newest revision that each run has logged. */
 typedef Disk {
   byte runs[LISTED_RUNS];
   byte revisions[LISTED_RUNS];
+  byte leaderships[MAX_LEADER_CHANGES + 2]; /* The newest logged revision of each leadership. */
   bit generation;
   byte replaced_run; /* The last run of the other generation, from the disk's definition. */
 };
@@ -40,6 +41,12 @@ hidden byte run_index;
 
 /* The metadata service. Run IDs count from 1. */
 byte revision, backup_revision, run_count, registration, leader_change_count, restored_run_count, swap_count;
+
+/* The restored service has leaderships of its own. The peer hears none after peer_leadership. */
+#define get_leadership() (leader_change_count + is_restored)
+byte peer_leadership;
+/* Ghost state: the disk in use has logged a revision of peer_leadership that follows the peer's record. */
+bit has_seen_record;
 
 /* The record on the peer: a grant or a FormerRun, and its revision. The peer hears no restored service. */
 byte named_run, named_revision, granted_run;
@@ -56,7 +63,12 @@ inline copy_disk(target, source) {
   for (run_index : 0 .. LISTED_RUNS - 1) {
     target.runs[run_index] = source.runs[run_index]; target.revisions[run_index] = source.revisions[run_index]
   };
+  for (run_index : 0 .. MAX_LEADER_CHANGES + 1) { target.leaderships[run_index] = source.leaderships[run_index] };
   target.generation = source.generation; target.replaced_run = source.replaced_run
+}
+
+inline store_record() {
+  revision++; peer_leadership = get_leadership(); has_seen_record = false
 }
 
 /* deriveIdentity, State.applyRegistration and saveRevision */
@@ -67,13 +79,14 @@ inline register_run() {
   };
   run_count++; revision++;
   registration = revision; disk.runs[0] = run_count; disk.revisions[0] = revision;
+  disk.leaderships[get_leadership()] = revision; has_seen_record = has_seen_record || get_leadership() == peer_leadership;
   is_named_run_superseded = is_named_run_superseded || MAX_DISK_SWAPS > 0 && disk.generation == named_generation
 }
 
 /* NodeRecord.GetGeneration and proposeRetainedState */
 inline swap_disks() {
   copy_disk(swapped, disk); copy_disk(disk, spare); copy_disk(spare, swapped);
-  swap_count++; disk.generation = 1 - spare.generation; disk.replaced_run = spare.runs[0];
+  swap_count++; has_seen_record = false; disk.generation = 1 - spare.generation; disk.replaced_run = spare.runs[0];
   register_run()
 }
 
@@ -83,21 +96,22 @@ inline name_generation() {
 
 /* ListFormerRuns */
 inline drop_copy() {
-  revision++; has_grant = false;
+  store_record(); has_grant = false;
   named_run = (has_guard(FORMER_RUN) -> run_count : 0); named_revision = registration; name_generation()
 }
 
 /* branch.restoreRecord, with the node in --gone */
 inline rebuild_without_node() {
   named_run = (has_grant && !has_guard(REBUILT_FORMER_RUN) -> 0 : named_run);
-  revision++; has_grant = false; registration = 0
+  store_record(); has_grant = false; registration = 0
 }
 
 /* predatesFormerRun */
-#define get_forgotten_bound() (has_guard(FORGOTTEN_BOUND) -> disk.revisions[LISTED_RUNS - 1] : disk.revisions[0])
+#define has_common_leadership() (disk.leaderships[peer_leadership] >= (has_guard(LEADERSHIP_REVISION) -> named_revision : 1))
 #define ends_its_generation(checked) (checked.generation != named_generation && checked.runs[0] == named_replaced_run)
 #define may_have_forked() \
-  (named_revision > get_forgotten_bound() && (disk.replaced_run != named_run || !has_guard(REPLACED_RUN)) && \
+  ((named_revision > disk.revisions[LISTED_RUNS - 1] || has_guard(COMMON_LEADERSHIP) && !has_common_leadership()) && \
+   (disk.replaced_run != named_run || !has_guard(REPLACED_RUN)) && \
    (disk.generation <= named_generation || named_replaced_run != 0 && has_guard(RESUMED_GENERATION)))
 hidden byte is_exposed;
 inline check_disk() {
@@ -107,7 +121,8 @@ inline check_disk() {
   for (run_index : 0 .. LISTED_RUNS - 1) { is_exposed = is_exposed && disk.runs[run_index] != named_run };
   is_exposed = is_exposed && !ends_its_generation(disk);
   check_property(stale_image_exposed, is_exposed || !is_restored || !is_image_stale);
-  check_property(intact_disk_heard, !is_exposed || is_restored || is_named_run_superseded && disk.generation != named_generation)
+  check_property(intact_disk_heard, !is_exposed || is_restored ||
+    !has_seen_record && !has_common_leadership() && named_revision <= disk.revisions[LISTED_RUNS - 1] || is_named_run_superseded && disk.generation != named_generation)
 }
 
 #define step(condition, action) d_step { (condition) -> action; skip }
@@ -117,7 +132,7 @@ end:
   do
   :: step(!is_restored && run_count < MAX_RUNS, register_run())
   :: step(!is_restored && registration != 0 && granted_run != run_count,
-      revision++; has_grant = true; granted_run = run_count; named_run = run_count; named_revision = revision; name_generation();
+      store_record(); has_grant = true; granted_run = run_count; named_run = run_count; named_revision = revision; name_generation();
       is_image_stale = image.runs[0] != 0 && image.runs[0] != run_count && !ends_its_generation(image))
   :: step(!is_restored && run_count > 0 && run_count < MAX_RUNS && swap_count < MAX_DISK_SWAPS, swap_disks())
   :: step(!is_restored && has_grant, drop_copy())

@@ -17,6 +17,7 @@ func summarizeDisk(node model.NodeID, dump *wire.RecordDump, copies []*heldCopy)
 	disk := metastate.HeardDisk{
 		Generation: dump.Generation, Newest: dump.Newest, Runs: slices.Clone(dump.Runs),
 		EarlierRuns: slices.Concat(dump.EarlierRuns, listReplacedRuns(node, dump)), ForgottenThrough: dump.ForgottenThrough,
+		Leaderships: dump.Leaderships,
 	}
 	for _, held := range copies {
 		for _, grant := range held.record.Copies {
@@ -109,7 +110,7 @@ func (l *Leader) findExposedImages(node model.NodeID, dump *wire.RecordDump) (im
 			lacksRun := grant.Run != 0 && grant.Role != model.RoleRetired && disk.Generation <= grant.Generation && !slices.Contains(disk.Runs, grant.Run)
 			// A disk that has seen the record's entry may have forgotten the run since.
 			isUnseen := record.Revision.IsAfter(disk.Newest) || unheard.HaltedLog.Contains(disk.Newest) && !unheard.HaltedLog.Contains(record.Revision)
-			isUnseen = isUnseen || mayHaveForkedBeforeRun(disk, grant.Run, record.Revision, dump.Newest, unheard.HaltedLog.Contains)
+			isUnseen = isUnseen || mayHaveForkedBeforeRun(disk, grant.Run, record.Revision, runSource{newest: dump.Newest, leaderships: dump.Leaderships}, unheard.HaltedLog.Contains)
 			if found && lacksRun && isUnseen {
 				images = append(images, id)
 			}

@@ -82,10 +82,12 @@ type runSource struct {
 	newest model.Revision
 	// hasSeenReplacement is set if another generation has replaced that of the compared disk.
 	hasSeenReplacement bool
+	// leaderships is that of wire.RecordDump.
+	leaderships []model.Revision
 }
 
 func newRunSource(dump *wire.RecordDump, compared model.Member) runSource {
-	return runSource{newest: dump.Newest, hasSeenReplacement: hasFormerDisk(dump.Definition, compared)}
+	return runSource{newest: dump.Newest, leaderships: dump.Leaderships, hasSeenReplacement: hasFormerDisk(dump.Definition, compared)}
 }
 
 // predatesFormerRun reports whether disk, of node, has neither the run of former nor an entry since its registration, after
@@ -108,7 +110,7 @@ func predatesFormerRun(
 	// A run of an earlier generation follows the disk only if the disk's generation has ended.
 	mayFollowDisk := disk.Generation <= former.Member.Generation || source.hasSeenReplacement
 	return former.Registration.IsAfter(disk.Newest) ||
-		mayFollowDisk && mayHaveForkedBeforeRun(disk, former.Run, former.Registration, source.newest, isInHaltedLog)
+		mayFollowDisk && mayHaveForkedBeforeRun(disk, former.Run, former.Registration, source, isInHaltedLog)
 }
 
 // hasFormerDisk reports whether another disk had replaced member when definition was written. definition may be nil.
@@ -122,11 +124,23 @@ func precedesGeneration(claimed model.Generation, former model.FormerRun) bool {
 	return claimed != 0 && claimed < former.Member.Generation
 }
 
-// mayHaveForkedBeforeRun reports whether disk would still list run, which the entry at named names, and may have its later revisions
+// mayHaveForkedBeforeRun reports whether disk lacks run, which the entry at named on source names, and may have its later revisions
 // from another branch. Emptied members cannot tell the branches apart, so only a common leadership shows that there is one branch.
-func mayHaveForkedBeforeRun(disk metastate.HeardDisk, run model.RunID, named, sourceNewest model.Revision, isInHaltedLog func(model.Revision) bool) bool {
-	isBranchKnown := isInHaltedLog(named) || isInHaltedLog(disk.Newest) || disk.Newest.Stamp == named.Stamp || disk.Newest.Stamp == sourceNewest.Stamp
-	return !isBranchKnown && !slices.Contains(disk.EarlierRuns, run) && followsForgottenRuns(named, disk.ForgottenThrough)
+func mayHaveForkedBeforeRun(
+	disk metastate.HeardDisk, run model.RunID, named model.Revision, source runSource, isInHaltedLog func(model.Revision) bool,
+) bool {
+	isBranchKnown := isInHaltedLog(named) || isInHaltedLog(disk.Newest) || disk.Newest.Stamp == named.Stamp || disk.Newest.Stamp == source.newest.Stamp
+	return !isBranchKnown && !slices.Contains(disk.EarlierRuns, run) &&
+		(followsForgottenRuns(named, disk.ForgottenThrough) || lacksCommonLeadership(disk.Leaderships, named, source.leaderships))
+}
+
+// lacksCommonLeadership reports whether leaderships has no revision from named on that the leadership of named wrote, or one in
+// sourceLeaderships. Such a leadership has the entry at named in its log, so it has checked the disk against the run that named names.
+// An empty leaderships, as before cluster version 3, is no evidence.
+func lacksCommonLeadership(leaderships []model.Revision, named model.Revision, sourceLeaderships []model.Revision) bool {
+	return len(leaderships) > 0 && !slices.ContainsFunc(leaderships, func(seen model.Revision) bool {
+		return !named.IsAfter(seen) && (seen.HasSameLeadership(named) || slices.ContainsFunc(sourceLeaderships, seen.HasSameLeadership))
+	})
 }
 
 // followsForgottenRuns reports whether named is after forgottenThrough, which is zero if a disk has no such bound.
@@ -174,31 +188,31 @@ func collectRuns(node model.NodeID, dump *wire.RecordDump, partitionCount int) m
 // names. The rebuild erases both sources, so it stores the result for the disks that return.
 func (l *Leader) listKnownRuns(definition *model.Definition, unheard []model.NodeID, copies [][]*heldCopy) (runs []metastate.KnownRun) {
 	indexByRun := make(map[model.RetainedDisk]int)
-	addRun := func(member model.Member, run model.RunID, bound, namedAt model.Revision) {
+	addRun := func(member model.Member, run model.RunID, bound, namedAt model.Revision, source model.NodeID) {
 		key := model.RetainedDisk{Member: member, LastRun: run} // A service that finds an image gives its run a new generation.
 		if index, isListed := indexByRun[key]; isListed {
 			runs[index].Term, runs[index].Index = min(runs[index].Term, bound.Term), min(runs[index].Index, bound.Index)
 			if runs[index].NamedAt.IsAfter(namedAt) {
-				runs[index].NamedAt = namedAt
+				runs[index].NamedAt, runs[index].Source = namedAt, source
 			}
 		} else if run != 0 && slices.Contains(unheard, member.Node) {
 			indexByRun[key] = len(runs)
-			runs = append(runs, metastate.KnownRun{Member: member, Run: run, Term: bound.Term, Index: bound.Index, NamedAt: namedAt})
+			runs = append(runs, metastate.KnownRun{Member: member, Run: run, Term: bound.Term, Index: bound.Index, NamedAt: namedAt, Source: source})
 		}
 	}
 	for _, node := range unheard {
 		if id, isKnown := l.nodeIDs[definition.NodeNames[node]]; isKnown {
 			stored := l.state.GetNode(id)
 			bound := model.Revision{Term: l.state.Applied.Term, Index: stored.Index}
-			addRun(model.Member{Node: node, Generation: stored.Generation}, stored.Address.Run, bound, l.state.FindRegistration(id))
+			addRun(model.Member{Node: node, Generation: stored.Generation}, stored.Address.Run, bound, l.state.FindRegistration(id), 0)
 		}
 	}
 	for _, held := range slices.Concat(copies...) {
 		for _, grant := range held.record.Copies {
-			addRun(grant.GetMember(), grant.Run, held.record.Revision, held.record.Revision)
+			addRun(grant.GetMember(), grant.Run, held.record.Revision, held.record.Revision, held.node)
 		}
 		for _, former := range held.record.FormerRuns {
-			addRun(former.Member, former.Run, former.Registration, former.Registration)
+			addRun(former.Member, former.Run, former.Registration, former.Registration, held.node)
 		}
 	}
 	return runs
@@ -235,14 +249,16 @@ func (l *Leader) predatesKnownRun(node model.NodeID, dump *wire.RecordDump) bool
 		former := model.FormerRun{Member: known.Member, Run: known.Run, Registration: known.NamedAt}
 		// The rebuilt service may have registered a substitute, which says nothing about the disk that the rebuild lacked.
 		isBeforeRebuild := known.NamedAt.Term != 0 && known.NamedAt.Term <= l.state.TermOffset
-		source := runSource{newest: known.NamedAt, hasSeenReplacement: isReplaced}
+		source := runSource{newest: known.NamedAt, hasSeenReplacement: isReplaced, leaderships: l.state.Unheard.GetHeardDisk(known.Source).Leaderships}
 		if known.Member.Node == node && isBeforeRebuild && predatesFormerRun(node, disk, former, l.cluster, l.state.Unheard.HaltedLog.Contains, source) {
 			return true
 		}
 		hasRun := runs[known.Run] || slices.Contains(dump.EarlierRuns, known.Run)
 		isUnseen := dump.Newest.Term <= known.Term && dump.Newest.Index < known.Index
 		mayBeOtherBranch := !l.state.Unheard.HaltedLog.Contains(known.NamedAt) && dump.Newest.Stamp != known.NamedAt.Stamp
-		return known.Member == member && !hasRun && (isUnseen || mayBeOtherBranch && followsForgottenRuns(known.NamedAt, dump.ForgottenThrough))
+		isUnexcused := followsForgottenRuns(known.NamedAt, dump.ForgottenThrough) ||
+			lacksCommonLeadership(dump.Leaderships, known.NamedAt, source.leaderships)
+		return known.Member == member && !hasRun && (isUnseen || mayBeOtherBranch && isUnexcused)
 	})
 }
 

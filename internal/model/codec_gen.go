@@ -2864,8 +2864,8 @@ func (z HolderCount) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendInt(o, z.Version)
 	o = msgp.AppendString(o, z.ClusterID)
 	o = msgp.AppendString(o, z.Name)
@@ -2904,6 +2904,14 @@ func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.StartRevisions[za0002].Term)
 		o = msgp.AppendUint64(o, z.StartRevisions[za0002].Index)
 		o = msgp.AppendUint64(o, z.StartRevisions[za0002].Stamp)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaderships)))
+	for za0003 := range z.Leaderships {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Leaderships[za0003].Term)
+		o = msgp.AppendUint64(o, z.Leaderships[za0003].Index)
+		o = msgp.AppendUint64(o, z.Leaderships[za0003].Stamp)
 	}
 	return
 }
@@ -3180,6 +3188,61 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaderships")
+			return
+		}
+		if cap(z.Leaderships) >= int(zb0011) {
+			z.Leaderships = (z.Leaderships)[:zb0011]
+		} else {
+			z.Leaderships = make([]Revision, zb0011)
+		}
+		for za0003 := range z.Leaderships {
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leaderships", za0003)
+				return
+			}
+			for zb0012 > 0 {
+				z.Leaderships[za0003].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leaderships", za0003, "Term")
+					return
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				z.Leaderships[za0003].Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leaderships", za0003, "Index")
+					return
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				z.Leaderships[za0003].Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leaderships", za0003, "Stamp")
+					return
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				for ; zb0012 > 0; zb0012-- {
+					bts, err = SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -3200,7 +3263,7 @@ func (z *Identity) Msgsize() (s int) {
 	} else {
 		s += z.Definition.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.StartRevisions) * (18 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size))
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.StartRevisions) * (18 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Leaderships) * (18 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 

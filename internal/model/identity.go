@@ -42,10 +42,15 @@ type Identity struct {
 	EarlierRuns []RunID
 	// StartRevisions lists, oldest first, the newest revision in the log at each of the last starts. It needs cluster version 3.
 	StartRevisions []Revision
+	// Leaderships lists, oldest first, the newest logged revision of each of the last leaderships. It may omit any, and needs cluster version 3.
+	Leaderships []Revision
 }
 
 // MaxEarlierRunCount bounds Identity.EarlierRuns and Identity.StartRevisions.
 const MaxEarlierRunCount = 16
+
+// MaxLeadershipCount bounds Identity.Leaderships.
+const MaxLeadershipCount = 32
 
 // GetTail returns the tail state of a replica whose ReplicaState has tailEpoch.
 func (i *Identity) GetTail(tailEpoch uint64) Tail {

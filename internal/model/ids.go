@@ -79,6 +79,11 @@ func (r Revision) IsAfter(other Revision) bool {
 	return r.Term > other.Term || r.Term == other.Term && r.Index > other.Index
 }
 
+// HasSameLeadership reports whether one leadership wrote r and other.
+func (r Revision) HasSameLeadership(other Revision) bool {
+	return r.Term == other.Term && r.Stamp == other.Stamp
+}
+
 // Member names one continuous disk of one node.
 type Member struct {
 	Node       NodeID

@@ -18,6 +18,9 @@ func (n *Node) createDump(task *wire.Task) *wire.RecordDump {
 	if dump.Newest = n.identity.newest; n.lease.applied.IsAfter(dump.Newest) {
 		dump.Newest = n.lease.applied
 	}
+	if current.Definition.HasVersion(3) {
+		dump.Leaderships = addLeadership(n.identity.leaderships, dump.Newest)
+	}
 	for _, record := range dump.Records {
 		evidence := n.byPartition[record.Partition].GetEvidence(record.Epoch, model.Member{Node: n.env.Node, Generation: dump.Generation})
 		evidence.Keys, evidence.LostBlocks = nil, nil

@@ -82,6 +82,9 @@ func (n *Node) finishReplay(found *diskFindings) {
 	if stored.Definition.HasVersion(model.MarkVersion) || found.stored.Definition.HasVersion(model.MarkVersion) {
 		n.identity.current.LastRunEnd = uint64(replay.LastLSN)
 	}
+	for _, revision := range slices.Concat(stored.Leaderships, stored.StartRevisions) {
+		n.identity.leaderships = addLeadership(n.identity.leaderships, revision)
+	}
 	if stored.Definition.HasVersion(3) && n.identity.newest.Term != 0 {
 		revisions := append(slices.Clip(stored.StartRevisions), n.identity.newest)
 		n.identity.current.StartRevisions = revisions[max(0, len(revisions)-model.MaxEarlierRunCount):]

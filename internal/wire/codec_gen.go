@@ -4946,8 +4946,8 @@ func (z *RebuildReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -5029,6 +5029,14 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "ForgottenThrough")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaderships)))
+	for za0005 := range z.Leaderships {
+		o, err = z.Leaderships[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaderships", za0005)
+			return
+		}
 	}
 	return
 }
@@ -5228,6 +5236,27 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaderships")
+			return
+		}
+		if cap(z.Leaderships) >= int(zb0006) {
+			z.Leaderships = (z.Leaderships)[:zb0006]
+		} else {
+			z.Leaderships = make([]model.Revision, zb0006)
+		}
+		for za0005 := range z.Leaderships {
+			bts, err = z.Leaderships[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leaderships", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -5267,7 +5296,10 @@ func (z *RecordDump) Msgsize() (s int) {
 	for za0004 := range z.EarlierRuns {
 		s += z.EarlierRuns[za0004].Msgsize()
 	}
-	s += z.ForgottenThrough.Msgsize()
+	s += z.ForgottenThrough.Msgsize() + msgp.ArrayHeaderSize
+	for za0005 := range z.Leaderships {
+		s += z.Leaderships[za0005].Msgsize()
+	}
 	return
 }
 

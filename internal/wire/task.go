@@ -108,6 +108,8 @@ type RecordDump struct {
 	EarlierRuns []model.RunID
 	// ForgottenThrough, if nonzero, is a revision that the disk has seen. Runs or EarlierRuns has each of its runs that registered later.
 	ForgottenThrough model.Revision
+	// Leaderships is as in model.Identity, with Newest. It is empty before cluster version 3.
+	Leaderships []model.Revision
 }
 
 // TaskReply is the state of a Task.

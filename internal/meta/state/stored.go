@@ -94,8 +94,9 @@ type HeardDisk struct {
 	IsImage bool
 	// EarlierRuns is that of its identity, and the last runs of the other generations that it has followed.
 	EarlierRuns []model.RunID
-	// ForgottenThrough is as in wire.RecordDump.
+	// ForgottenThrough and Leaderships are as in wire.RecordDump.
 	ForgottenThrough model.Revision
+	Leaderships      []model.Revision
 }
 
 // HeardCopy is what a HeardDisk held of one partition.
@@ -129,6 +130,8 @@ type KnownRun struct {
 	Index  uint64
 	// NamedAt, if nonzero, is the earliest entry that is known to name Run.
 	NamedAt model.Revision
+	// Source is the node whose record has NamedAt, unless the halted log has that entry.
+	Source model.NodeID
 }
 
 // ReturnedDisk is the disk of an element of UnheardDisks.Nodes. Quorum replaces UnheardDisks.Quorum.

@@ -1105,8 +1105,8 @@ func (z *HeardCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HeardDisk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o, err = z.Newest.MarshalMsg(o)
 	if err != nil {
@@ -1138,6 +1138,14 @@ func (z *HeardDisk) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "ForgottenThrough")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaderships)))
+	for za0005 := range z.Leaderships {
+		o, err = z.Leaderships[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaderships", za0005)
+			return
+		}
 	}
 	return
 }
@@ -1283,6 +1291,27 @@ func (z *HeardDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaderships")
+			return
+		}
+		if cap(z.Leaderships) >= int(zb0010) {
+			z.Leaderships = (z.Leaderships)[:zb0010]
+		} else {
+			z.Leaderships = make([]model.Revision, zb0010)
+		}
+		for za0005 := range z.Leaderships {
+			bts, err = z.Leaderships[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leaderships", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1301,7 +1330,10 @@ func (z *HeardDisk) Msgsize() (s int) {
 	for za0003 := range z.Copies {
 		s += z.Copies[za0003].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size)) + z.ForgottenThrough.Msgsize()
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size)) + z.ForgottenThrough.Msgsize() + msgp.ArrayHeaderSize
+	for za0005 := range z.Leaderships {
+		s += z.Leaderships[za0005].Msgsize()
+	}
 	return
 }
 
@@ -1401,8 +1433,8 @@ func (z *HolderChange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KnownRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Member.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Member")
@@ -1416,6 +1448,7 @@ func (z *KnownRun) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "NamedAt")
 		return
 	}
+	o = msgp.AppendUint32(o, uint32(z.Source))
 	return
 }
 
@@ -1472,6 +1505,18 @@ func (z *KnownRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
+			z.Source = model.NodeID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1486,7 +1531,7 @@ func (z *KnownRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *KnownRun) Msgsize() (s int) {
-	s = 1 + z.Member.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.NamedAt.Msgsize()
+	s = 1 + z.Member.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.NamedAt.Msgsize() + msgp.Uint32Size
 	return
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -189,12 +188,70 @@ func TestRebuildFindsImagesOfTheLastRunsByTheirMissingCommits(t *testing.T) {
 	})
 }
 
-func TestImagesThatListOnlyRunsOfTheRestoredBranchAreHeard(t *testing.T) {
+// forkImagesBeyondTheirLists returns the result of forkImagesBeforeWrite, once nodes list only starts of the restored branch.
+func (s *scenario) forkImagesBeyondTheirLists(nodes []*sim.Node, stale *sim.Node, isDropped bool) *sim.Call {
+	s.t.Helper()
+	write := s.forkImagesBeforeWrite(nodes, stale, isDropped)
+	s.repeatLoggedRuns(model.MaxEarlierRunCount+4, nodes...)
+	return write
+}
+
+var dropVariants = map[string]bool{"granted": false, "dropped": true}
+
+func TestRebuildFindsImagesThatListOnlyRunsOfTheRestoredBranch(t *testing.T) {
+	runVariants(t, overlappingPartitions, dropVariants, func(s *scenario, isDropped bool) {
+		shared, exclusive := s.groupNodesByPartition()
+		write := s.forkImagesBeyondTheirLists(shared, exclusive[1], isDropped)
+		s.loseMetadata()
+		require.Subset(s.t, s.rebuildMetadata().Unheard, getNames(shared...))
+		s.requireReportedLoss(1, write)
+	})
+}
+
+func TestReturnedDiskExposesImagesThatListOnlyRunsOfTheRestoredBranch(t *testing.T) {
+	runVariants(t, overlappingPartitions, dropVariants, func(s *scenario, isDropped bool) {
+		shared, exclusive := s.groupNodesByPartition()
+		s.forkImagesBeyondTheirLists(shared, exclusive[1], isDropped)
+		s.loseMetadata(exclusive[0])
+		require.Equal(s.t, getNames(exclusive[0]), s.rebuildMetadata(exclusive[0]).Unheard)
+		exclusive[0].Start()
+		s.waitUntil("both images are exposed", func() bool { return len(s.GetState().Unheard.ListImages()) == 2 })
+	})
+}
+
+func TestReturnedImagesThatListOnlyRunsOfTheRestoredBranchStayUnheard(t *testing.T) {
 	runScript(t, overlappingPartitions, func(s *scenario) {
 		shared, exclusive := s.groupNodesByPartition()
-		s.forkImagesBeforeWrite(shared, exclusive[1], true)
-		s.repeatLoggedRuns(model.MaxEarlierRunCount+4, shared...)
-		s.loseMetadata()
-		knownbug.ExpectSymptom(s.t, 211, len(s.rebuildMetadata().Unheard) == 0, "the rebuild takes the images for current disks")
+		s.forkImagesBeyondTheirLists(shared, exclusive[1], true)
+		s.loseMetadata(shared...)
+		s.rebuildMetadata(shared...)
+		s.startNodes(shared...)
+		s.Run(time.Second)
+		require.Len(s.t, s.GetState().Unheard.Nodes, 2)
+	})
+}
+
+// The record of c names runs that a and b have forgotten, and they have seen many leaders since.
+func TestRebuildHearsOftenRestartedPeersOfANodeThatWasOff(t *testing.T) {
+	variants := map[string]bool{"heard": false, "returned": true}
+	runVariants(t, sim.Options{}, variants, func(s *scenario, isReturned bool) {
+		s.stopNodes(s.c)
+		for range model.MaxEarlierRunCount + 4 {
+			s.ElectLeader()
+			s.Run(time.Second)
+			s.repeatLoggedRuns(1, s.a, s.b)
+		}
+		s.waitForWriteSet(s.a, s.b)
+		write := s.writeKey()
+		if isReturned {
+			s.loseMetadata(s.a, s.b)
+			s.rebuildMetadata(s.a, s.b)
+			s.startNodes(s.a, s.b)
+		} else {
+			s.loseMetadata()
+			require.Empty(s.t, s.rebuildMetadata().Unheard)
+		}
+		s.waitUntilHealthy()
+		s.requireValues(write)
 	})
 }

@@ -40,3 +40,21 @@
   replacement: 'nil'
   package: testing/incident
   test: TestReturnedApprovalCoversNoLaterWriteOfTheHeardDisks
+- name: forgotten_run_needs_a_common_leadership
+  file: meta/restore_images.go
+  text: 'return len(leaderships) > 0 &&'
+  replacement: 'return false &&'
+  package: testing/incident
+  test: TestRebuildFindsImagesThatListOnlyRunsOfTheRestoredBranch
+- name: common_leadership_follows_the_named_entry
+  file: meta/restore_images.go
+  text: '!named.IsAfter(seen) && '
+  replacement: ''
+  package: meta
+  test: TestOnlyALaterRevisionOfACommonLeadershipExcusesARun
+- name: common_leadership_excuses_a_forgotten_run
+  file: node/registration.go
+  text: 's.leaderships = addLeadership(s.leaderships, revision)'
+  replacement: ''
+  package: testing/incident
+  test: TestRebuildHearsOftenRestartedPeersOfANodeThatWasOff

@@ -187,8 +187,8 @@
   test: TestReturnedDiskExposesTheImageOfADroppedNode
 - name: former_run_of_a_gone_node
   file: meta/restore_images.go
-  text: 'former.Run, former.Registration, former.Registration)'
-  replacement: '0, former.Registration, former.Registration)'
+  text: 'former.Run, former.Registration, former.Registration,'
+  replacement: '0, former.Registration, former.Registration,'
   package: testing/incident
   test: TestReturnedImageOfADroppedNodeStaysUnheard
 - name: former_run_may_be_forgotten
@@ -231,8 +231,8 @@
   file: meta/restore_images.go
   text: 'forgottenThrough.Term != 0 &&'
   replacement: 'false &&'
-  package: testing/incident
-  test: TestRebuildOnEmptiedMembersFindsImagesWithLaterRevisions
+  package: meta
+  test: TestDiskWithoutLeadershipsMustListARecentRun
 - name: grant_of_another_branch_exposes_an_image
   file: meta/restore_images.go
   text: 'named = held.listNamedRuns()'
