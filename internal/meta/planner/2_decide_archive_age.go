@@ -16,7 +16,11 @@ func (p *Progress) trackServer(run model.RunID) {
 // to be dead may have uploaded since the last one. The report of an error warns of that, and its read can take minutes.
 func (p *Planner) requestCurrentArchiveAnswer(record *model.Record) bool {
 	answer := p.GetArchiveAnswer(record)
-	isExpired := p.Definition.HasArchive(record) && answer != nil && answer.Error == "" && !answer.IsCurrent(p.Now)
-	p.actions.ReadsArchive = p.actions.ReadsArchive || isExpired
-	return isExpired
+	if !p.Definition.HasArchive(record) || answer == nil || answer.Error != "" {
+		return false
+	}
+	receivedAt := answer.expiresAt - answer.lifetime
+	isOutdated := p.Now >= receivedAt+minAnswerLifetime
+	p.actions.ReadsArchive = p.actions.ReadsArchive || isOutdated
+	return isOutdated
 }

@@ -78,7 +78,9 @@ func TestApprovalAwaitsANewArchiveAnswerAfterAnIsolatedPrimary(t *testing.T) {
 			s.cutFromMeta(node)
 		}
 		s.Run(2 * s.Config.Settings.Lease)
-		require.NotContains(s.t, s.diagnosePartition(0).Reason, "NOT")
+		for range 8 { // Each repeated answer has twice the lifetime.
+			require.NotContains(s.t, s.diagnosePartition(0).Reason, "NOT")
+		}
 		write := s.sendWrite(s.a)
 		s.waitForAcknowledgements([]*sim.Call{write})
 		s.waitUntilRestorable(write)

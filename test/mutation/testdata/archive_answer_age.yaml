@@ -6,7 +6,7 @@
   test: TestArchiveAnswerOfAServedPartitionEndsWithItsServer
 - name: approval_awaits_a_current_archive_answer
   file: meta/planner/2_decide_archive_age.go
-  text: '!answer.IsCurrent(p.Now)'
-  replacement: 'false'
+  text: 'receivedAt+minAnswerLifetime'
+  replacement: 'receivedAt+answer.lifetime'
   package: testing/incident
   test: TestApprovalAwaitsANewArchiveAnswerAfterAnIsolatedPrimary
