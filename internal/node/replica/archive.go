@@ -92,6 +92,8 @@ func (r *Replica) readArchive(donor *archive.Donor, request archive.DonationRequ
 		if err != nil {
 			// The cause is not wrapped, because an EIO or ENOSPC of the store says nothing about this node's disk.
 			r.env.ReportError(r.partition, fmt.Errorf("read the archive: %s", err.Error()))
+		} else {
+			r.checkArchiveMount(donor)
 		}
 		done(reply, err)
 	})

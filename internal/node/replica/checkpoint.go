@@ -46,6 +46,8 @@ type checkpointState struct {
 	retryAt       time.Duration
 	approval      approvalState
 	salvage       salvageState
+	// reportedArchive is the highest position that the primary has read from a directory for the leader.
+	reportedArchive archivePosition
 }
 
 func (s *checkpointState) listOffers() (offers []wire.Offer) {
