@@ -2,6 +2,7 @@ package report
 
 import (
 	"math"
+	"slices"
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -14,19 +15,23 @@ func findMissingReports(state *metastate.State, partition model.PartitionID, eve
 	if record == nil {
 		return nil
 	}
-	firstPoint, lastDecree, blockCount, hasContradiction := model.Decree(math.MaxUint64), model.Decree(0), 0, false
+	firstPoint, lastDecree, hasContradiction := model.Decree(math.MaxUint64), model.Decree(0), false
+	var reportedBlocks []model.LostBlock
 	for index := range events {
 		event := &events[index]
 		if event.Kind != metastate.EventApproval || event.Loss == nil {
 			continue
 		}
-		if blockCount += len(event.Loss.Blocks); event.Loss.LastBallot != 0 {
+		if reportedBlocks = append(reportedBlocks, event.Loss.Blocks...); event.Loss.LastBallot != 0 {
 			hasContradiction = true
 		} else if event.Loss.Last != 0 {
 			firstPoint, lastDecree = min(firstPoint, event.Point.Decree), max(lastDecree, event.Loss.Last)
 		}
 	}
-	missing := admin.MissingReports{Partition: partition, HasBlocks: len(record.AcceptedBlocks) > blockCount}
+	// An approval that has ended stays in events and leaves AcceptedBlocks, so their counts are not comparable.
+	slices.SortFunc(reportedBlocks, model.LostBlock.Compare)
+	isUnreported := func(block model.LostBlock) bool { return !block.IsIn(reportedBlocks) }
+	missing := admin.MissingReports{Partition: partition, HasBlocks: slices.ContainsFunc(record.AcceptedBlocks, isUnreported)}
 	for _, seal := range record.Seals {
 		if seal.Approved && seal.Position.Decree < firstPoint && !isRestoreSeal(state.Definition, seal) {
 			missing.LastDecree = min(firstPoint, record.LostThrough)

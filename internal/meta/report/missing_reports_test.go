@@ -17,19 +17,24 @@ func TestRecordBoundsTheApprovalsThatItsHistoryLacks(t *testing.T) {
 	first, second := metastate.StoredLoss{First: 11, Last: 100}, metastate.StoredLoss{First: 201, Last: 300}
 	twoLosses := model.Record{Seals: []model.Seal{newSeal(5), newSeal(10), newSeal(200)}, LostThrough: 300}
 	oneBlock := model.Record{AcceptedBlocks: make([]model.LostBlock, 1)}
+	otherBlock := metastate.StoredLoss{Blocks: []model.LostBlock{{Block: 1}}}
+	twoBlocks := model.Record{AcceptedBlocks: []model.LostBlock{{}, {Block: 1}}}
 	contradicted := model.Record{Contradictions: []model.Contradiction{{Last: model.Position{Decree: 7}, Approved: true}}}
 	for name, test := range map[string]struct {
 		record   model.Record
 		losses   []metastate.StoredLoss
 		expected *admin.MissingReports
 	}{
-		"whole history after a restore": {twoLosses, []metastate.StoredLoss{first, second}, nil},
-		"no history":                    {twoLosses, nil, &admin.MissingReports{LastDecree: 300}},
-		"only the later approval":       {twoLosses, []metastate.StoredLoss{second}, &admin.MissingReports{LastDecree: 200, Before: ToTime(9)}},
-		"stored block":                  {oneBlock, []metastate.StoredLoss{{Blocks: oneBlock.AcceptedBlocks}}, nil},
-		"missing block":                 {oneBlock, nil, &admin.MissingReports{HasBlocks: true}},
-		"stored contradiction":          {contradicted, []metastate.StoredLoss{{First: 5, Last: 7, LastBallot: 1}}, nil},
-		"missing contradiction":         {contradicted, nil, &admin.MissingReports{LastDecree: 7}},
+		"whole history after a restore":   {twoLosses, []metastate.StoredLoss{first, second}, nil},
+		"no history":                      {twoLosses, nil, &admin.MissingReports{LastDecree: 300}},
+		"only the later approval":         {twoLosses, []metastate.StoredLoss{second}, &admin.MissingReports{LastDecree: 200, Before: ToTime(9)}},
+		"stored block":                    {oneBlock, []metastate.StoredLoss{{Blocks: oneBlock.AcceptedBlocks}}, nil},
+		"missing block":                   {oneBlock, nil, &admin.MissingReports{HasBlocks: true}},
+		"ended approval of another block": {oneBlock, []metastate.StoredLoss{otherBlock}, &admin.MissingReports{HasBlocks: true, Before: ToTime(9)}},
+		"two approvals of another block":  {twoBlocks, []metastate.StoredLoss{otherBlock, otherBlock}, &admin.MissingReports{HasBlocks: true, Before: ToTime(9)}},
+		"stored blocks in reverse order":  {twoBlocks, []metastate.StoredLoss{otherBlock, {Blocks: oneBlock.AcceptedBlocks}}, nil},
+		"stored contradiction":            {contradicted, []metastate.StoredLoss{{First: 5, Last: 7, LastBallot: 1}}, nil},
+		"missing contradiction":           {contradicted, nil, &admin.MissingReports{LastDecree: 7}},
 	} {
 		state := &metastate.State{
 			Definition: &model.Definition{RestoreSource: &model.RestoreSource{Fence: 5}},
