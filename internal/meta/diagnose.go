@@ -165,6 +165,12 @@ func (l *Leader) DiagnoseBriefly(partition *model.PartitionID, done func(admin.D
 		}
 		for index := range findings {
 			found := &findings[index]
+			if server := l.findSilentServer(found, silent); server != nil {
+				if partition != nil {
+					diagnosis.Partitions = append(diagnosis.Partitions, l.describeSilentServer(found, server))
+				}
+				continue
+			}
 			// A serving partition whose server gave no evidence may seem to have lost decrees.
 			_, isListed := slices.BinarySearch(listed, found.record.Partition)
 			hasLoss := found.decision.Loss != nil && (isListed || len(found.decision.Loss.Blocks) > 0)
@@ -174,6 +180,26 @@ func (l *Leader) DiagnoseBriefly(partition *model.PartitionID, done func(admin.D
 		}
 		done(diagnosis, err)
 	})
+}
+
+// findSilentServer returns the active server of found if it is in silent, and the decision without its evidence has a problem.
+// Such a partition serves, so the decrees of that loss report are not at risk.
+func (l *Leader) findSilentServer(found *finding, silent []model.NodeID) *model.Copy {
+	server := l.getActiveServer(found.record.Partition)
+	if server == nil || found.decision.Problem == recovery.ProblemNone || !slices.Contains(silent, server.Node) ||
+		slices.ContainsFunc(found.decision.Survivors, func(survivor recovery.Survivor) bool { return survivor.Member.Node == server.Node }) {
+		return nil
+	}
+	return server
+}
+
+// describeSilentServer returns a diagnosis of found that has neither a recovery point nor a loss report.
+func (l *Leader) describeSilentServer(found *finding, server *model.Copy) admin.PartitionDiagnosis {
+	diagnosis := report.DescribeDecision(found.record, &found.decision, l.GetNodeName)
+	diagnosis.State, diagnosis.Loss = l.GetPartitionState(found.record.Partition).String(), nil
+	diagnosis.Reason = l.GetNodeName(server.Node) + " serves the partition, and sent no evidence in time: diagnose again"
+	diagnosis.WaitingFor = l.GetNodeNames([]model.NodeID{server.Node})
+	return diagnosis
 }
 
 func (l *Leader) describeFinding(found *finding) admin.PartitionDiagnosis {

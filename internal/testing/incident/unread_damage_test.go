@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
@@ -61,4 +62,36 @@ func TestDiagnosisOfANewLeaderHidesNoLostBlock(t *testing.T) {
 		s.ElectLeader()
 		s.diagnoseUntilLossReport()
 	})
+}
+
+func TestServingPartitionWithASilentPrimaryHasNoReportOfDecrees(t *testing.T) {
+	for name, options := range map[string]sim.Options{"cluster version 2": {Version: 2}, "cluster version 3": {}} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, options, func(s *scenario) {
+				s.writeTable(20)
+				s.loseBlock(1)
+				s.Run(observationPeriod)
+				servingCount := 0
+				checkDiagnosis := func(diagnosis admin.Diagnosis, err error) {
+					for _, found := range diagnosis.Partitions {
+						if err == nil && found.State != "dead" {
+							servingCount++
+							require.False(s.t, found.Loss != nil && found.Loss.LastDecree != 0, "%s partition: %s", found.State, found.Reason)
+						}
+					}
+				}
+				s.killNodes(s.Nodes...)
+				s.Run(observationPeriod)
+				s.a.Start()
+				s.b.Start()
+				for range 500 {
+					for _, partition := range []*model.PartitionID{nil, new(model.PartitionID)} {
+						sim.StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Diagnosis, error)) { leader.Diagnose(partition, done) }, checkDiagnosis)
+					}
+					s.Run(10 * time.Millisecond)
+				}
+				require.Positive(s.t, servingCount)
+			})
+		})
+	}
 }
