@@ -38,7 +38,7 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 	for _, found := range diagnosis.Partitions {
 		point := found.RecoveryPoint
 		if token != nil {
-			if found.Loss == nil || strings.TrimSuffix(found.Loss.Token, admin.ArchiveWaiverSuffix) != strings.TrimSuffix(*token, admin.ArchiveWaiverSuffix) {
+			if found.Loss == nil || !matchesLossToken(found.Loss, *token) {
 				return fmt.Errorf("token %q does not match the present loss report of partition %d\nRead the current report: %s",
 					*token, found.ID, o.formatCommand("diagnose --partition %d", found.ID))
 			}
@@ -67,6 +67,12 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 		}
 		printUnrecovered(output, "Would stay dead", preview.Unrecovered, o.suggester)
 	})
+}
+
+// matchesLossToken reports whether the leader would accept token for loss. Only a report of blocks takes the waiver's suffix.
+func matchesLossToken(loss *admin.Loss, token string) bool {
+	plainToken := strings.TrimSuffix(loss.Token, admin.ArchiveWaiverSuffix)
+	return token == plainToken || len(loss.KeyRanges) > 0 && token == plainToken+admin.ArchiveWaiverSuffix
 }
 
 // isBlockedByLocalErrors reports whether there are survivors, and a local error keeps each from holding a role.

@@ -93,6 +93,8 @@ func TestDryRunOnlyDiagnoses(t *testing.T) {
 	requireOutput(t, runCommandLine(t, "recover", "--dry-run", "--partition", "17", "--accept-loss", "17-abc"), exitDone,
 		"partition 17 at decree 1234", "1235 to 3400")
 	require.Equal(t, exitFailed, runCommandLine(t, "recover", "--dry-run", "--partition", "17", "--accept-loss", "stale").exitCode)
+	// Only the token of a report with blocks takes the suffix.
+	require.Equal(t, exitFailed, runCommandLine(t, "recover", "--dry-run", "--partition", "17", "--accept-loss", "17-abc-noarchive").exitCode)
 	require.Empty(t, leader.getRequests(admin.PathRecover))
 	require.Empty(t, leader.getRequests(admin.PathApprove))
 }
