@@ -12,10 +12,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// restoreTermLead separates the ballots of a restored cluster from those that its source has used after its last upload, so that a
-// receipt identifies its cluster.
-const restoreTermLead = 10_000
-
 var errReconfiguring = fmt.Errorf("partitions are being reconfigured: %w", ErrNotLeader)
 
 // RestoreArchive is `salvor restore`. It seals each partition of an empty cluster at a position of another cluster's archive,
@@ -153,7 +149,8 @@ func (l *Leader) proposeRestore(request *admin.RestoreRequest, archived []model.
 	for index := range archived {
 		offset = max(offset, uint64(max(archived[index].Ballot, request.Partitions[index].Position.Ballot)/model.BallotsPerTerm))
 	}
-	offset += restoreTermLead
+	// A receipt must identify its cluster. The source may have used later terms after its last upload, and so may another restore.
+	offset = skipUnheardTerms(offset, l.driver.GetWallTime())
 	definition, source := *l.definition.newest, request.Source
 	source.Fence, definition.RestoreSource = model.Ballot((l.term+offset)*model.BallotsPerTerm), &source
 	l.command.TermOffset, l.command.Time = offset, max(l.command.Time, request.ClusterTime)

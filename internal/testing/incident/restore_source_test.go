@@ -38,8 +38,8 @@ func TestRestoreOmitsAnEntryWhoseLossWasApproved(t *testing.T) {
 	})
 }
 
-// restoreTermLead is the number of terms that a restore skips.
-const restoreTermLead = 10_000
+// restoreTermLead bounds the number of terms that a restore skips, which depends on the wall clock.
+const restoreTermLead = 1<<32 + 1<<25
 
 // writeAtHigherBallot overwrites the keys of writes at a ballot above those of a cluster that was restored before.
 func (s *scenario) writeAtHigherBallot(writes []*sim.Call) {

@@ -67,3 +67,23 @@ func TestKeyLookupMatchesWritesThatARestoreOmits(t *testing.T) {
 		}
 	})
 }
+
+func TestKeyLookupMatchesWritesOfAnotherRestore(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		s.writeKey()
+		require.NoError(s.t, s.SyncArchive())
+		request := s.planRestore(archive.Latest)
+		restoreAfter := func(delay time.Duration) *scenario {
+			target := s.newEmptyCluster()
+			target.Run(delay)
+			require.NoError(s.t, target.RestoreArchive(s.Cluster, request))
+			target.waitUntilHealthy()
+			return target
+		}
+		first, second := restoreAfter(0), restoreAfter(10*time.Second)
+		firstWrite, secondWrite := first.writeKey(), second.writeKey()
+		require.NotEqual(s.t, firstWrite.Response.Ballot, secondWrite.Response.Ballot)
+		require.Equal(s.t, triage.MatchReceipt, second.matchReceipt(firstWrite, time.Time{}))
+		require.Equal(s.t, triage.MatchNone, second.matchReceipt(secondWrite, time.Time{}))
+	})
+}

@@ -6,7 +6,7 @@
   test: TestKeyLookupMatchesWritesThatARestoreOmits
 - name: restore_skips_the_later_terms_of_its_source
   file: meta/archive_restore.go
-  text: 'offset += restoreTermLead'
+  text: 'offset = skipUnheardTerms(offset, l.driver.GetWallTime())'
   replacement: ''
   package: testing/incident
   test: TestKeyLookupMatchesWritesThatARestoreOmits
@@ -46,3 +46,21 @@
   replacement: 'archived.AcceptedBlocks'
   package: testing/incident
   test: TestRestoreIgnoresALaterBlockApproval
+- name: restore_derives_its_terms_from_the_clock
+  file: meta/archive_restore.go
+  text: 'skipUnheardTerms(offset, l.driver.GetWallTime())'
+  replacement: 'skipUnheardTerms(offset, 0)'
+  package: testing/incident
+  test: TestKeyLookupMatchesWritesOfAnotherRestore
+- name: missing_report_compares_blocks
+  file: meta/report/missing_reports.go
+  text: '!block.IsIn(reportedBlocks)'
+  replacement: 'len(record.AcceptedBlocks) > len(reportedBlocks)'
+  package: meta/report
+  test: TestRecordBoundsTheApprovalsThatItsHistoryLacks
+- name: silent_server_gives_no_report_of_decrees
+  file: meta/diagnose.go
+  text: 'l.findSilentServer(found, silent)'
+  replacement: 'l.findSilentServer(found, nil)'
+  package: testing/incident
+  test: TestServingPartitionWithASilentPrimaryHasNoReportOfDecrees
