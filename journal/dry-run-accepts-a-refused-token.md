@@ -6,6 +6,6 @@
 
 **Fix.** The dry run applies the leader's rule.
 
-**Tests.** `TestDryRunOnlyDiagnoses`. On real processes both runs now exit with 1.
+**Tests.** `TestDryRunOnlyDiagnoses`, `TestDryRunNeedsTheWaiverForAnEmptyDirectory`. On real processes both runs now exit with 1.
 
 **Cost.** None.

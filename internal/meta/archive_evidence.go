@@ -6,6 +6,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -202,9 +203,8 @@ func (l *Leader) explainArchive(found *finding) string {
 		return "; the archive has NOT been read yet, and may hold more: diagnose again before an approval"
 	case answer.Error != "":
 		return "; the archive could NOT be read, and may hold more: repair the access to it before an approval (" + answer.Error + ")"
-	case answer.Evidence == nil && !answer.IsDamaged && l.hasDirectoryStore():
-		// An empty mount point cannot be told from an empty archive.
-		return "; the archive was NOT found, and may hold more: no live node has a restorable position in its directory, " +
+	case l.isDirectoryEmpty(found):
+		return "; " + admin.ArchiveNotFoundWarning + ", and may hold more: no live node has a restorable position in its directory, " +
 			"so check that it is mounted before an approval"
 	case !l.needsArchive(found) || answer.PartialError != "":
 		return explainPartialRead(answer)

@@ -27,7 +27,20 @@ func (l *Leader) needsArchiveWaiver(found *finding) bool {
 	if !l.mayBenefitFromArchive(found) || found.decision.UsesArchive() || l.checkServerArchiveAccess(found) != nil {
 		return false
 	}
-	return l.isArchiveReadPending(found) || l.partitions[found.record.Partition].GetArchiveAnswer(found.record).Error != ""
+	return l.isArchiveReadPending(found) || l.partitions[found.record.Partition].GetArchiveAnswer(found.record).Error != "" || l.isDirectoryEmpty(found)
+}
+
+// isDirectoryEmpty reports whether the store is a directory in which no node has found a position of the partition of found.
+// An empty mount point cannot be told from an empty archive.
+func (l *Leader) isDirectoryEmpty(found *finding) bool {
+	answer := l.partitions[found.record.Partition].GetArchiveAnswer(found.record)
+	return answer != nil && answer.Error == "" && answer.Evidence == nil && !answer.IsDamaged && l.hasDirectoryStore()
+}
+
+// lacksDirectoryWaiver reports whether token would delete the lost blocks of found on the answer of an empty directory, although
+// its report had no such warning. The primary takes an empty listing for an answer, so Record.AwaitsArchive would not stop it.
+func (l *Leader) lacksDirectoryWaiver(found *finding, token string) bool {
+	return l.needsArchiveWaiver(found) && l.isDirectoryEmpty(found) && !strings.HasSuffix(token, admin.ArchiveWaiverSuffix)
 }
 
 // matchesToken reports whether token, with or without a waiver, identifies loss.

@@ -165,7 +165,11 @@ func (l *Leader) DiagnoseBriefly(partition *model.PartitionID, done func(admin.D
 		}
 		for index := range findings {
 			found := &findings[index]
-			if server := l.findSilentServer(found, silent); server != nil {
+			if server := l.findSilentServer(found); server != nil {
+				// A server that has connected during the survey was not asked.
+				if name := l.GetNodeName(server.Node); !slices.Contains(diagnosis.Unresponsive, name) {
+					diagnosis.Unresponsive = append(diagnosis.Unresponsive, name)
+				}
 				if partition != nil {
 					diagnosis.Partitions = append(diagnosis.Partitions, l.describeSilentServer(found, server))
 				}
@@ -182,11 +186,11 @@ func (l *Leader) DiagnoseBriefly(partition *model.PartitionID, done func(admin.D
 	})
 }
 
-// findSilentServer returns the active server of found if it is in silent, and the decision without its evidence has a problem.
+// findSilentServer returns the active server of found if the decision lacks its evidence, and has a problem.
 // Such a partition serves, so the decrees of that loss report are not at risk.
-func (l *Leader) findSilentServer(found *finding, silent []model.NodeID) *model.Copy {
+func (l *Leader) findSilentServer(found *finding) *model.Copy {
 	server := l.getActiveServer(found.record.Partition)
-	if server == nil || found.decision.Problem == recovery.ProblemNone || !slices.Contains(silent, server.Node) ||
+	if server == nil || found.decision.Problem == recovery.ProblemNone ||
 		slices.ContainsFunc(found.decision.Survivors, func(survivor recovery.Survivor) bool { return survivor.Member.Node == server.Node }) {
 		return nil
 	}

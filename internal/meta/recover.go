@@ -153,6 +153,8 @@ func (l *Leader) Approve(partition model.PartitionID, token, operator string, do
 			refuse(errStaleToken)
 		case l.checkServerArchiveAccess(&findings[0]) != nil:
 			refuse(l.checkServerArchiveAccess(&findings[0]))
+		case l.lacksDirectoryWaiver(&findings[0], token):
+			refuse(errors.New(admin.ArchiveNotFoundWarning + ", and may hold the lost keys: check that its directory is mounted, and diagnose again"))
 		case len(findings[0].record.AcceptedBlocks)+len(loss.Blocks) > maxAcceptedBlockCount:
 			refuse(fmt.Errorf("a partition can have at most %d approved lost blocks", maxAcceptedBlockCount))
 		default:

@@ -84,6 +84,9 @@ func (r *Replica) advanceApproval() bool {
 		})
 	case state.phase == approvalRepaired:
 		r.advanceArchiveCheck(approved)
+		return state.phase != approvalRepaired || !r.admitJobsDuringLastAttempt()
+	case state.phase == approvalRepairing:
+		return !r.admitJobsDuringLastAttempt()
 	}
 	return true
 }

@@ -30,6 +30,8 @@ type archiveCheck struct {
 	isRoundDone bool
 	// hasFailed is set once a request has failed or timed out.
 	hasFailed bool
+	// mustRepeat is set once a donor has supplied keys. If the blocks are then still lost, the primary has failed to install them.
+	mustRepeat bool
 }
 
 // isSalvagingFromSource reports whether the running attempt reads the source of a restore.
@@ -43,6 +45,13 @@ func (r *Replica) noteArchiveFailure(attempt salvageAttempt) {
 	state := &r.primary.checkpoints.approval
 	if attempt.donor == model.ArchiveNode && state.phase == approvalRepaired && !state.check.isRoundDone {
 		state.check.hasFailed = true
+	}
+}
+
+// noteSuppliedKeys records that a donor has keys of lost blocks, which the running archiveCheck must not give up.
+func (r *Replica) noteSuppliedKeys() {
+	if state := &r.primary.checkpoints.approval; state.phase == approvalRepaired {
+		state.check.mustRepeat = true
 	}
 }
 
@@ -82,6 +91,8 @@ func (r *Replica) advanceArchiveCheck(approved []model.LostBlock) {
 	case !check.isRoundDone || salvage.end.Decree > 0:
 	case slices.ContainsFunc(approved, func(block model.LostBlock) bool { return !block.IsIn(check.blocks) }):
 		state.phase = approvalIdle // A later approval has its own last attempt.
+	case check.mustRepeat:
+		state.phase, r.primary.checkpoints.retryAt = approvalIdle, r.env.Now()+jobRetryInterval
 	case (check.hasFailed || !check.isRepairDone) && r.record.AwaitsArchive && r.env.Identity.Definition.HasArchive(r.record):
 		state.phase = approvalIdle
 		r.env.ReportError(r.partition, fmt.Errorf("the approval of %d lost blocks ends without a deletion, because the archive did not answer", len(approved)))
@@ -103,6 +114,21 @@ func (r *Replica) hasUncheckedDirectory(approved []model.LostBlock) bool {
 	definition := r.env.Identity.Definition
 	return r.record.AwaitsArchive && definition.HasArchive(r.record) && definition.HasDirectoryStore() &&
 		slices.ContainsFunc(r.primary.checkpoints.approval.inherited, func(block model.LostBlock) bool { return block.IsIn(approved) })
+}
+
+// admitJobsDuringLastAttempt reports whether any job may start in approvalRepairing or approvalRepaired, which last as long as a slow
+// store needs. A merge could remove a file that is being repaired, so until the repairs end it starts only a requested flush.
+func (r *Replica) admitJobsDuringLastAttempt() bool {
+	state := &r.primary.checkpoints
+	if state.approval.phase == approvalRepaired && state.approval.check.isRepairDone {
+		return true
+	}
+	if state.requested && state.flush == nil {
+		if state.requested = false; r.HasUnflushedWrites(r.committed) {
+			r.startFlush(r.log.manifest)
+		}
+	}
+	return false
 }
 
 func (r *Replica) startArchiveRepair(check *archiveCheck) {

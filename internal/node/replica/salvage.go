@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -229,6 +231,9 @@ func (r *Replica) writeSalvagedTables() {
 	r.env.Tables.Salvage(r.partition, request, func(salvaged *model.Manifest, err error) {
 		if r.primary != primary {
 			return
+		}
+		if (err != nil || salvaged != request.Target) && !errors.Is(err, table.ErrDamaged) {
+			r.noteSuppliedKeys()
 		}
 		if state.flush = nil; err != nil {
 			r.env.ReportError(r.partition, fmt.Errorf("salvage a lost block: %w", err))

@@ -189,6 +189,10 @@ type Recovery struct {
 // the archive does not answer.
 const ArchiveWaiverSuffix = "-noarchive"
 
+// ArchiveNotFoundWarning is in the reason of a report for which no node has found a position in a directory store. An approval of its
+// blocks needs ArchiveWaiverSuffix.
+const ArchiveNotFoundWarning = "the archive was NOT found"
+
 // Recovered is one partition that returned to service.
 type Recovered struct {
 	ID            model.PartitionID `json:"id"`

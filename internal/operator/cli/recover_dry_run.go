@@ -38,7 +38,7 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 	for _, found := range diagnosis.Partitions {
 		point := found.RecoveryPoint
 		if token != nil {
-			if found.Loss == nil || !matchesLossToken(found.Loss, *token) {
+			if found.Loss == nil || !matchesLossToken(&found, *token) {
 				return fmt.Errorf("token %q does not match the present loss report of partition %d\nRead the current report: %s",
 					*token, found.ID, o.formatCommand("diagnose --partition %d", found.ID))
 			}
@@ -69,10 +69,14 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 	})
 }
 
-// matchesLossToken reports whether the leader would accept token for loss. Only a report of blocks takes the waiver's suffix.
-func matchesLossToken(loss *admin.Loss, token string) bool {
-	plainToken := strings.TrimSuffix(loss.Token, admin.ArchiveWaiverSuffix)
-	return token == plainToken || len(loss.KeyRanges) > 0 && token == plainToken+admin.ArchiveWaiverSuffix
+// matchesLossToken reports whether the leader would accept token for the loss of found. Only a report of blocks takes the
+// waiver's suffix, and one of an empty directory needs it.
+func matchesLossToken(found *admin.PartitionDiagnosis, token string) bool {
+	plainToken, hasWaiver := strings.CutSuffix(found.Loss.Token, admin.ArchiveWaiverSuffix)
+	if token == plainToken {
+		return !hasWaiver || !strings.Contains(found.Reason, admin.ArchiveNotFoundWarning)
+	}
+	return len(found.Loss.KeyRanges) > 0 && token == plainToken+admin.ArchiveWaiverSuffix
 }
 
 // isBlockedByLocalErrors reports whether there are survivors, and a local error keeps each from holding a role.

@@ -3,6 +3,8 @@ package cli
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
@@ -31,5 +33,14 @@ func TestDryRunCountsNoSurvivorWithALocalError(t *testing.T) {
 			admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{found}, LocalErrors: []string{"n10: permission denied"}},
 		})
 		requireOutput(t, runCommandLine(t, "recover", "--dry-run", "--partition", "0"), exitCode)
+	}
+}
+
+func TestDryRunNeedsTheWaiverForAnEmptyDirectory(t *testing.T) {
+	loss := &admin.Loss{Token: "t" + admin.ArchiveWaiverSuffix, KeyRanges: []admin.KeyRange{{}}}
+	found := admin.PartitionDiagnosis{State: "healthy", Reason: admin.ArchiveNotFoundWarning, Survivors: []admin.Survivor{{}}, Loss: loss}
+	startFakeLeader(t, map[string]any{admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{found}}})
+	for token, exitCode := range map[string]int{"t": exitFailed, loss.Token: exitDone} {
+		require.Equal(t, exitCode, runCommandLine(t, "recover", "--dry-run", "--partition", "0", "--accept-loss", token).exitCode, token)
 	}
 }

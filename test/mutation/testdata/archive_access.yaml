@@ -41,7 +41,7 @@
   package: testing/incident
   test: TestApprovalEndsIfTheArchivedTableCannotBeRead
 - name: archive_empty_directory_is_reported
-  file: meta/archive_evidence.go
+  file: meta/archive_waiver.go
   text: '!answer.IsDamaged && '
   replacement: 'false && '
   package: testing/incident
@@ -106,3 +106,15 @@
   replacement: '_ = secondErr'
   package: testing/incident
   test: TestReportWarnsOfAnUnreadableRestoreSource
+- name: approval_repeats_a_salvage_that_was_not_installed
+  file: node/replica/approval_archive.go
+  text: 'case check.mustRepeat:'
+  replacement: 'case false:'
+  package: testing/incident
+  test: TestApprovalDeletesNothingAfterAFailedWriteOfSalvagedTables
+- name: empty_directory_needs_a_waiver
+  file: meta/recover.go
+  text: 'case l.lacksDirectoryWaiver(&findings[0], token):'
+  replacement: 'case false:'
+  package: testing/incident
+  test: TestReportWithoutAWarningIsRefusedOnceNoNodeFindsTheDirectory

@@ -60,7 +60,7 @@
   test: TestRecordBoundsTheApprovalsThatItsHistoryLacks
 - name: silent_server_gives_no_report_of_decrees
   file: meta/diagnose.go
-  text: 'l.findSilentServer(found, silent)'
-  replacement: 'l.findSilentServer(found, nil)'
+  text: 'l.findSilentServer(found); server != nil'
+  replacement: 'l.findSilentServer(found); false'
   package: testing/incident
   test: TestServingPartitionWithASilentPrimaryHasNoReportOfDecrees
