@@ -11,4 +11,4 @@ flushes while the holders were asked again. A flush can now make the primary dis
 **Tests.** `TestFlushesContinueWhileAnApprovalAwaitsASlowStore`. `TestApprovalDeletesABlockDuringContinuousFlushes` shows that flushes do not starve a deletion.
 On real processes the same load had no refused write in 170 s, and the block was salvaged.
 
-**Cost.** None measured.
+**Cost.** None measured. The write of the salvaged tables still delays flushes ([row 332](row-332-salvage-delays-flushes.md)).

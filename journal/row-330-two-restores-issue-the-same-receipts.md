@@ -13,3 +13,4 @@ with higher ballots than the restored cluster skip more terms than before, and s
 **Cost.** The ballots of a restored cluster have about 15 digits. If it is later rebuilt without a node, so do the decrees at risk.
 
 **Limit.** The clock gives four terms a second. Two restores can share ballots if their leaders' clocks differ by less than 250 ms for each term that one of the clusters uses.
+As in row 346, the clocks count only modulo 48.5 days if they are behind the archive's terms.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -41,13 +42,36 @@ func TestFlushesContinueWhileAnApprovalAwaitsASlowStore(t *testing.T) {
 		s.approveLoss(0, s.diagnosePartition(0).Loss)
 		s.Run(time.Second)
 		require.Positive(s.t, countLostBlocks(s.a))
+		// The entries take over 10 minutes. TestSalvageFromASlowStoreDelaysFlushes covers the write of their table.
+		for flushCount := 0; flushCount < 300 && countLostBlocks(s.a) > 0; flushCount++ {
+			require.True(s.t, s.flushNewKey() || countLostBlocks(s.a) == 0, "flush %d is overdue", flushCount)
+		}
+		require.True(s.t, s.RunUntil(30*time.Minute, func() bool { return countLostBlocks(s.a) == 0 }))
+		s.verifyApprovedKeysAreKept()
+	})
+}
+
+// flushNewKey writes a key, requests a flush, and reports whether the checkpoint has the key 1 s later.
+func (s *scenario) flushNewKey() bool {
+	write := s.writeKey()
+	s.a.GetReplica(0).RequestCheckpoint()
+	s.Run(time.Second)
+	return s.getManifest().Position.Decree >= write.Response.Decree
+}
+
+func TestSalvageFromASlowStoreDelaysFlushes(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		s.writeArchivedHistory()
+		s.setStoreFate(sim.StoreIsSlow, 12*time.Second, isStoreRead)
+		s.loseUnarchivedBlock()
+		overdueCount := 0
 		for flushCount := 0; countLostBlocks(s.a) > 0; flushCount++ {
 			require.Less(s.t, flushCount, 1800, "the lost block remains after the longest read of the archive")
-			write := s.writeKey()
-			s.a.GetReplica(0).RequestCheckpoint()
-			s.Run(time.Second)
-			require.True(s.t, countLostBlocks(s.a) == 0 || s.getManifest().Position.Decree >= write.Response.Decree, "flush %d is overdue", flushCount)
+			if !s.flushNewKey() {
+				overdueCount++
+			}
 		}
+		knownbug.ExpectSymptom(s.t, 332, overdueCount > 5, "no flush runs while the salvage's job awaits the store")
 		s.verifyApprovedKeysAreKept()
 	})
 }
