@@ -29,3 +29,12 @@ shadow memory. It has one member and needs no socket, so it now runs in simulate
 **`TestConfirmLeadershipDoesNotWaitForADisk`** failed once with the race detector: a confirmation returned false, which means that the term had ended. A stall of 400 ms does that,
 by design. The test now runs in simulated time over pipes, with the same assertions. `TestIncident50CopyThatOnlyOnePeerDialsDoesNotJoin` failed in the same run, for a
 [real bug](row-390-copy-of-a-member-joins.md).
+
+**Two tests of real processes** failed once each at a load of 160 to 400 on 32 cores, and kept no evidence. Their limits are unchanged.
+
+| Test | Failure | Repetition | Now printed on failure |
+| --- | --- | --- | --- |
+| `TestIncident56OnRealProcesses/cut_off` | A worker made fewer than 40 cycles in a minute, without an error | No worker hung in over 120 runs, 80 of them with random stops of nodes and members. With six clusters on three busy cores, all 64 workers fell to one cycle a second together, and a phase took 33 s in place of 1.5 | Each worker's count, which tells a hang from a slow machine |
+| `TestInstalledBinary/rolling_upgrade` | 11 timeouts, in a run of 165 s | Seven runs whose load lasted 4 to 18 s had no error. With four or eight clusters on two busy cores, runs of that length had timeouts, mostly with stalls of the load generator itself | The intervals with errors, and the processes' logs |
+
+A shortage of CPU time thus gives both symptoms. That it caused these two failures is not proven.

@@ -27,6 +27,8 @@ const (
 	// printFirstOpening prints the epoch, ballot and time. The epoch is above 2 if one node was ready long before the others.
 	printFirstOpening = `salvor history --partition 0 | awk '$4 == "open" && !count++ {print $1, $2, $3}' | grep .`
 	saveFirstOpening  = printFirstOpening + " >first-opening\n"
+	// printLoadDiagnostics prints the load's intervals with errors, its end time, and the processes' logs in the order of time.
+	printLoadDiagnostics = `grep -C 6 -P 'errors: (?!none)' load.log || true; date -u -r load.json; sort rehearsal/*/log | cut -c -300`
 	// failureContextSize is the number of final output bytes that a failure prints first.
 	failureContextSize = 600
 )
@@ -151,5 +153,8 @@ func requireNoLoadError(t *testing.T, path string) {
 	}
 	require.NoError(t, json.Unmarshal(document, &report))
 	require.Positive(t, report.Total.Writes.Count)
+	if len(report.Total.Errors) > 0 {
+		runScript(t, filepath.Dir(path), printLoadDiagnostics)
+	}
 	require.Empty(t, report.Total.Errors)
 }

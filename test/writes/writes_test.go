@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -104,7 +105,13 @@ func testFaultUnderLoad(t *testing.T, c *testCluster, injectFault func() error) 
 			targets[worker] = cycleCounts[worker].Load() + cycleCount
 		}
 		for worker, target := range targets {
-			require.Eventually(t, func() bool { return ctx.Err() != nil || cycleCounts[worker].Load() >= target }, waitTimeout, time.Millisecond)
+			if !assert.Eventually(t, func() bool { return ctx.Err() != nil || cycleCounts[worker].Load() >= target }, waitTimeout, time.Millisecond) {
+				completed := make([]int64, len(targets))
+				for index := range completed {
+					completed[index] = cycleCounts[index].Load() - targets[index] + cycleCount
+				}
+				t.Fatalf("worker %d has completed fewer than %d cycles; the counts of all workers are %v", worker, cycleCount, completed)
+			}
 		}
 	}
 	waitForCycles()
