@@ -13,7 +13,7 @@ import (
 const minAnswerLifetime, maxErrorLifetime, maxAnswerLifetime = time.Second, 4 * time.Second, time.Minute
 
 // ArchiveAnswer is what a node has found of a partition in the archive. The archive has only committed entries, so it
-// needs no fence, and the answer holds until the next seal or opening.
+// needs no fence, and the answer holds until the next seal or opening, or the end of a server.
 type ArchiveAnswer struct {
 	// Evidence is nil if the archive can restore nothing, or if Error is set.
 	Evidence *model.Evidence
