@@ -96,6 +96,11 @@ func (h *heldCopy) hasEntryAfterApproval(record *model.Record) bool {
 	return metastate.FollowsApproval(record, h.getAcknowledgedEnd(), h.getAcknowledgedTime())
 }
 
+// contradictsApproval is hasEntryAfterApproval, except for uncommitted entries that a later seal on the approval's own branch has voided.
+func (h *heldCopy) contradictsApproval(record *model.Record) bool {
+	return h.hasEntryAfterApproval(record) && !metastate.IsVoidedByLaterSeal(record, h.record, h.getAcknowledgedEnd().Ballot, h.settled.Decree)
+}
+
 // settleEntries raises each heldCopy.settled to what its whole write set holds, since a disk learns of a commit late.
 func settleEntries(copies []*heldCopy) {
 	for _, held := range copies {
@@ -117,7 +122,7 @@ func settleEntries(copies []*heldCopy) {
 // mayPrecede reports whether nothing shows h to be on another branch than later, or after it.
 func (h *heldCopy) mayPrecede(later *heldCopy) bool {
 	return h == later || (later.isLost || !h.isLost) && metastate.MayPrecede(h.record, later.record) &&
-		!metastate.ExcludesWithoutApproval(later.record, h.settled) && !later.hasOtherEntry(h.settled) && !h.hasEntryAfterApproval(later.record)
+		!metastate.ExcludesWithoutApproval(later.record, h.settled) && !later.hasOtherEntry(h.settled) && !h.contradictsApproval(later.record)
 }
 
 // hasOtherEntry reports whether the log has committed another entry at the decree of position, beyond every approved loss.

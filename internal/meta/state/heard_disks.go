@@ -53,11 +53,13 @@ func (u *UnheardDisks) hasUncheckedMember(record *model.Record) bool {
 	})
 }
 
-// listEntriesAfterApproval returns a contradiction for each heard copy whose last entry follows an approval in record.
-func (u *UnheardDisks) listEntriesAfterApproval(record *model.Record) (list []model.Contradiction) {
+// listEntriesAfterApproval returns a contradiction for each heard copy whose last entry follows an approval in record, which
+// replaces current. The heard copies have already been compared with the approvals of current.
+func (u *UnheardDisks) listEntriesAfterApproval(record, current *model.Record) (list []model.Contradiction) {
 	for node, disk := range u.HeardDisks {
 		for _, heard := range disk.Copies {
-			if heard.Partition == record.Partition && FollowsApproval(record, heard.Last, heard.LastTime) {
+			if heard.Partition == record.Partition && FollowsApproval(record, heard.Last, heard.LastTime) &&
+				!IsVoidedByLaterSeal(record, current, heard.Last.Ballot, heard.Committed) {
 				// The decree at which the two histories fork is unknown.
 				list = append(list, model.Contradiction{
 					Partition: heard.Partition, Node: model.NodeID(node), First: 1, Committed: heard.Committed, Last: heard.Last, ToTime: heard.LastTime,

@@ -56,7 +56,18 @@ func ExcludesWithoutApproval(record *model.Record, position model.Position) bool
 // after the approval. The operator cannot have known of that write.
 func FollowsApproval(record *model.Record, position model.Position, entryTime int64) bool {
 	_, seal := record.GetDecreeBound(position.Ballot)
-	return (record.IsVoid(position) || record.ConflictsWithSeal(position)) && seal.Approved && entryTime > cmp.Or(seal.ApprovalTime, seal.Time)
+	return (record.IsVoid(position) || record.ConflictsWithSeal(position)) && seal.Approved && entryTime > getApprovalTime(*seal)
+}
+
+func getApprovalTime(seal model.Seal) int64 { return cmp.Or(seal.ApprovalTime, seal.Time) }
+
+// IsVoidedByLaterSeal reports whether earlier already has the approval in the seal of record that bounds ballot, and that seal keeps the
+// decrees through committed. The seal has then inherited the approval, and voids the uncommitted entries of ballot as any proof does.
+func IsVoidedByLaterSeal(record, earlier *model.Record, ballot model.Ballot, committed model.Decree) bool {
+	bound, seal := record.GetDecreeBound(ballot)
+	return seal != nil && committed <= bound && slices.ContainsFunc(earlier.Seals, func(held model.Seal) bool {
+		return held.Approved && getApprovalTime(held) == getApprovalTime(*seal)
+	})
 }
 
 // CoversEntry reports whether the entry at position, which is in the history of other, is also in that of record or in one

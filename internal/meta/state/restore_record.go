@@ -114,7 +114,7 @@ func AdoptLaterRecord(current, later *model.Record, unheard *UnheardDisks) *mode
 			merged.Copies = append(slices.Clip(merged.Copies), model.Copy{Node: holder.Node})
 		}
 	}
-	for _, found := range slices.Concat(current.Contradictions, unheard.listEntriesAfterApproval(later)) {
+	for _, found := range slices.Concat(current.Contradictions, unheard.listEntriesAfterApproval(later, current)) {
 		if !found.Approved && !merged.HasContradiction(&found) {
 			merged.Contradictions = append(slices.Clip(merged.Contradictions), found)
 		}

@@ -154,3 +154,53 @@ func TestSecondRebuildPrefersLaterWritesToAnApprovalWithoutWrites(t *testing.T) 
 		s.requireValues(writes...)
 	})
 }
+
+// The first write after an approval reaches only the primary. The proof that voids it seals at the approved position.
+func TestRebuildKeepsASealThatHasInheritedAnApproval(t *testing.T) {
+	type variant struct{ isPrimaryGone, areBackupsGone, hasLaterWrite bool }
+	variants := map[string]variant{
+		"idle": {}, "written": {hasLaterWrite: true},
+		"primary returns": {isPrimaryGone: true, hasLaterWrite: true}, "backups return": {areBackupsGone: true, hasLaterWrite: true},
+	}
+	runVariants(t, sim.Options{}, variants, func(s *scenario, variant variant) {
+		kept := s.writeKey()
+		s.waitForIdleDisks()
+		s.cutPower(s.a, s.b, s.c)
+		s.startNodes(s.a)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.startNodes(s.b, s.c)
+		s.waitForWriteSet(s.a, s.b, s.c)
+		s.Run(quietPeriod)
+		primary := s.getServer()
+		backups := s.listOtherReplicas(primary)
+		s.CutFromNodes(primary.Address(), true, true)
+		s.Send(primary.ID, wire.OperationSet, kept.Key)
+		s.Run(quietPeriod / 2)
+		s.killNodes(s.a, s.b, s.c)
+		s.Heal()
+		s.startNodes(backups...)
+		s.waitForWriteSet(backups...)
+		require.True(s.t, s.GetRecord(0).LastSeal().Approved)
+		writes := []*sim.Call{kept}
+		if variant.hasLaterWrite {
+			writes = append(writes, s.writeKey())
+		}
+		s.Run(time.Second)
+
+		var gone []*sim.Node
+		if variant.isPrimaryGone {
+			gone = []*sim.Node{primary}
+		} else if variant.areBackupsGone {
+			gone = backups
+		}
+		s.loseMetadata(gone...)
+		s.rebuildMetadata(gone...)
+		for _, node := range gone {
+			s.startNodes(node)
+			s.Run(time.Second)
+		}
+		s.waitUntilHealthy()
+		s.requireValues(writes...)
+	})
+}

@@ -12,7 +12,7 @@
   test: TestRebuildKeepsTheBranchThatHasPrunedTheCommonSeal
 - name: later_write_precedes_no_approval
   file: meta/restore_branches.go
-  text: ' && !h.hasEntryAfterApproval(later.record)'
+  text: ' && !h.contradictsApproval(later.record)'
   replacement: ''
   package: testing/incident
   test: TestSecondRebuildReportsTheWritesThatFollowAnApproval
@@ -36,7 +36,7 @@
   test: TestReturnedDiskReportsTheWritesThatFollowAnApproval
 - name: adopted_approval_covers_no_later_write
   file: meta/state/restore_record.go
-  text: 'unheard.listEntriesAfterApproval(later)'
+  text: 'unheard.listEntriesAfterApproval(later, current)'
   replacement: 'nil'
   package: testing/incident
   test: TestReturnedApprovalCoversNoLaterWriteOfTheHeardDisks
@@ -58,3 +58,15 @@
   replacement: ''
   package: testing/incident
   test: TestRebuildHearsOftenRestartedPeersOfANodeThatWasOff
+- name: inherited_approval_contradicts_no_voided_write
+  file: meta/state/lineage.go
+  text: 'seal != nil && committed <= bound'
+  replacement: 'false && committed <= bound'
+  package: testing/incident
+  test: TestRebuildKeepsASealThatHasInheritedAnApproval
+- name: inherited_approval_covers_no_committed_write
+  file: meta/state/lineage.go
+  text: 'committed <= bound'
+  replacement: 'bound <= bound'
+  package: meta/state
+  test: TestInheritedApprovalExcusesOnlyUncommittedEntriesOfItsBranch
