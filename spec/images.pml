@@ -23,7 +23,8 @@
 #define MAX_DISK_SWAPS 0
 #endif
 
-mtype = { NO_GUARD, FORMER_RUN, REBUILT_FORMER_RUN, COMMON_LEADERSHIP, LEADERSHIP_REVISION, FORGOTTEN_RUN, EARLIER_GENERATION, LATER_GENERATION, RESUMED_GENERATION, REPLACED_RUN };
+mtype = { NO_GUARD, FORMER_RUN, REBUILT_FORMER_RUN, COMMON_LEADERSHIP, LEADERSHIP_REVISION, FORGOTTEN_RUN, EARLIER_GENERATION, LATER_GENERATION, RESUMED_GENERATION, REPLACED_RUN,
+  FORKED_GENERATION, VERSION2_DISK };
 #include "guard.pml"
 
 /* Element 0 is the newest. revisions holds the newest revision that each run has logged. */
@@ -90,6 +91,14 @@ inline swap_disks() {
   register_run()
 }
 
+/* The restored service gives an empty disk the generation after the one in its backup. */
+inline replace_restored_disk() {
+  disk.replaced_run = disk.runs[0]; disk.generation = 1;
+  for (run_index : 0 .. LISTED_RUNS - 1) { disk.runs[run_index] = 0; disk.revisions[run_index] = 0 };
+  for (run_index : 0 .. MAX_LEADER_CHANGES + 1) { disk.leaderships[run_index] = 0 };
+  register_run()
+}
+
 inline name_generation() {
   named_generation = disk.generation; named_replaced_run = disk.replaced_run; is_named_run_superseded = false
 }
@@ -109,13 +118,16 @@ inline rebuild_without_node() {
 /* predatesFormerRun */
 #define has_common_leadership() (disk.leaderships[peer_leadership] >= (has_guard(LEADERSHIP_REVISION) -> named_revision : 1))
 #define ends_its_generation(checked) (checked.generation != named_generation && checked.runs[0] == named_replaced_run)
-#define may_have_forked() \
-  ((named_revision > disk.revisions[LISTED_RUNS - 1] || has_guard(COMMON_LEADERSHIP) && !has_common_leadership()) && \
-   (disk.replaced_run != named_run || !has_guard(REPLACED_RUN)) && \
-   (disk.generation <= named_generation || named_replaced_run != 0 && has_guard(RESUMED_GENERATION)))
+#define may_follow_disk() (disk.generation <= named_generation || named_replaced_run != 0 && has_guard(RESUMED_GENERATION))
+/* A disk of cluster version 2 lists no starts, and only the leadership of its newest revision. */
+#define may_have_forked(is_version2) \
+  ((disk.replaced_run != named_run || !has_guard(REPLACED_RUN)) && \
+   (is_version2 -> has_guard(VERSION2_DISK) && !has_common_leadership() : \
+    (may_follow_disk() -> named_revision > disk.revisions[LISTED_RUNS - 1] || has_guard(COMMON_LEADERSHIP) && !has_common_leadership() : \
+     named_replaced_run == 0 && has_guard(FORKED_GENERATION) && !has_common_leadership())))
 hidden byte is_exposed;
-inline check_disk() {
-  is_exposed = named_run != 0 && (named_revision > disk.revisions[0] || may_have_forked() || !has_guard(FORGOTTEN_RUN));
+inline check_disk(is_version2) {
+  is_exposed = named_run != 0 && (named_revision > disk.revisions[0] || may_have_forked(is_version2) || !has_guard(FORGOTTEN_RUN));
   is_exposed = is_exposed && (disk.generation >= named_generation || has_guard(EARLIER_GENERATION));
   is_exposed = is_exposed && (disk.generation <= named_generation || has_guard(LATER_GENERATION));
   for (run_index : 0 .. LISTED_RUNS - 1) { is_exposed = is_exposed && disk.runs[run_index] != named_run };
@@ -143,6 +155,8 @@ end:
   :: step(image.runs[0] == 0 && run_count > 0, copy_disk(image, disk); backup_revision = revision)
   :: step(image.runs[0] != 0 && !is_restored, copy_disk(disk, image); revision = backup_revision; is_restored = true)
   :: step(is_restored && restored_run_count < MAX_RESTORED_RUNS, restored_run_count++; register_run())
-  :: step(true, check_disk())
+  :: step(is_restored && restored_run_count == 0 && MAX_DISK_SWAPS > 0 && swap_count == 0, restored_run_count++; replace_restored_disk())
+  :: step(true, check_disk(false))
+  :: step(is_restored && MAX_DISK_SWAPS == 0, check_disk(true))
   od
 }

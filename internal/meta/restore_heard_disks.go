@@ -117,7 +117,7 @@ func (l *Leader) findExposedImages(node model.NodeID, dump *wire.RecordDump) (im
 		}
 		for _, former := range held.listEndedRuns(getGeneration) {
 			id, disk, found := findDisk(former.Member.Node)
-			source := newRunSource(dump, model.Member{Node: former.Member.Node, Generation: disk.Generation})
+			source := newRunSource(dump, model.Member{Node: former.Member.Node, Generation: disk.Generation}, unheard.HeardDisks)
 			if found && predatesFormerRun(id, disk, former, l.cluster, unheard.HaltedLog.Contains, source) {
 				images = append(images, id)
 			}

@@ -28,6 +28,12 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 		}
 		images[node] = images[node] || mayFollowRestore && l.mayReplaceLostDisk(node, dump, definition.Partitions)
 	}
+	var peers []metastate.HeardDisk
+	for _, dump := range dumps {
+		if dump != nil {
+			peers = append(peers, metastate.HeardDisk{Leaderships: dump.Leaderships})
+		}
+	}
 	getGeneration := func(node model.NodeID) model.Generation {
 		if knownRuns[node] == nil {
 			return 0
@@ -57,7 +63,7 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 			for _, former := range named {
 				if node := former.Member.Node; knownRuns[node] != nil && (!knownRuns[node][former.Run] || precedesGeneration(dumps[node].Generation, former)) {
 					disk := summarizeDisk(node, dumps[node], nil)
-					source := newRunSource(dumps[held.node], model.Member{Node: node, Generation: disk.Generation})
+					source := newRunSource(dumps[held.node], model.Member{Node: node, Generation: disk.Generation}, peers)
 					images[node] = images[node] || predatesFormerRun(node, disk, former, definition, l.state.Contains, source)
 				}
 			}
@@ -84,10 +90,30 @@ type runSource struct {
 	hasSeenReplacement bool
 	// leaderships is that of wire.RecordDump.
 	leaderships []model.Revision
+	// peers lists the heard disks, of which only Leaderships is used.
+	peers []metastate.HeardDisk
 }
 
-func newRunSource(dump *wire.RecordDump, compared model.Member) runSource {
-	return runSource{newest: dump.Newest, leaderships: dump.Leaderships, hasSeenReplacement: hasFormerDisk(dump.Definition, compared)}
+func newRunSource(dump *wire.RecordDump, compared model.Member, peers []metastate.HeardDisk) runSource {
+	return runSource{newest: dump.Newest, leaderships: dump.Leaderships, peers: peers, hasSeenReplacement: hasFormerDisk(dump.Definition, compared)}
+}
+
+// listLeadershipsSince returns s.leaderships, and each leadership that a peer has seen after one whose log has the entry at named.
+func (s runSource) listLeadershipsSince(named model.Revision) []model.Revision {
+	leaderships := slices.Clone(s.leaderships)
+	for previousCount := -1; previousCount != len(leaderships); {
+		previousCount = len(leaderships)
+		for _, peer := range s.peers {
+			hasSeenNamed := false
+			for _, seen := range peer.Leaderships {
+				hasSeenNamed = hasSeenNamed || followsNamedEntry(seen, named, leaderships)
+				if hasSeenNamed && !slices.ContainsFunc(leaderships, seen.HasSameLeadership) {
+					leaderships = append(leaderships, seen)
+				}
+			}
+		}
+	}
+	return leaderships
 }
 
 // predatesFormerRun reports whether disk, of node, has neither the run of former nor an entry since its registration, after
@@ -107,10 +133,25 @@ func predatesFormerRun(
 	if isLost := !isInHaltedLog(former.Registration); isLost == isInHaltedLog(disk.Newest) {
 		return isLost // The revisions of two branches have no order.
 	}
-	// A run of an earlier generation follows the disk only if the disk's generation has ended.
+	if former.Registration.IsAfter(disk.Newest) {
+		return true
+	}
+	// On one branch, a run of an earlier generation follows the disk only if the disk's generation has ended.
 	mayFollowDisk := disk.Generation <= former.Member.Generation || source.hasSeenReplacement
-	return former.Registration.IsAfter(disk.Newest) ||
-		mayFollowDisk && mayHaveForkedBeforeRun(disk, former.Run, former.Registration, source, isInHaltedLog)
+	if !mayFollowDisk {
+		return mayHaveGenerationOfOtherBranch(disk, former, source, isInHaltedLog)
+	}
+	return mayHaveForkedBeforeRun(disk, former.Run, former.Registration, source, isInHaltedLog)
+}
+
+// mayHaveGenerationOfOtherBranch reports whether a service that lacks former may have given disk its higher generation. A replaced
+// disk has no earlier runs or leaderships, so the leaderships of source.peers may connect it to source.
+func mayHaveGenerationOfOtherBranch(disk metastate.HeardDisk, former model.FormerRun, source runSource, isInHaltedLog func(model.Revision) bool) bool {
+	if len(source.leaderships) == 0 {
+		return false // Before cluster version 3, no disk has stored the leaderships that would connect them.
+	}
+	disk.ForgottenThrough, source.leaderships = model.Revision{}, source.listLeadershipsSince(former.Registration)
+	return mayHaveForkedBeforeRun(disk, former.Run, former.Registration, source, isInHaltedLog)
 }
 
 // hasFormerDisk reports whether another disk had replaced member when definition was written. definition may be nil.
@@ -131,16 +172,24 @@ func mayHaveForkedBeforeRun(
 ) bool {
 	isBranchKnown := isInHaltedLog(named) || isInHaltedLog(disk.Newest) || disk.Newest.Stamp == named.Stamp || disk.Newest.Stamp == source.newest.Stamp
 	return !isBranchKnown && !slices.Contains(disk.EarlierRuns, run) &&
-		(followsForgottenRuns(named, disk.ForgottenThrough) || lacksCommonLeadership(disk.Leaderships, named, source.leaderships))
+		(followsForgottenRuns(named, disk.ForgottenThrough) || lacksCommonLeadership(disk, named, source.leaderships))
 }
 
-// lacksCommonLeadership reports whether leaderships has no revision from named on that the leadership of named wrote, or one in
-// sourceLeaderships. Such a leadership has the entry at named in its log, so it has checked the disk against the run that named names.
-// An empty leaderships, as before cluster version 3, is no evidence.
-func lacksCommonLeadership(leaderships []model.Revision, named model.Revision, sourceLeaderships []model.Revision) bool {
+// lacksCommonLeadership reports whether disk has seen no revision for which followsNamedEntry holds. The leadership of such a revision
+// has checked the disk against the run that named names. Two disks from before cluster version 3 give no evidence.
+func lacksCommonLeadership(disk metastate.HeardDisk, named model.Revision, sourceLeaderships []model.Revision) bool {
+	leaderships := disk.Leaderships
+	if len(leaderships) == 0 && len(sourceLeaderships) > 0 {
+		leaderships = []model.Revision{disk.Newest} // Only the source has seen cluster version 3, so the disk is stale or of another branch.
+	}
 	return len(leaderships) > 0 && !slices.ContainsFunc(leaderships, func(seen model.Revision) bool {
-		return !named.IsAfter(seen) && (seen.HasSameLeadership(named) || slices.ContainsFunc(sourceLeaderships, seen.HasSameLeadership))
+		return followsNamedEntry(seen, named, sourceLeaderships)
 	})
+}
+
+// followsNamedEntry reports whether seen is named or a later revision, of the leadership of named or of one in sourceLeaderships.
+func followsNamedEntry(seen, named model.Revision, sourceLeaderships []model.Revision) bool {
+	return !named.IsAfter(seen) && (seen.HasSameLeadership(named) || slices.ContainsFunc(sourceLeaderships, seen.HasSameLeadership))
 }
 
 // followsForgottenRuns reports whether named is after forgottenThrough, which is zero if a disk has no such bound.
@@ -249,7 +298,10 @@ func (l *Leader) predatesKnownRun(node model.NodeID, dump *wire.RecordDump) bool
 		former := model.FormerRun{Member: known.Member, Run: known.Run, Registration: known.NamedAt}
 		// The rebuilt service may have registered a substitute, which says nothing about the disk that the rebuild lacked.
 		isBeforeRebuild := known.NamedAt.Term != 0 && known.NamedAt.Term <= l.state.TermOffset
-		source := runSource{newest: known.NamedAt, hasSeenReplacement: isReplaced, leaderships: l.state.Unheard.GetHeardDisk(known.Source).Leaderships}
+		source := runSource{
+			newest: known.NamedAt, hasSeenReplacement: isReplaced,
+			leaderships: l.state.Unheard.GetHeardDisk(known.Source).Leaderships, peers: l.state.Unheard.HeardDisks,
+		}
 		if known.Member.Node == node && isBeforeRebuild && predatesFormerRun(node, disk, former, l.cluster, l.state.Unheard.HaltedLog.Contains, source) {
 			return true
 		}
@@ -257,7 +309,7 @@ func (l *Leader) predatesKnownRun(node model.NodeID, dump *wire.RecordDump) bool
 		isUnseen := dump.Newest.Term <= known.Term && dump.Newest.Index < known.Index
 		mayBeOtherBranch := !l.state.Unheard.HaltedLog.Contains(known.NamedAt) && dump.Newest.Stamp != known.NamedAt.Stamp
 		isUnexcused := followsForgottenRuns(known.NamedAt, dump.ForgottenThrough) ||
-			lacksCommonLeadership(dump.Leaderships, known.NamedAt, source.leaderships)
+			lacksCommonLeadership(disk, known.NamedAt, source.leaderships)
 		return known.Member == member && !hasRun && (isUnseen || mayBeOtherBranch && isUnexcused)
 	})
 }

@@ -26,8 +26,8 @@
   file: meta/restore_images.go
   text: 'return definition != nil && slices.ContainsFunc'
   replacement: 'return false && slices.ContainsFunc'
-  package: testing/incident
-  test: TestRebuildFindsImagesOfAnotherGeneration
+  package: meta
+  test: TestThirdDiskExcusesNoReplacedGeneration
 - name: earlier_generation_precedes_a_rejoined_disk
   file: meta/restore_images.go
   text: 'mayFollowDisk := disk.Generation <= former.Member.Generation'
@@ -50,5 +50,5 @@
   file: meta/restore_images.go
   text: 'known.Member == member && known.Term == 0'
   replacement: 'false'
-  package: testing/incident
-  test: TestRebuildFindsImagesOfAnotherGeneration
+  package: meta
+  test: TestThirdDiskExcusesNoReplacedGeneration
