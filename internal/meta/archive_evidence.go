@@ -17,7 +17,7 @@ const (
 	archiveReadsPerNode, maxArchiveReadCount = 8, 1024
 	// An unanswered request is repeated after archiveRetryInterval, until archiveReadTimeout.
 	archiveRetryInterval, archiveReadTimeout = time.Second, 5 * time.Minute
-	// maxArchiveFailureCount nodes must fail before the store counts as unreadable.
+	// maxArchiveFailureCount reads must fail before the store counts as unreadable, and each live node's if needsEveryReader holds.
 	maxArchiveFailureCount = 3
 	// archiveSurveyTimeout is how long a diagnosis waits for the archive.
 	archiveSurveyTimeout = 3 * time.Second
@@ -45,6 +45,7 @@ type archiveRead struct {
 	// server is the node that serves the partition, or nil.
 	server *model.NodeID
 	access serverAccess
+	probes archiveProbes
 	// nodeError is the first error of any reply, which failedNode has sent.
 	nodeError  string
 	failedNode model.NodeID
@@ -109,7 +110,7 @@ func (l *Leader) sendArchiveRead(read *archiveRead) {
 			l.handleProbeReply(read, node, received)
 		}
 	}
-	nodes := append([]model.NodeID{read.reader}, read.listProbedNodes()...)
+	nodes := append([]model.NodeID{read.reader}, read.probes.pendingNodes...)
 	getTask := func(model.NodeID) wire.Message { return read.task }
 	l.askNodes(read.task.ID, nodes, getTask, archiveRetryInterval, collect, func(_ []model.NodeID, err error) {
 		if err == nil {
@@ -120,6 +121,9 @@ func (l *Leader) sendArchiveRead(read *archiveRead) {
 
 // handleArchiveReply ends or repeats read. reply is nil after a timeout.
 func (l *Leader) handleArchiveReply(read *archiveRead, reply *wire.TaskReply) {
+	if reply == nil && read.probes.substituteReply != nil {
+		read.reader, reply = read.probes.substituteNode, read.probes.substituteReply
+	}
 	if reply == nil && l.now >= read.deadline {
 		reply = &wire.TaskReply{Error: "no answer within " + archiveReadTimeout.String()}
 	}
@@ -132,7 +136,7 @@ func (l *Leader) handleArchiveReply(read *archiveRead, reply *wire.TaskReply) {
 		read.addReply(reply, l.now)
 	}
 	if reader, isFound := l.selectNextReader(read); isFound {
-		read.reader = reader
+		read.reader, read.probes = reader, archiveProbes{}
 		l.sendArchiveRead(read)
 		return
 	}

@@ -53,15 +53,23 @@ func (r *archiveRead) reachesSeal() bool {
 
 // selectNextReader returns the next node to ask, or false if read.result is final.
 func (l *Leader) selectNextReader(read *archiveRead) (model.NodeID, bool) {
-	if len(read.answeredNodes) == 0 || !read.isDirectory && read.result.Error != "" && read.failureCount < maxArchiveFailureCount {
+	if len(read.answeredNodes) == 0 {
 		return l.takeNextReader(), true
+	}
+	isCandidate := func(node model.NodeID) bool {
+		return l.getSession(node).isLive() && !slices.Contains(read.answeredNodes, node)
+	}
+	if isBelowLimit := read.failureCount < maxArchiveFailureCount; !read.isDirectory && read.result.Error != "" && (isBelowLimit || l.needsEveryReader(read)) {
+		for range l.sessions {
+			if node := l.takeNextReader(); isCandidate(node) {
+				return node, true
+			}
+		}
+		return l.takeNextReader(), isBelowLimit
 	}
 	record := read.task.Record
 	if !read.isDirectory || read.reachesSeal() || len(read.result.Damaged) > 0 || read.access.replyCount > 1 {
 		return 0, false
-	}
-	isCandidate := func(node model.NodeID) bool {
-		return l.getSession(node).isLive() && !slices.Contains(read.answeredNodes, node)
 	}
 	// A former server may have uploaded to its own disk.
 	for _, holder := range record.Copies {

@@ -12,7 +12,8 @@ import (
 // Only a partition's server salvages a lost block, so an approval needs that server's own access to the archive.
 
 const (
-	// maxProbeCount is the number of other nodes that read the archive while the server's read is outstanding.
+	// maxProbeCount is the number of other nodes that read the archive while a reader's request is outstanding.
+	// If needsEveryReader holds, each timeout adds that many.
 	maxProbeCount = 3
 	// maxComparedReplyCount ends the comparison of a served partition, whose position may advance between any two replies.
 	maxComparedReplyCount = 5
@@ -25,8 +26,6 @@ type serverAccess struct {
 	replyCount int
 	// lacksOlderHistory is set if a later reply of another node starts before evidence. One store only loses history.
 	lacksOlderHistory bool
-	// probedNodes lists the other nodes whose replies are outstanding. It is nil until the server's first timeout.
-	probedNodes []model.NodeID
 }
 
 func (a *serverAccess) addReply(reply *wire.TaskReply, isServer bool) {
@@ -43,37 +42,61 @@ func (r *archiveRead) isServerBehind() bool {
 		(r.access.evidence == nil || r.access.evidence.Committed.Decree < getArchivedDecree(&r.result))
 }
 
-// listProbedNodes returns the nodes that read beside a server that has not replied. Its request may hang for minutes.
-func (r *archiveRead) listProbedNodes() []model.NodeID {
-	if r.server == nil || r.reader != *r.server || r.access.replyCount > 0 {
-		return nil
-	}
-	return r.access.probedNodes
+// archiveProbes has the nodes that read beside a reader that has not replied. Its request may hang for minutes.
+type archiveProbes struct {
+	// pendingNodes lists those of selectedNodes whose replies are outstanding.
+	selectedNodes, pendingNodes []model.NodeID
+	// substituteReply is a successful reply of substituteNode, which can replace the reader's.
+	substituteReply *wire.TaskReply
+	substituteNode  model.NodeID
 }
 
-// selectProbedNodes follows the first timeout of read. It prefers the partition's copies.
+// acceptsSubstitute reports whether any node's reply is as good as the reader's. A server and an assembler report their own access.
+func (r *archiveRead) acceptsSubstitute() bool {
+	isAssembler := func(holder model.Copy) bool { return holder.Node == r.reader && holder.Role == model.RoleAssembler }
+	return !r.isDirectory && (r.server == nil || r.reader != *r.server) && !slices.ContainsFunc(r.task.Record.Copies, isAssembler)
+}
+
+// needsEveryReader reports whether the answer of read may permit a waiver, which one node with access must prevent.
+func (l *Leader) needsEveryReader(read *archiveRead) bool {
+	return read.server != nil && l.hasLostBlocks(read.task.Record.Partition)
+}
+
+// selectProbedNodes follows each timeout of read. It prefers the partition's copies.
 func (l *Leader) selectProbedNodes(read *archiveRead) {
-	if read.server == nil || read.access.probedNodes != nil {
+	probes, limit := &read.probes, maxProbeCount
+	switch isServerUnconfirmed := read.server != nil && read.access.evidence == nil; {
+	case !isServerUnconfirmed && !read.acceptsSubstitute():
 		return
+	case l.needsEveryReader(read):
+		limit += len(probes.selectedNodes)
+	case read.server == nil: // After an outage, thousands of these reads may share a slow store.
+		limit = min(limit, len(probes.selectedNodes)+1)
 	}
-	nodes := []model.NodeID{}
 	addNode := func(node model.NodeID) {
-		if len(nodes) < maxProbeCount && node != *read.server && l.getSession(node).isLive() && !slices.Contains(nodes, node) {
-			nodes = append(nodes, node)
+		isAsked := node == read.reader || slices.Contains(probes.selectedNodes, node) || slices.Contains(read.answeredNodes, node)
+		if len(probes.selectedNodes) < limit && !isAsked && l.getSession(node).isLive() {
+			probes.selectedNodes, probes.pendingNodes = append(probes.selectedNodes, node), append(probes.pendingNodes, node)
 		}
 	}
 	for _, holder := range read.task.Record.Copies {
 		addNode(holder.Node)
 	}
 	for index := range l.sessions {
-		addNode(l.sessions[index].node)
+		addNode(l.sessions[(l.archiveReads.nextReader+index)%len(l.sessions)].node)
 	}
-	read.access.probedNodes = nodes
 }
 
 func (l *Leader) handleProbeReply(read *archiveRead, node model.NodeID, reply *wire.TaskReply) {
-	read.access.probedNodes = slices.DeleteFunc(read.access.probedNodes, func(other model.NodeID) bool { return other == node })
-	if partition := read.task.Record.Partition; reply != nil && reply.Evidence != nil {
+	probes := &read.probes
+	probes.pendingNodes = slices.DeleteFunc(probes.pendingNodes, func(other model.NodeID) bool { return other == node })
+	if reply == nil {
+		return
+	}
+	if reply.Error == "" && read.acceptsSubstitute() {
+		probes.substituteNode, probes.substituteReply = node, reply
+	}
+	if partition := read.task.Record.Partition; reply.Evidence != nil && read.server != nil && read.access.evidence == nil && node != *read.server {
 		if l.archiveReads.overtakenServers == nil {
 			l.archiveReads.overtakenServers = map[model.PartitionID]model.NodeID{}
 		}

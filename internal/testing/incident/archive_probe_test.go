@@ -1,0 +1,70 @@
+package incident
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+)
+
+func TestApprovalIsRefusedWhileOneNodeReadsTheStore(t *testing.T) {
+	type variant struct {
+		otherFate   sim.StoreFate
+		readerIndex int
+	}
+	variants := map[string]variant{}
+	for index := range 6 {
+		variants[fmt.Sprintf("others fail, reader %d", index)] = variant{sim.StoreFails, index}
+		variants[fmt.Sprintf("others hang, reader %d", index)] = variant{sim.StoreIsSlow, index}
+	}
+	runVariants(t, sim.Options{Configure: configureDonor, Nodes: 6}, variants, func(s *scenario, v variant) {
+		reader := s.Nodes[v.readerIndex]
+		if reader == s.a {
+			return
+		}
+		s.writeArchivedHistory()
+		s.Store.Filter = func(request sim.StoreRequest) (sim.StoreFate, time.Duration) {
+			switch {
+			case !isStoreRead(request) || request.Node == reader:
+				return sim.StoreSucceeds, 0
+			case request.Node == s.a || v.otherFate == sim.StoreFails:
+				return sim.StoreFails, 0
+			default:
+				return sim.StoreIsSlow, time.Hour
+			}
+		}
+		s.loseUnarchivedBlock()
+		s.diagnosePartition(0)
+		s.requireRefusedApproval()
+	})
+}
+
+// approveOnce sends one approval request, and does not repeat it after meta.ErrNotLeader.
+func (s *scenario) approveOnce(token string) error {
+	isDone, result := false, error(nil)
+	s.GetLeader().Approve(0, token, "operator", func(_ admin.Recovery, err error) { isDone, result = true, err })
+	s.waitUntil("the approval is answered", func() bool { return isDone })
+	return result
+}
+
+func TestHungStoreOfOneNodeDoesNotFailAnApproval(t *testing.T) {
+	runVariants(t, donorOptions, map[string]int{"node 0": 0, "node 1": 1, "node 2": 2}, func(s *scenario, index int) {
+		s.writeArchivedHistory()
+		s.wipeReplicas()
+		s.startNodes(s.Nodes...)
+		s.requireStaysDead()
+		token := s.diagnosePartition(0).Loss.Token
+		s.hangStoreReads(s.Nodes[index], 0)
+		for range s.Nodes {
+			s.diagnosePartition(0)
+		}
+		s.Run(observationPeriod)
+		require.NotErrorIs(s.t, s.approveOnce(token), meta.ErrNotLeader)
+		require.NotEmpty(s.t, s.GetLeader().GetHistory(0).Approvals)
+	})
+}

@@ -1,0 +1,12 @@
+- name: archive_is_read_by_every_node_before_a_waiver
+  file: meta/archive_server_access.go
+  text: 'return read.server != nil && l.hasLostBlocks('
+  replacement: 'return false && l.hasLostBlocks('
+  package: testing/incident
+  test: TestApprovalIsRefusedWhileOneNodeReadsTheStore
+- name: archive_probe_replaces_a_silent_reader
+  file: meta/archive_server_access.go
+  text: 'reply.Error == "" && read.acceptsSubstitute()'
+  replacement: 'false'
+  package: testing/incident
+  test: TestHungStoreOfOneNodeDoesNotFailAnApproval
