@@ -3,6 +3,8 @@ package resp
 import (
 	"slices"
 	"testing"
+
+	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
 )
 
 // ioredis resends a redirected command on a new connection. An equal command on the old one is a new command.
@@ -55,4 +57,17 @@ func TestIORedisWithNotificationsIsNotRedirected(t *testing.T) {
 	client.requireLines(append(slices.Repeat([]string{".*"}, 26), `\+OK`)...)
 	client.sendInput("EXISTS foo\n")
 	client.requireLines(":0")
+}
+
+// ioredis replaces its connection only if the host in MOVED equals the one in CLUSTER SLOTS.
+func TestRedirectionHasTheIPv6HostOfTheSlotMap(t *testing.T) {
+	t.Parallel()
+	cluster := routertest.Start(t, 6)
+	cluster.Config.Nodes[0].ClientAddress = "[::1]:4"
+	f := startServer(t, cluster, defaultLimits)
+	slotClient := f.newRedisClient()
+	routertest.WaitUntil(t, func() bool { return len(slotClient.ClusterShards(t.Context()).Val()) == 3 })
+	client := f.dialWithKeys("ioredis", listOwnedKeys())
+	client.sendInput("EXISTS foo\n")
+	client.requireLines("-MOVED 12182 ::1:4")
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"slices"
 	"time"
 )
@@ -102,7 +103,9 @@ func (c *connection) checkSlot(command *command) error {
 	for _, key := range command.getKeys() {
 		c.slots.redirectedKeys[string(key)] = true
 	}
-	return fmt.Errorf("MOVED %d %s", slot, c.server.getClientAddress())
+	// An IPv6 host has no brackets, as in CLUSTER SLOTS. Otherwise ioredis takes it for another node, and keeps this connection.
+	host, port, _ := net.SplitHostPort(c.server.getClientAddress()) // A valid cluster file supplied the address.
+	return fmt.Errorf("MOVED %d %s:%s", slot, host, port)
 }
 
 // reconnectsAfterRedirection reports whether an ioredis connection may be that of a cluster client of version 6.2 or later, which
