@@ -8,7 +8,7 @@ after 3.13 to 3.15 s in three of three runs, once that clock was corrected or th
 **Fix.** A renewal carries the distance to the upper median, at most 2 s, and a primary adds it to the start of a time to live. The same case then gave 5.05 to 5.22 s.
 Starting the cluster time at the later vote would let one fast clock pass absolute expiries early.
 
-**Cost.** While the two middle votes differ, relative expiries pass up to 2 s later: 6.94 and 6.97 s in that case, with a slow and a fast clock. `TTL` counts from the later vote too.
+**Cost.** While the two middle votes differ, relative expiries pass up to 2 s later: 6.94 and 6.97 s in that case, with a slow and a fast clock.
 The field belongs to cluster version 3.
 
 **Test.** `TestEndOfASlightlySlowVoteShortensNoTTL`.

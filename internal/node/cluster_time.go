@@ -89,6 +89,16 @@ func (n *Node) GetExpiryStart() (start model.ClusterTime, isAgreed bool) {
 	return max(state.received, state.minEstimate, state.renewal+model.ClusterTime(elapsed.Milliseconds())) + state.lag, true
 }
 
+// maxIgnoredLag is the lag, in milliseconds, that a remaining time omits. Correct clocks differ by less, and a key must then
+// not report more than the time to live that it was given.
+const maxIgnoredLag model.ClusterTime = 100
+
+// GetTimeToLiveOrigin implements replica.Host. A key expires by the cluster time, which does not include the lag.
+func (n *Node) GetTimeToLiveOrigin() model.ClusterTime {
+	start, _ := n.GetExpiryStart()
+	return start - max(n.time.lag-maxIgnoredLag, 0)
+}
+
 // measureDrift returns what the wall clock has gained in the time elapsed since the renewal, within the drift allowance.
 func (s *timeState) measureDrift(elapsed, offset time.Duration) time.Duration {
 	return min(max(offset-s.renewalOffset, 0), elapsed*model.MaxClockDriftPercent/100)

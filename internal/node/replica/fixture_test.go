@@ -54,6 +54,11 @@ func (h *testHost) EstimateClusterTime() (model.ClusterTime, bool) {
 
 func (h *testHost) GetExpiryStart() (model.ClusterTime, bool) { return h.EstimateClusterTime() }
 
+func (h *testHost) GetTimeToLiveOrigin() model.ClusterTime {
+	origin, _ := h.GetExpiryStart()
+	return origin
+}
+
 func (h *testHost) AwaitClusterTime(_ model.ClusterTime, done func(bool)) {
 	h.timeWaiters = append(h.timeWaiters, done)
 }

@@ -55,6 +55,8 @@ type Host interface {
 	// GetExpiryStart returns the time from which a time to live counts. It is EstimateClusterTime with a drift allowance
 	// that does not grow with a metadata outage, and so is no upper bound.
 	GetExpiryStart() (start model.ClusterTime, isAgreed bool)
+	// GetTimeToLiveOrigin returns the time from which the remaining time of a key is measured.
+	GetTimeToLiveOrigin() model.ClusterTime
 	// AwaitClusterTime has the time committed. It later calls done with whether Environment.CommittedTime and the
 	// estimate agree on expiresAt.
 	AwaitClusterTime(expiresAt model.ClusterTime, done func(isSettled bool))

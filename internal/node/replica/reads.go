@@ -96,8 +96,7 @@ func (r *Replica) newReadResponse(request *wire.Request, version *table.Version)
 	case request.Operation == wire.OperationTimeToLive && version.ExpiresAt == 0:
 		response.TimeToLive = wire.NoExpiry
 	case request.Operation == wire.OperationTimeToLive:
-		now, _ := r.env.GetExpiryStart()
-		response.TimeToLive = int64(max(version.ExpiresAt-now, 0))
+		response.TimeToLive = int64(max(version.ExpiresAt-r.env.GetTimeToLiveOrigin(), 0))
 	}
 	return response
 }

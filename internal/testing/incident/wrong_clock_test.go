@@ -177,3 +177,21 @@ func TestEndOfASlightlySlowVoteShortensNoTTL(t *testing.T) {
 		s.requireAbsent(write)
 	})
 }
+
+// With one fast vote of two, an expiry passes by the correct one.
+func TestTTLIsTheRemainingTimeWhileOneVoteIsSlightlyFast(t *testing.T) {
+	const ttl, tolerance = 5 * time.Second, 300 * time.Millisecond
+	runVariants(t, sim.Options{}, map[string]time.Duration{"fast": 1900 * time.Millisecond, "correct": 0}, func(s *scenario, clockError time.Duration) {
+		s.writeExpiringKey(time.Hour)
+		s.dropReplica(s.c)
+		s.b.ShiftWallClock(clockError)
+		s.Run(2 * observationPeriod)
+		write := s.writeExpiringKey(ttl)
+		remaining := s.RouteRequest(wire.OperationTimeToLive, write.Key).Extension.Reply.TTL
+		require.LessOrEqual(s.t, remaining, ttl+clockError)
+		s.Run(remaining - tolerance)
+		s.requireValues(write)
+		s.Run(2 * tolerance)
+		s.requireAbsent(write)
+	})
+}
