@@ -7,7 +7,8 @@
 
 **Fix.** While that node is silent, one more node reads each second, up to three, and a successful reply of one of them ends the read. The reply of a server
 or an assembler is never replaced, since it describes that node's own access, and neither is one from a `file://` store.
+If the read has had no answer for 10 s, the approval is refused with a message that names the archive.
 
 **Cost.** A read that takes more than a second runs on up to four nodes.
 
-**Test.** `TestHungStoreOfOneNodeDoesNotFailAnApproval`.
+**Test.** `TestHungStoreOfOneNodeDoesNotFailAnApproval` and `TestApprovalNamesAStoreThatHangsForEveryNode`.

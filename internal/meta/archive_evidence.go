@@ -28,6 +28,8 @@ type archiveReadState struct {
 	// isPending has the partitions whose read is queued or running.
 	isPending map[model.PartitionID]bool
 	queue     []model.PartitionID
+	// requestedAt has the time of the request of each pending read.
+	requestedAt map[model.PartitionID]time.Duration
 	// nextReader rotates through the sessions.
 	nextReader int
 	// overtakenServers has the server of each running read that has yet to reply, although another node has found a position.
@@ -59,12 +61,19 @@ type archiveRead struct {
 func (l *Leader) requestArchiveEvidence(partition model.PartitionID) {
 	state := &l.archiveReads
 	if state.isPending == nil {
-		state.isPending = map[model.PartitionID]bool{}
+		state.isPending, state.requestedAt = map[model.PartitionID]bool{}, map[model.PartitionID]time.Duration{}
 	}
 	if !state.isPending[partition] {
 		state.isPending[partition], state.queue = true, append(state.queue, partition)
+		state.requestedAt[partition] = l.now
 		l.startArchiveReads()
 	}
+}
+
+// isArchiveReadOverdue reports whether the read of partition has outlasted the repetition of an approval by the operator's tool.
+func (l *Leader) isArchiveReadOverdue(partition model.PartitionID) bool {
+	requestedAt, isPending := l.archiveReads.requestedAt[partition]
+	return isPending && l.now-requestedAt >= 2*storeTimeout
 }
 
 func (l *Leader) startArchiveReads() {
@@ -147,6 +156,7 @@ func (l *Leader) handleArchiveReply(read *archiveRead, reply *wire.TaskReply) {
 	l.completeArchiveAnswer(read)
 	state.rebuild.size = max(state.rebuild.size, read.result.CheckpointSize)
 	delete(l.archiveReads.isPending, record.Partition)
+	delete(l.archiveReads.requestedAt, record.Partition)
 	l.markDirty(record.Partition)
 	l.startArchiveReads()
 }

@@ -115,6 +115,8 @@ type approval struct {
 
 var errStaleToken = errors.New("the token does not match the partition's present loss report")
 
+var errArchiveReadOverdue = errors.New("a read of the archive has had no answer yet, so the approval is not stored: check the nodes' access to the store, and repeat it")
+
 // findApproval returns the stored approval of token, or nil.
 func (l *Leader) findApproval(partition model.PartitionID, token string) *metastate.Event {
 	history := l.state.Partitions[partition].GetEvents()
@@ -175,6 +177,8 @@ func (l *Leader) Approve(partition model.PartitionID, token, operator string, do
 					switch {
 					case pending.refusal != nil:
 						refuse(pending.refusal)
+					case err == nil && !pending.stored && l.needsArchive(&pending.surveyed) && l.isArchiveReadOverdue(partition):
+						refuse(errArchiveReadOverdue)
 					case err != nil || l.findApproval(partition, token) == nil:
 						refuse(ErrNotLeader)
 					default:

@@ -68,3 +68,18 @@ func TestHungStoreOfOneNodeDoesNotFailAnApproval(t *testing.T) {
 		require.NotEmpty(s.t, s.GetLeader().GetHistory(0).Approvals)
 	})
 }
+
+func TestApprovalNamesAStoreThatHangsForEveryNode(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		s.writeArchivedHistory()
+		s.wipeReplicas()
+		s.startNodes(s.Nodes...)
+		s.requireStaysDead()
+		token := s.diagnosePartition(0).Loss.Token
+		s.setStoreFate(sim.StoreIsSlow, time.Hour, isStoreRead)
+		s.Run(observationPeriod)
+		_, err := s.Approve(0, token)
+		require.ErrorContains(s.t, err, "a read of the archive has had no answer")
+		require.NotErrorIs(s.t, err, meta.ErrNotLeader)
+	})
+}
