@@ -9,6 +9,10 @@
 or an assembler is never replaced, since it describes that node's own access, and neither is one from a `file://` store.
 If the read has had no answer for 10 s, the approval is refused with a message that names the archive.
 
+**Open (row 323).** With no live node, the approval still ends with "no metadata leader answered" (`TestApprovalWithoutALiveNodeReportsNoLeader`). The refusal first covered that
+case too, with a message that blamed the store. It was narrowed after `TestApprovalAwaitsANewArchiveAnswerAfterAnIsolatedPrimary` failed: that test's isolation timeout
+passes while the approval is repeated.
+
 **Cost.** A read that takes more than a second runs on up to four nodes.
 
 **Test.** `TestHungStoreOfOneNodeDoesNotFailAnApproval` and `TestApprovalNamesAStoreThatHangsForEveryNode`.

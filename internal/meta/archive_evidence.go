@@ -71,9 +71,10 @@ func (l *Leader) requestArchiveEvidence(partition model.PartitionID) {
 }
 
 // isArchiveReadOverdue reports whether the read of partition has outlasted the repetition of an approval by the operator's tool.
+// Without a live node, the store has not been asked.
 func (l *Leader) isArchiveReadOverdue(partition model.PartitionID) bool {
 	requestedAt, isPending := l.archiveReads.requestedAt[partition]
-	return isPending && l.now-requestedAt >= 2*storeTimeout
+	return isPending && l.now-requestedAt >= 2*storeTimeout && l.mayHaveLiveNode()
 }
 
 func (l *Leader) startArchiveReads() {

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -81,5 +83,21 @@ func TestApprovalNamesAStoreThatHangsForEveryNode(t *testing.T) {
 		_, err := s.Approve(0, token)
 		require.ErrorContains(s.t, err, "a read of the archive has had no answer")
 		require.NotErrorIs(s.t, err, meta.ErrNotLeader)
+	})
+}
+
+func TestApprovalWithoutALiveNodeReportsNoLeader(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		s.writeArchivedHistory()
+		s.wipeReplicas()
+		s.startNodes(s.Nodes...)
+		s.requireStaysDead()
+		s.killNodes(s.Nodes...)
+		s.requireStaysDead()
+		s.Run(2 * observationPeriod)
+		err := s.approveOnce(s.diagnosePartition(0).Loss.Token)
+		require.Error(s.t, err)
+		require.Empty(s.t, s.GetLeader().GetHistory(0).Approvals)
+		knownbug.ExpectSymptom(s.t, 323, errors.Is(err, meta.ErrNotLeader), "an approval that awaits the archive reports a missing leader")
 	})
 }
