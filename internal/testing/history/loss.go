@@ -57,6 +57,8 @@ type lossBounds struct {
 	end int64
 	// blockEnd is the same for BestCopy, which no write in a lost block follows.
 	blockEnd int64
+	// ownBallotsEnd is the first return of an acknowledged write above LastDecree under one of OwnBallots, which follows the approval.
+	ownBallotsEnd int64
 }
 
 // partitionLosses holds the loss reports of one partition.
@@ -65,7 +67,7 @@ type partitionLosses []*lossBounds
 func indexLosses(operations []Operation, losses []Loss) map[model.PartitionID]partitionLosses {
 	index := map[model.PartitionID]partitionLosses{}
 	for _, loss := range losses {
-		bounds := &lossBounds{Loss: loss.Report, start: math.MinInt64, end: math.MaxInt64, blockEnd: math.MaxInt64}
+		bounds := &lossBounds{Loss: loss.Report, start: math.MinInt64, end: math.MaxInt64, blockEnd: math.MaxInt64, ownBallotsEnd: math.MaxInt64}
 		index[loss.Partition] = append(index[loss.Partition], bounds)
 	}
 	for operationIndex := range operations {
@@ -79,6 +81,9 @@ func indexLosses(operations []Operation, losses []Loss) map[model.PartitionID]pa
 			}
 			if write.Receipt.Decree >= bounds.LastDecree {
 				bounds.end = min(bounds.end, write.Return)
+			}
+			if bounds.OwnBallots != nil && write.Receipt.Decree > bounds.LastDecree && !bounds.HasReceipt(write.Receipt.Ballot, write.Receipt.Decree) {
+				bounds.ownBallotsEnd = min(bounds.ownBallotsEnd, write.Return)
 			}
 			if last := bounds.BestCopy.Decree; last != 0 && write.Receipt.Decree >= last && write.Receipt.Ballot >= bounds.BestCopy.Ballot {
 				bounds.blockEnd = min(bounds.blockEnd, write.Return)
@@ -102,8 +107,10 @@ func (l partitionLosses) findDecreeRange(write *Operation, deadline int64) *loss
 	return nil
 }
 
+// hasReceiptOf reports whether the approval gives up write. Later rebuilds and elections issue ballots outside OwnBallots too.
 func (b *lossBounds) hasReceiptOf(write *Operation) bool {
-	return b.HasReceipt(write.Receipt.Ballot, write.Receipt.Decree)
+	followsApproval := write.Receipt.Decree > b.LastDecree && write.Call > b.ownBallotsEnd
+	return !followsApproval && b.HasReceipt(write.Receipt.Ballot, write.Receipt.Decree)
 }
 
 // isContradicted reports whether the report of a contradiction has the receipt of write.

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 func TestLossReportToleratesExactlyItsLosses(t *testing.T) {
@@ -65,6 +67,30 @@ func TestLossReportOfAnotherPartitionToleratesNothing(t *testing.T) {
 	operations := []Operation{setDecree(newPut(1, 0, 1), 10), newFinalGet(0, 2)}
 	losses := []Loss{{Partition: 1, Report: admin.Loss{FirstDecree: 1, LastDecree: 20}}}
 	require.Equal(t, 1, Check(operations, Options{PartitionCount: 1, Losses: losses}).LostWriteCount)
+}
+
+// checkWithOwnBallots checks operations against a report of the decrees 10 to 20, whose own ballots are 100 to 199.
+func checkWithOwnBallots(operations ...Operation) *Result {
+	report := admin.Loss{FirstDecree: 10, LastDecree: 20, OwnBallots: &admin.BallotRange{First: 100, Last: 199}}
+	return Check(operations, Options{PartitionCount: 1, Losses: []Loss{{Report: report}}})
+}
+
+func setReceipt(write Operation, ballot model.Ballot, decree model.Decree) Operation {
+	write.Receipt.Ballot, write.Receipt.Decree = ballot, decree
+	return write
+}
+
+func TestOwnBallotsTolerateNoLossOfAWriteAfterTheApproval(t *testing.T) {
+	own := setReceipt(newPut(2, 20, 21), 100, 21)
+	own.Key = "other"
+	require.NoError(t, checkWithOwnBallots(setReceipt(newPut(1, 10, 11), 500, 50), own, newFinalGet(0, 50)).GetError())
+	require.Equal(t, 1, checkWithOwnBallots(own, setReceipt(newPut(3, 30, 31), 500, 50), newFinalGet(0, 50)).LostWriteCount)
+}
+
+// The history starts after a further rebuild, so none of its receipts shows that the report is older.
+func TestSavedReportToleratesTheLossesOfALaterHistory(t *testing.T) {
+	result := checkWithOwnBallots(setReceipt(newPut(3, 30, 31), 500, 50), newFinalGet(0, 50))
+	knownbug.ExpectSymptom(t, 348, result.LostWriteCount == 0, "a report tolerates the loss of a write that follows it")
 }
 
 func TestParseLossReportReadsDiagnosisAndHistory(t *testing.T) {

@@ -70,3 +70,9 @@
   replacement: 'bound <= bound'
   package: meta/state
   test: TestInheritedApprovalExcusesOnlyUncommittedEntriesOfItsBranch
+- name: own_ballots_excuse_no_later_write
+  file: testing/history/loss.go
+  text: 'write.Call > b.ownBallotsEnd'
+  replacement: 'false'
+  package: testing/history
+  test: TestOwnBallotsTolerateNoLossOfAWriteAfterTheApproval
