@@ -13,5 +13,5 @@ later revisions were of that run's branch, and a disk lists no run of another ge
 **Cost.** A heard disk's summary grows by one run ID for each former disk.
 
 **Still open (row 365).** If the substitute started again after the peer had stopped, the peer names a run that no definition lists, and the disk still counts as
-an image (`TestStalePeerNamesAnEarlierRunOfASubstitute`). Excusing every run of a replaced generation was rejected: it would also excuse the images of
+an image unless it has [resumed under the same leader](row-366-two-starts-on-an-empty-mount-point.md) (`TestStalePeerNamesAnEarlierRunOfASubstitute`). Excusing every run of a replaced generation was rejected: it would also excuse the images of
 [row 362](row-362-image-of-a-later-generation.md) that have met restored members. An exact fix needs the revision at which each generation ended in the definition.

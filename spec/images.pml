@@ -24,7 +24,7 @@
 #endif
 
 mtype = { NO_GUARD, FORMER_RUN, REBUILT_FORMER_RUN, COMMON_LEADERSHIP, LEADERSHIP_REVISION, FORGOTTEN_RUN, EARLIER_GENERATION, LATER_GENERATION, RESUMED_GENERATION, REPLACED_RUN,
-  FORKED_GENERATION, VERSION2_DISK };
+  FORKED_GENERATION, VERSION2_DISK, FOLLOWED_GENERATION };
 #include "guard.pml"
 
 /* Element 0 is the newest. revisions holds the newest revision that each run has logged. */
@@ -118,12 +118,13 @@ inline rebuild_without_node() {
 /* predatesFormerRun */
 #define has_common_leadership() (disk.leaderships[peer_leadership] >= (has_guard(LEADERSHIP_REVISION) -> named_revision : 1))
 #define ends_its_generation(checked) (checked.generation != named_generation && checked.runs[0] == named_replaced_run)
+#define has_followed_generation() (disk.generation != named_generation && disk.replaced_run != 0 && has_guard(FOLLOWED_GENERATION))
 #define may_follow_disk() (disk.generation <= named_generation || named_replaced_run != 0 && has_guard(RESUMED_GENERATION))
 /* A disk of cluster version 2 lists no starts, and only the leadership of its newest revision. */
 #define may_have_forked(is_version2) \
   ((disk.replaced_run != named_run || !has_guard(REPLACED_RUN)) && \
    (is_version2 -> has_guard(VERSION2_DISK) && !has_common_leadership() : \
-    (may_follow_disk() -> named_revision > disk.revisions[LISTED_RUNS - 1] || has_guard(COMMON_LEADERSHIP) && !has_common_leadership() : \
+    (may_follow_disk() -> named_revision > disk.revisions[LISTED_RUNS - 1] && !has_followed_generation() || has_guard(COMMON_LEADERSHIP) && !has_common_leadership() : \
      named_replaced_run == 0 && has_guard(FORKED_GENERATION) && !has_common_leadership())))
 hidden byte is_exposed;
 inline check_disk(is_version2) {
@@ -134,7 +135,8 @@ inline check_disk(is_version2) {
   is_exposed = is_exposed && !ends_its_generation(disk);
   check_property(stale_image_exposed, is_exposed || !is_restored || !is_image_stale);
   check_property(intact_disk_heard, !is_exposed || is_restored ||
-    !has_seen_record && !has_common_leadership() && named_revision <= disk.revisions[LISTED_RUNS - 1] || is_named_run_superseded && disk.generation != named_generation)
+    !has_seen_record && !has_common_leadership() &&
+    (named_revision <= disk.revisions[LISTED_RUNS - 1] || is_named_run_superseded && disk.generation != named_generation))
 }
 
 #define step(condition, action) d_step { (condition) -> action; skip }

@@ -110,6 +110,7 @@ func (l *Leader) findExposedImages(node model.NodeID, dump *wire.RecordDump) (im
 			lacksRun := grant.Run != 0 && grant.Role != model.RoleRetired && disk.Generation <= grant.Generation && !slices.Contains(disk.Runs, grant.Run)
 			// A disk that has seen the record's entry may have forgotten the run since.
 			isUnseen := record.Revision.IsAfter(disk.Newest) || unheard.HaltedLog.Contains(disk.Newest) && !unheard.HaltedLog.Contains(record.Revision)
+			disk = getDiskForGeneration(disk, model.Member{Node: id, Generation: grant.Generation}, l.cluster)
 			isUnseen = isUnseen || mayHaveForkedBeforeRun(disk, grant.Run, record.Revision, runSource{newest: dump.Newest, leaderships: dump.Leaderships}, unheard.HaltedLog.Contains)
 			if found && lacksRun && isUnseen {
 				images = append(images, id)

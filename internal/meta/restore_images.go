@@ -141,7 +141,20 @@ func predatesFormerRun(
 	if !mayFollowDisk {
 		return mayHaveGenerationOfOtherBranch(disk, former, source, isInHaltedLog)
 	}
+	disk = getDiskForGeneration(disk, model.Member{Node: node, Generation: former.Member.Generation}, definition)
 	return mayHaveForkedBeforeRun(disk, former.Run, former.Registration, source, isInHaltedLog)
+}
+
+// getDiskForGeneration returns disk as mayHaveForkedBeforeRun compares it with a run of named. A disk that has followed that generation
+// lists only its last run, so ForgottenThrough does not apply. A common leadership must still show that there is one branch.
+func getDiskForGeneration(disk metastate.HeardDisk, named model.Member, definition *model.Definition) metastate.HeardDisk {
+	hasFollowed := slices.ContainsFunc(definition.Retained.FormerDisks, func(ended model.RetainedDisk) bool {
+		return ended.Member == named && slices.Contains(disk.EarlierRuns, ended.LastRun)
+	})
+	if hasFollowed && disk.Generation != named.Generation && len(disk.Leaderships) > 0 {
+		disk.ForgottenThrough = model.Revision{}
+	}
+	return disk
 }
 
 // mayHaveGenerationOfOtherBranch reports whether a service that lacks former may have given disk its higher generation. A replaced

@@ -134,8 +134,9 @@ func TestReturnedImagesFromBeforeAnEarlierRebuildAreNoWitnesses(t *testing.T) {
 	})
 }
 
-// resumeDiskAfterSubstitute runs a on an empty disk until c stops, restarts that disk restartCount times, and resumes the first disk.
-func (s *scenario) resumeDiskAfterSubstitute(restartCount int) *sim.Call {
+// resumeDiskAfterSubstitute runs a on an empty disk until c stops, restarts that disk restartCount times, and resumes the first disk
+// after electionCount elections.
+func (s *scenario) resumeDiskAfterSubstitute(restartCount, electionCount int) *sim.Call {
 	s.t.Helper()
 	nodes := []*sim.Node{s.a}
 	s.repeatLoggedRuns(1, s.a)
@@ -143,6 +144,10 @@ func (s *scenario) resumeDiskAfterSubstitute(restartCount int) *sim.Call {
 	disks := s.replaceDisks(nodes, nil)
 	s.replaceMembers(s.c)
 	s.repeatLoggedRuns(restartCount, s.a)
+	for range electionCount {
+		s.ElectLeader()
+		s.Run(time.Second)
+	}
 	s.replaceDisks(nodes, disks)
 	s.ElectLeader()
 	s.repeatLoggedRuns(1, s.a)
@@ -163,9 +168,20 @@ func (s *scenario) requireNoImageFound(path imagePath) {
 }
 
 func TestRebuildAcceptsADiskThatHasResumedItsGeneration(t *testing.T) {
+	t.Parallel()
+	for electionCount := range 2 {
+		t.Run(fmt.Sprint("elections=", electionCount), func(t *testing.T) { testResumedDiskIsAccepted(t, 0, electionCount) })
+	}
+}
+
+func TestRebuildAcceptsAResumedDiskWhoseSubstituteHasRestarted(t *testing.T) {
+	testResumedDiskIsAccepted(t, 1, 0)
+}
+
+func testResumedDiskIsAccepted(t *testing.T, restartCount, electionCount int) {
 	variants := map[string]imagePath{"heard": imageIsHeard, "returned": imageReturns, "stale peer returns": peerReturns}
 	runVariants(t, sim.Options{}, variants, func(s *scenario, path imagePath) {
-		write := s.resumeDiskAfterSubstitute(0)
+		write := s.resumeDiskAfterSubstitute(restartCount, electionCount)
 		s.requireNoImageFound(path)
 		s.requireValues(write)
 	})
@@ -173,7 +189,7 @@ func TestRebuildAcceptsADiskThatHasResumedItsGeneration(t *testing.T) {
 
 func TestStalePeerNamesAnEarlierRunOfASubstitute(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		s.resumeDiskAfterSubstitute(1)
+		s.resumeDiskAfterSubstitute(1, 1)
 		s.loseMetadata()
 		knownbug.ExpectSymptom(s.t, 365, len(s.rebuildMetadata().Unheard) > 0, "the rebuild takes the current disk for an image")
 	})

@@ -52,3 +52,9 @@
   replacement: 'false'
   package: meta
   test: TestThirdDiskExcusesNoReplacedGeneration
+- name: resumed_disk_follows_every_run_of_a_generation
+  file: meta/restore_images.go
+  text: 'if hasFollowed &&'
+  replacement: 'if false && hasFollowed &&'
+  package: testing/incident
+  test: TestRebuildAcceptsAResumedDiskWhoseSubstituteHasRestarted
