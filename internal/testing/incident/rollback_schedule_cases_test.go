@@ -142,6 +142,7 @@ func TestSecondRebuildReportsTheDecreesAboveTheFirstApproval(t *testing.T) {
 		s.requireNeedsApproval(s.rebuildMetadata(s.a, s.b, s.c))
 		loss := s.diagnosePartition(0).Loss
 		require.True(s.t, loss.HasReceipt(write.Response.Ballot, write.Response.Decree), "the report %+v lacks the write", loss)
+		require.LessOrEqual(s.t, write.Response.Decree, loss.LastDecree)
 	})
 }
 
