@@ -12,11 +12,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
-const (
-	copyAddress = "copy:7400"
-	// joinTimeout covers a poll that is in progress and a whole further one.
-	joinTimeout = 5 * pollTimeout / 2
-)
+const copyAddress = "copy:7400"
 
 // copiedGroup runs m0 and m1 in original, and m2 and a copy of m0 in moved. Only the copy dials the other side.
 type copiedGroup struct {
@@ -39,10 +35,10 @@ func prepareCopy(t *testing.T) *copiedGroup {
 	return c
 }
 
-// runCopy starts the copy, and reports whether it joins within joinTimeout.
+// runCopy starts the copy, and reports whether it joins within waitTimeout.
 func (c *copiedGroup) runCopy() bool {
 	c.moved.startWithConfig(c.copyConfig)
-	time.Sleep(joinTimeout)
+	time.Sleep(waitTimeout)
 	return c.moved.getProcess("m0").hasJoined.Load()
 }
 
@@ -68,7 +64,7 @@ func TestRefusedCopyDoesNotJoinWhenThePeerBecomesSilent(t *testing.T) {
 		c := prepareCopy(t)
 		require.False(t, c.runCopy())
 		c.original.setIsolated("copy", true)
-		time.Sleep(joinTimeout)
+		time.Sleep(waitTimeout)
 		require.False(t, c.moved.getProcess("m0").hasJoined.Load())
 	})
 }

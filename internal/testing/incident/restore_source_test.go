@@ -87,6 +87,7 @@ func TestSalvageIgnoresWhatTheSourceWritesLater(t *testing.T) {
 		expired := slices.Concat(s.listObjects(".checkpoint"), s.listObjects(".table"))
 		s.writeKeys(20) // The flush merges both tables.
 		s.writeAtHigherBallot(writes)
+		require.Greater(s.t, s.GetRecord(0).Ballot, target.GetRecord(0).Ballot)
 		require.NoError(s.t, s.Store.Delete(slices.Concat(expired, s.listObjects(".segment"), s.listObjects(".batch"))))
 		target.deleteArchive(s)
 		for _, name := range s.Store.ListNames() {
