@@ -9,6 +9,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -85,5 +86,25 @@ func TestKeyLookupMatchesWritesOfAnotherRestore(t *testing.T) {
 		require.NotEqual(s.t, firstWrite.Response.Ballot, secondWrite.Response.Ballot)
 		require.Equal(s.t, triage.MatchReceipt, second.matchReceipt(firstWrite, time.Time{}))
 		require.Equal(s.t, triage.MatchNone, second.matchReceipt(secondWrite, time.Time{}))
+	})
+}
+
+func TestRebuiltClusterCallsWritesOfALaterRestoreSafe(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		s.writeKey()
+		require.NoError(s.t, s.SyncArchive())
+		request := s.planRestore(archive.Latest)
+		first, second := s.newEmptyCluster(), s.newEmptyCluster()
+		second.Run(10 * time.Second)
+		for _, target := range []*scenario{first, second} {
+			require.NoError(s.t, target.RestoreArchive(s.Cluster, request))
+			target.waitUntilHealthy()
+		}
+		write := second.writeKey()
+		require.Equal(s.t, triage.MatchReceipt, first.matchReceipt(write, time.Time{}))
+		first.writeKeys(5)
+		first.approveAndWrite(first.rebuildWithout(first.getServer()))
+		knownbug.ExpectSymptom(s.t, 334, first.matchReceipt(write, time.Time{}) == triage.MatchNone,
+			"a rebuild without a node skips the terms of a later restore, whose receipts then count as the cluster's own")
 	})
 }
