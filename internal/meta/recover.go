@@ -115,7 +115,7 @@ type approval struct {
 
 var errStaleToken = errors.New("the token does not match the partition's present loss report")
 
-var errArchiveReadOverdue = errors.New("a read of the archive has had no answer yet, so the approval is not stored: check the nodes' access to the store, and repeat it")
+var errArchiveReadOverdue = errors.New(admin.ArchiveReadOverdueMessage + ", so the approval is not stored: check the nodes' access to the store, and repeat it")
 
 // findApproval returns the stored approval of token, or nil.
 func (l *Leader) findApproval(partition model.PartitionID, token string) *metastate.Event {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -29,6 +30,24 @@ func (c *Client) RecoverPartition(
 	ctx context.Context, partition model.PartitionID, wait time.Duration, progress func(*Recovery),
 ) (*Recovery, error) {
 	return c.followRecovery(ctx, &partition, &Recovery{}, wait, progress)
+}
+
+// ArchiveReadOverdueMessage is part of the refusal of an approval that awaits a read of the archive.
+const ArchiveReadOverdueMessage = "a read of the archive has had no answer yet"
+
+// ApproveAfterArchiveRead repeats Approve until timeout while the leader awaits a read of the archive, and calls onRetry before
+// each repetition. The leader accepts only an answer of the last second, so a pause between requests can miss each one.
+func (c *Client) ApproveAfterArchiveRead(
+	ctx context.Context, partition model.PartitionID, token, operator string, timeout time.Duration, onRetry func(),
+) (*Recovery, error) {
+	deadline := time.Now().Add(timeout)
+	for {
+		answer, err := c.Approve(ctx, partition, token, operator)
+		if !isRefusal(err) || !strings.Contains(err.Error(), ArchiveReadOverdueMessage) || !time.Now().Before(deadline) {
+			return answer, err
+		}
+		onRetry()
+	}
 }
 
 // FollowApproval continues from the answer of Approve as RecoverPartition does.

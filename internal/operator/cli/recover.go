@@ -59,6 +59,9 @@ func parseToken(text string) (string, error) {
 	return text, nil
 }
 
+// approvalArchiveTimeout equals the leader's timeout of one read of the archive.
+const approvalArchiveTimeout = 5 * time.Minute
+
 func runRecovery(o operation, partition *model.PartitionID, token *string, wait time.Duration) (*admin.Recovery, error) {
 	printProgress := newProgressPrinter(o.ErrOrStderr())
 	progress := func(recovery *admin.Recovery) {
@@ -78,7 +81,9 @@ func runRecovery(o operation, partition *model.PartitionID, token *string, wait 
 	if err != nil {
 		return nil, err
 	}
-	answer, err := o.client.Approve(o.Context(), *partition, *token, operator)
+	answer, err := o.client.ApproveAfterArchiveRead(o.Context(), *partition, *token, operator, approvalArchiveTimeout, func() {
+		printProgress("The approval is not stored yet: it waits for a node to read the archive")
+	})
 	if errors.As(err, new(*admin.RefusalError)) {
 		return nil, fmt.Errorf("the approval was refused: %w\nRead the current report: %s", err,
 			o.formatCommand("diagnose --partition %d", *partition))
