@@ -64,6 +64,12 @@ func diagnoseKeys(o operation, lookup *keyLookup) error {
 	if err != nil {
 		return err
 	}
+	list := &admin.PartitionList{}
+	if !diagnosis.Provisional && len(diagnosis.Unresponsive) > 0 {
+		if list, err = o.client.GetPartitions(o.Context()); err != nil {
+			return err
+		}
+	}
 	events := &admin.EventPage{}
 	if diagnosis.Provisional {
 		o.PrintErrln("Losses that are already approved are not included.")
@@ -71,6 +77,7 @@ func diagnoseKeys(o operation, lookup *keyLookup) error {
 		return err
 	}
 	index := triage.NewLossIndex(diagnosis, events.Approvals)
+	index.AddUnexaminedPartitions(diagnosis, list.Partitions)
 	for _, missing := range events.MissingReports {
 		index.AddMissingReports(missing)
 	}
@@ -149,6 +156,8 @@ func printKeysAtRisk(destination io.Writer, risks iter.Seq[triage.KeyRisk]) erro
 
 func describeKeyRisk(risk *triage.KeyRisk) string {
 	switch {
+	case risk.IsUnexamined && risk.Match == triage.MatchPartition:
+		return "its server sent no evidence in time, so it may be in a lost block: diagnose again"
 	case risk.PrecedesRestore && risk.Match == triage.MatchReceipt:
 		return "the restored cluster lacks the write at " + triage.FormatPoint(*risk.Receipt)
 	case risk.PrecedesRestore && risk.Match == triage.MatchPartition:

@@ -45,6 +45,8 @@ type KeyRisk struct {
 	Approved bool `json:"approved,omitempty"`
 	// PrecedesRestore is set if the restore of this cluster from an archive lacks the write, or may lack one of the key.
 	PrecedesRestore bool `json:"precedes_restore,omitempty"`
+	// IsUnexamined is set if the diagnosis lacks the evidence of the partition's server.
+	IsUnexamined bool `json:"-"`
 }
 
 // indexedLoss is a loss report with sorted Keys.
@@ -55,6 +57,8 @@ type indexedLoss struct {
 	missing *admin.MissingReports
 	// restored, if it is set, does the same.
 	restored *admin.RestoredHistory
+	// isUnexamined is set if there is no report, and every key matches.
+	isUnexamined bool
 }
 
 // LossIndex holds the pending and the approved loss reports of each partition.
@@ -97,6 +101,20 @@ func (x LossIndex) AddRestoredHistory(restored admin.RestoredHistory) {
 	x[restored.Partition] = append(x[restored.Partition], loss)
 }
 
+// AddUnexaminedPartitions puts every key at risk in those of partitions that diagnosis may have omitted because their server
+// was unresponsive. partitions is newer than diagnosis, so the server may have ended or been replaced since.
+func (x LossIndex) AddUnexaminedPartitions(diagnosis *admin.Diagnosis, partitions []admin.Partition) {
+	isDiagnosed := map[model.PartitionID]bool{}
+	for index := range diagnosis.Partitions {
+		isDiagnosed[diagnosis.Partitions[index].ID] = true
+	}
+	for _, partition := range partitions {
+		if !isDiagnosed[partition.ID] && (partition.Damaged || partition.Primary == nil || slices.Contains(diagnosis.Unresponsive, *partition.Primary)) {
+			x[partition.ID] = append(x[partition.ID], indexedLoss{isUnexamined: true})
+		}
+	}
+}
+
 // AssessKey tells whether, and when, a write of the key may be lost.
 func (x LossIndex) AssessKey(query KeyQuery) KeyRisk {
 	risk, losses := KeyRisk{KeyQuery: query}, x[query.Partition]
@@ -119,6 +137,7 @@ func (x LossIndex) AssessKey(query KeyQuery) KeyRisk {
 		if loss.ToTime.After(risk.ToTime) {
 			risk.ToTime = loss.ToTime
 		}
+		risk.IsUnexamined = risk.IsUnexamined || loss.isUnexamined
 		risk.PrecedesRestore = risk.PrecedesRestore || loss.restored != nil
 		risk.AtRisk, risk.Match, risk.Approved = true, max(risk.Match, match), risk.Approved || loss.isApproved
 	}
@@ -127,6 +146,9 @@ func (x LossIndex) AssessKey(query KeyQuery) KeyRisk {
 
 // matchDecrees tells how the decrees at risk cover query.
 func (l *indexedLoss) matchDecrees(query *KeyQuery) Match {
+	if l.isUnexamined {
+		return MatchPartition
+	}
 	if l.restored != nil {
 		return matchRestoredHistory(l.restored, query.Receipt)
 	}

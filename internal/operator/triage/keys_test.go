@@ -119,3 +119,17 @@ func TestQuotedKeyOfACSVExportIsRefused(t *testing.T) {
 	_, err := KeyFile{PartitionCount: 8}.ReadQueries(strings.NewReader(`"parcel:1"`))
 	require.ErrorContains(t, err, "is quoted")
 }
+
+func TestKeysOfAPartitionWithAnUnresponsiveServerAreAtRisk(t *testing.T) {
+	diagnosis := &admin.Diagnosis{Unresponsive: []string{"n0"}, Partitions: []admin.PartitionDiagnosis{{ID: 4}}}
+	partitions := []admin.Partition{
+		{ID: 0, Primary: new("n0")}, {ID: 1, Primary: new("n1"), Damaged: true}, {ID: 2}, {ID: 3, Primary: new("n1")}, {ID: 4},
+	}
+	index := NewLossIndex(diagnosis, nil)
+	index.AddUnexaminedPartitions(diagnosis, partitions)
+	for id, expected := range []Match{MatchPartition, MatchPartition, MatchPartition, MatchNone, MatchNone} {
+		for _, receipt := range []*admin.Point{nil, {Ballot: 1, Decree: 1}} {
+			require.Equal(t, expected, index.AssessKey(KeyQuery{Partition: partitions[id].ID, Receipt: receipt}).Match, "partition %d", id)
+		}
+	}
+}

@@ -148,3 +148,15 @@
   replacement: 'false &&'
   package: testing/incident
   test: TestNewSealPrunesNoSealThatItsDecisionNeeds
+- name: unexamined_partition_puts_keys_at_risk
+  file: operator/triage/keys.go
+  text: 'if l.isUnexamined {'
+  replacement: 'if false {'
+  package: operator/triage
+  test: TestKeysOfAPartitionWithAnUnresponsiveServerAreAtRisk
+- name: approval_is_repeated_during_an_archive_read
+  file: operator/admin/client_recovery.go
+  text: '|| !time.Now().Before(deadline) {'
+  replacement: '|| !deadline.IsZero() {'
+  package: operator/admin
+  test: TestApprovalIsRepeatedOnlyWhileAnArchiveReadIsOverdue
