@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
@@ -88,5 +89,33 @@ func TestRecommissionedNodesMayHoldALaterHistory(t *testing.T) {
 		successors, _ := s.relocatePartition()
 		s.loseMetadata(successors...)
 		s.requireNeedsApproval(s.rebuildMetadata(successors...))
+	})
+}
+
+// The heard disks are like those of TestRemovedNodesCostARebuildNoProof: each has synced the removal, as the removed nodes have.
+// The members and the removed nodes then return from earlier backups, and take over the partition without a recommission.
+func TestRemovedNodesMayHoldALaterHistory(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 6}, func(s *scenario) {
+		spares, length := s.listNodesExcept(s.a, s.b, s.c), s.backUpMetadata(restoreVariant{})
+		var images []fault.Image
+		for _, node := range spares {
+			images = append(images, node.Disk.Snapshot())
+		}
+		s.decommissionSpares()
+		s.restoreMetadata(restoreVariant{}, length)
+		swapDisks(spares, images)
+		s.startNodes(spares...)
+		s.Run(2 * s.Config.Settings.Lease)
+		for _, node := range []*sim.Node{s.a, s.b, s.c} {
+			s.decommissionNode(node)
+		}
+		s.Run(2 * s.Config.Settings.Lease)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.waitUntilHealthy()
+		write := s.writeKey()
+
+		s.loseMetadata(spares...)
+		s.rebuildMetadata(spares...)
+		s.requireReportedLoss(0, write)
 	})
 }
