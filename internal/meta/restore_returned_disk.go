@@ -17,7 +17,8 @@ import (
 // The disk that continues the registered run is none: the rebuild or an earlier merge has refused it.
 func (l *Leader) isReturnedDisk(connection Connection, request *wire.Register) bool {
 	isRefused := request.LastRun != 0 && request.LastRun == l.getRun(request.Address.Node)
-	return !isRefused && slices.Contains(l.state.Unheard.Nodes, request.Address.Node) && request.Newest.Term != 0 &&
+	mayHaveUpgrade := request.Software.Max >= 3 && l.precedesVersion2Rebuild(request.Newest)
+	return !isRefused && (mayHaveUpgrade || slices.Contains(l.state.Unheard.Nodes, request.Address.Node)) && request.Newest.Term != 0 &&
 		request.Newest.Term <= l.state.TermOffset && l.getSession(request.Address.Node).unusableDump != connection.ID
 }
 
@@ -27,8 +28,12 @@ func (l *Leader) mergeReturnedDisk(connection Connection, session *session, dump
 	isMerging := slices.ContainsFunc(l.listPendingCommands(), func(c *metastate.Command) bool {
 		return c.ReturnedDisk != nil || len(c.Images) > 0
 	}) || slices.ContainsFunc(l.state.Unheard.HeardDisks, metastate.HeardDisk.IsUnreportedImage)
-	if l.halted || isMerging || !slices.Contains(l.state.Unheard.Nodes, session.node) || !l.stopRelocatedPartitions(session.node, dump) ||
-		!l.reportWritesAfterApprovals(session.node, dump) {
+	if l.halted || isMerging || !l.reportUnheardUpgrade(session, dump) {
+		return
+	} else if !slices.Contains(l.state.Unheard.Nodes, session.node) {
+		session.unusableDump = connection.ID
+		return
+	} else if !l.stopRelocatedPartitions(session.node, dump) || !l.reportWritesAfterApprovals(session.node, dump) {
 		return
 	}
 	l.command.Images = l.findExposedImages(session.node, dump)

@@ -41,6 +41,18 @@ func (s *Service) getCommonMemberVersion() model.ClusterVersion {
 // FinalizeUpgrade raises the cluster version to the highest that any process supports. It refuses unless every member,
 // and every node that is not decommissioned, last ran a program that supports that version.
 func (l *Leader) FinalizeUpgrade(done func(admin.Upgrade, error)) {
+	result := admin.Upgrade{PreviousVersion: l.cluster.Version}
+	next, err := l.newUpgradedDefinition()
+	if err != nil {
+		done(result, err)
+		return
+	}
+	result.ClusterVersion = next.Version
+	l.waitUntilStored(l.proposeDefinition(next), func(err error) { done(result, err) })
+}
+
+// newUpgradedDefinition returns the definition that FinalizeUpgrade stores, or its refusal.
+func (l *Leader) newUpgradedDefinition() (*model.Definition, error) {
 	processes := l.listMembers()
 	for node, name := range l.cluster.NodeNames {
 		if stored := l.state.GetNode(model.NodeID(node)); stored.Address.Run != 0 && !stored.Decommissioned {
@@ -48,21 +60,21 @@ func (l *Leader) FinalizeUpgrade(done func(admin.Upgrade, error)) {
 		}
 	}
 	next := *l.definition.newest
-	result := admin.Upgrade{PreviousVersion: l.cluster.Version}
 	for _, process := range processes {
 		next.Version = max(next.Version, process.Max)
 	}
 	var outdated []string
 	for _, process := range processes {
-		if model.Software(process.Software).GetCompleteVersion() < next.Version && next.Version > result.PreviousVersion {
+		if model.Software(process.Software).GetCompleteVersion() < next.Version && next.Version > l.cluster.Version {
 			outdated = append(outdated, process.Name)
 		}
 	}
 	if len(outdated) > 0 {
-		done(result, fmt.Errorf("the cluster stays at version %d: start a program that supports version %d on %s",
-			result.PreviousVersion, next.Version, strings.Join(outdated, ", ")))
-		return
+		return nil, fmt.Errorf("the cluster stays at version %d: start a program that supports version %d on %s",
+			l.cluster.Version, next.Version, strings.Join(outdated, ", "))
 	}
-	result.ClusterVersion = next.Version
-	l.waitUntilStored(l.proposeDefinition(&next), func(err error) { done(result, err) })
+	if next.HasVersion(3) && !l.definition.newest.HasVersion(3) {
+		next.UpgradeTermOffset = l.state.TermOffset
+	}
+	return &next, nil
 }

@@ -630,8 +630,8 @@ func (z DecreeRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Revision.Term)
@@ -676,6 +676,7 @@ func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Retained")
 		return
 	}
+	o = msgp.AppendUint64(o, z.UpgradeTermOffset)
 	return
 }
 
@@ -875,6 +876,14 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UpgradeTermOffset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UpgradeTermOffset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -903,7 +912,7 @@ func (z *Definition) Msgsize() (s int) {
 	} else {
 		s += z.RestoreSource.Msgsize()
 	}
-	s += z.Retained.Msgsize()
+	s += z.Retained.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -40,6 +40,8 @@ type Definition struct {
 	RestoreSource *RestoreSource
 	// Retained needs cluster version 3.
 	Retained RetainedState
+	// UpgradeTermOffset is the term offset of the last `meta rebuild` before the upgrade to cluster version 3, or 0. It needs that version.
+	UpgradeTermOffset uint64
 }
 
 // GetOrigin returns Origin, or 0 if the receiver is nil.

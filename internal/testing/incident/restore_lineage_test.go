@@ -117,25 +117,3 @@ func TestStalePeerFromBeforeTheUpgradeExposesIntactDisks(t *testing.T) {
 		knownbug.ExpectSymptom(s.t, 214, len(s.rebuildMetadata().Unheard) > 0, "the rebuild takes intact disks for images")
 	})
 }
-
-// No heard disk has seen cluster version 3, so the rebuilt service has version 2 and does not store what they knew.
-func TestReturnedDiskExposesNoImagesToAServiceOfVersion2(t *testing.T) {
-	options := connectedNodes
-	options.Version = 2
-	runScript(t, options, func(s *scenario) {
-		restored, others := []*sim.Node{s.a, s.b}, s.listNodesExcept(s.a, s.b, s.c)
-		s.DeposeLeader(0)
-		length := s.GetLogLength()
-		images, _ := s.writeAfterImages(0, restored, s.c, others[1])
-		s.finalizeUpgrade()
-		lost := s.putKey(s.newKey(0))
-		s.registerImagesWithRestoredMembers(length, restored, images)
-		s.loseMetadata(others[0])
-		s.rebuildMetadata(others[0])
-		s.Run(2 * s.Config.Settings.IsolationTimeout)
-		s.startNodes(others[0])
-		s.Run(2 * s.Config.Settings.IsolationTimeout)
-		read := s.Get(lost.Key)
-		knownbug.ExpectSymptom(s.t, 215, read.IsOK() && len(read.Response.Value) == 0, "an acknowledged write reads as absent")
-	})
-}
