@@ -24,5 +24,5 @@ Now both stop with a report of them, and a node that returns with only writes fr
 **Cost.** One integer in each seal, and a position and a time for each heard copy while a node is unheard. After a rebuild, a second approval is needed if the lost primary's
 clock was ahead, or if it served past the approval until its isolation timeout.
 
-**Limits.** No causal order links the two branches, so a primary's clock that is behind the leader's hides the writes within its error. The two paths of returned disks need
-cluster version 3, and apply only to nodes that the rebuild did not hear.
+**Limits.** No causal order links the two branches, so a primary's clock that is behind the leader's hides the writes within its error ([row 422](row-422-slow-clock-hides-writes-after-an-approval.md)). The two paths of returned disks need
+cluster version 3. [Row 423](row-423-heard-node-returns-with-later-writes.md) extends the report to nodes that the rebuild heard.

@@ -13,3 +13,4 @@ was not found, and may hold more. The token of a dead partition is refused once 
 **Tests.** `TestReportWarnsOfADirectoryThatNoLiveNodeHasMounted`, `TestBlockReportWarnsOfADirectoryThatNoLiveNodeHasMounted`. On real processes, the dead partition's report had the warning only after the fix.
 
 **Cost.** A directory that really is empty gets the warning too. An operator can still approve the report, as with an unreadable store.
+That breaks no promise: the report covers every write that the approval loses. A refusal would leave a partition whose archive really is empty dead for good.

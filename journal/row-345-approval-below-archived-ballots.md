@@ -9,4 +9,4 @@ node had seen. The approval after a third took its seals, and added one with a l
 
 **Test.** `TestArchiveWithHigherTermsCallsForAnotherRebuild`. The case was not run on processes.
 
-**Cost.** A further `meta rebuild` in that case. An approval that is stored while the archive cannot be read is [not protected](row-347-unread-archive-outranks-a-rebuild.md).
+**Cost.** A further `meta rebuild` in that case. An approval that is stored while the archive cannot be read [needs a new archive](row-347-unread-archive-outranks-a-rebuild.md).

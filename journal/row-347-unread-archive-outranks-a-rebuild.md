@@ -5,7 +5,17 @@ an hour ahead. The store failed while the second rebuild's loss was approved. La
 
 **Cause.** The archive's record with the highest ballot clips all objects, and that is the record of the abandoned history.
 
-**Open.** The terms are compared only when the leader reads the archive for a rebuilt record. No fix was tried. The archive would have to order two histories that
-both have writes.
+**Fix of the false success.** A server that lists a record with a higher ballot fails its audit, so a sync fails and `archive_behind` appears. If it still has its role and a
+lease one lease period later, its own service did not issue that ballot, and it stores a fork marker. With the marker, `archive verify` exits with 3, and `restore`
+needs `--allow-gaps`. The same holds for a server under the replaced members' disks. Recoveries had the same mistake: [rows 420 and 421](row-420-archive-of-another-history-is-a-survivor.md).
 
-**Test.** `TestApprovalWithoutTheArchiveContinuesBelowItsBallots`, an expected failure.
+**Rejected.** Ordering the histories by the objects' modification times: a deposed primary also uploads late. Raising the terms: a seal clips by decree, so it
+would accept the other history's lower decrees.
+
+**Open.** That archive takes no further writes of the partition. The operator must set a new URL, after which a restore has them.
+
+**Tests.** `archive_fork_test.go`. `TestApprovalWithoutTheArchiveContinuesBelowItsBallots` asserts the gap, and marks the failed sync as an expected failure. The case was not run on processes.
+
+**Cost.** After a restore or a rebuild without a node, each new server lists its partition once more.
+
+**Limit.** A cluster that is lost before the marker is stored leaves an archive of the other history, as if the approval had never reached the store.

@@ -92,6 +92,8 @@ func (l *Leader) handleRegister(connection Connection, request wire.Register) {
 		l.answerRegistration(connection.ID, &request)
 	case l.isReturnedDisk(connection, &request):
 		l.driver.SendNode(connection.ID, newDumpTask())
+	case l.needsApprovalCheck(connection, &request):
+		l.requestApprovalCheck(connection, node)
 	case l.isChallenge(&request):
 		l.handleChallenge(connection, &request)
 	default:

@@ -12,7 +12,7 @@ import (
 
 const (
 	// unknownTermLead raises terms beyond any that an unheard disk could hold, unless it has seen an unheard rebuild.
-	unknownTermLead = 1 << 24
+	unknownTermLead = model.UnknownTermLead
 	// legacyTermLead is the value of unknownTermLead in earlier programs, whose term offsets are below unknownTermLead.
 	legacyTermLead = 100_000
 	// rebuildDecreeLead bounds how far the approvals after one rebuild raise the decrees.

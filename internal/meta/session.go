@@ -59,6 +59,8 @@ type session struct {
 	evidenceAlarmUntil time.Duration
 	// unusableDump is the connection of a returned disk whose records cannot be merged, or 0.
 	unusableDump uint64
+	// requestedDump is the last connection of requestApprovalCheck, and checkedDump the last that has passed checkApprovals.
+	requestedDump, checkedDump uint64
 	// stoppedRun is the last run that a registration has shown to have stopped cleanly, or 0.
 	stoppedRun model.RunID
 	// drainingRun is the run whose drain this leader has proposed.
@@ -150,6 +152,7 @@ func (l *Leader) HandleNodeMessage(connection Connection, message wire.Message) 
 		if message.Dump != nil && l.dumps != nil {
 			l.dumps[connection.Name] = message.Dump
 		} else if message.Dump != nil && session != nil {
+			l.checkApprovals(connection, session, message.Dump)
 			l.mergeReturnedDisk(connection, session, message.Dump)
 		} else if isRegistered {
 			l.collectReply(message.ID, session.node, message)
@@ -224,6 +227,9 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 		return
 	case heartbeat.Run == l.state.GetNode(session.node).ExpelledRun:
 		refuse("the node was decommissioned while it was unreachable")
+		return
+	case l.hasRunUnderReplacedService(session.node, heartbeat.Applied):
+		refuse("the node has run under the metadata service that a rebuild has replaced; restart it")
 		return
 	case connection.ID < session.connection:
 		return

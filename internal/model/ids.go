@@ -29,6 +29,9 @@ const (
 // BallotsPerTerm is the number of ballots that one metadata leader can issue for one partition.
 const BallotsPerTerm = 1_000_000
 
+// UnknownTermLead is the least number of terms that a restore, or a metadata rebuild without a node, skips.
+const UnknownTermLead = 1 << 24
+
 type (
 	// PartitionID is a partition's index.
 	PartitionID uint32

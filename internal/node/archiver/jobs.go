@@ -141,14 +141,14 @@ func (a *Archiver) startJob(s *stream, kind jobKind) {
 		s.isRunning[kind] = false
 		a.jobs.runningCounts[kind]--
 		s.failures[kind].setResult(err, a.env.Now())
+		a.noteConflict(s, err)
 		for _, waiting := range a.streams {
 			a.startStreamJobs(waiting, false)
 		}
 	}
 	switch kind {
 	case jobRecord:
-		record, writer := s.replica.GetRecord(), s.writer
-		a.runRequests(func() error { return a.archive.PutRecord(writer, record) }, func() { s.record = record }, finish)
+		a.startRecord(s, finish)
 	case jobSegment:
 		a.startSegment(s, finish)
 	case jobAudit:

@@ -27,6 +27,8 @@ type stream struct {
 	// record is the one that the archive has, or nil. No segment or checkpoint precedes it.
 	record *model.Record
 	base   baseState
+	// conflictAt is when a listing first showed a higher ballot or a fork marker, or 0.
+	conflictAt time.Duration
 	// cursor is the end of the entries that batches have stored.
 	cursor model.Position
 	// startCount counts the calls of restartStream. Each voids what the running jobs learn about the base.

@@ -71,6 +71,9 @@ func listGaps(partition model.PartitionID, index *archive.Index, damage error, l
 	if damage != nil {
 		return []Gap{{Partition: partition, Cause: damage.Error()}}
 	}
+	if index.IsForked() {
+		return []Gap{{Partition: partition, Cause: archive.ErrForked.Error()}}
+	}
 	ranges := index.ListRanges()
 	for next := 1; next < len(ranges); next++ {
 		gaps = append(gaps, Gap{Partition: partition, From: convertTime(ranges[next-1].Last.Time), To: convertTime(ranges[next].First.Time)})

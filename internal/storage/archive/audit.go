@@ -53,9 +53,12 @@ func (s TableSet) SelectReusable(checkpoint *model.Manifest, uploaded TableSet, 
 }
 
 // AuditPartition copies the entries up to the decree through that only batches hold into segments, and describes the
-// partition. writer has stored record.
+// partition. writer has stored record. It fails as CheckBallot does.
 func (a *Archive) AuditPartition(writer Writer, record *model.Record, through model.Decree) (*Audit, error) {
 	index, err := a.ReadIndex(record.Partition, record)
+	if err == nil {
+		err = checkListedBallots(index.current.Load().objects, record.Partition, writer.Ballot)
+	}
 	if err == nil {
 		err = index.consolidateBatches(writer, through)
 	}

@@ -33,6 +33,10 @@ func (x *Index) readCheckedHead(mustVerify bool) (Point, *model.Manifest, error)
 // ReadEvidence describes the newest restorable position as a survivor, or returns nil if there is none. It also returns the
 // size of that position's tables.
 func (x *Index) ReadEvidence(mustVerify bool) (*model.Evidence, int64, error) {
+	// The operator has accepted the gap of a restore's source.
+	if isRestoreSource := x.current.Load().archive.usesVoidCheckpoints; x.IsForked() && !isRestoreSource {
+		return nil, 0, ErrForked
+	}
 	head, checkpoint, err := x.readCheckedHead(mustVerify)
 	ranges := x.ListRanges()
 	if err != nil || head.Position.Decree == 0 || len(ranges) == 0 {

@@ -160,20 +160,3 @@ func TestRebuildsAtTheSameClockReadingShareTerms(t *testing.T) {
 		knownbug.ExpectSymptom(s.t, 346, max(offsets[0], offsets[1])-min(offsets[0], offsets[1]) <= 1, "both rebuilds use the same terms")
 	})
 }
-
-func TestApprovalWithoutTheArchiveContinuesBelowItsBallots(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 6, Configure: configureDonor}, func(s *scenario) {
-		s.LeaveFaultModel()
-		s.writeAfterRebuildWithClockOffset(time.Hour)
-		require.NoError(s.t, s.SyncArchive())
-		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
-		later := s.approveAndWrite(s.rebuildWithout(s.a, s.b))
-		s.Store.Filter = nil
-		s.Run(time.Minute)
-		require.NoError(s.t, s.SyncArchive())
-		s.requireValues(later)
-		read := s.restoreToTime(archive.Latest).Get(later.Key)
-		require.True(s.t, read.IsOK())
-		knownbug.ExpectSymptom(s.t, 347, read.Value != later.Value, "a restore lacks the writes since the approval")
-	})
-}

@@ -1,0 +1,129 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// runBelowArchivedBallots calls script with a write of an archived history, and one of the cluster's, which has lower ballots.
+// The store has failed since before the approval that separates them.
+func runBelowArchivedBallots(t *testing.T, script func(s *scenario, archived, later *sim.Call)) {
+	options := sim.Options{Nodes: 6, Configure: configureDonor}
+	runVariants(t, options, higherBranchVariants, func(s *scenario, writeHigherBranch func(*scenario) *sim.Call) {
+		s.LeaveFaultModel()
+		archived := writeHigherBranch(s)
+		require.NoError(s.t, s.SyncArchive())
+		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
+		script(s, archived, s.approveAndWrite(s.rebuildWithout(s.a, s.b)))
+	})
+}
+
+func TestApprovalWithoutTheArchiveContinuesBelowItsBallots(t *testing.T) {
+	runBelowArchivedBallots(t, func(s *scenario, archived, later *sim.Call) {
+		s.Store.Filter = nil
+		s.Run(time.Minute)
+		s.requireValues(later)
+		require.False(s.t, s.verifyArchive(false).IsIntact())
+		request, gaps, err := s.openArchive().PlanRestore(archive.Latest)
+		require.NoError(s.t, err)
+		require.Len(s.t, gaps, 1)
+		require.Equal(s.t, archive.ErrForked.Error(), gaps[0].Cause)
+
+		target := s.newEmptyCluster()
+		require.NoError(s.t, target.RestoreArchive(s.Cluster, request))
+		target.waitUntilHealthy()
+		target.requireValues(archived)
+
+		err = s.SyncArchive()
+		require.ErrorContains(s.t, err, archive.ErrForked.Error())
+		knownbug.ExpectSymptom(s.t, 347, err != nil, "the archive takes no writes until its URL changes")
+	})
+}
+
+func TestNewStoreReplacesAForkedArchive(t *testing.T) {
+	runBelowArchivedBallots(t, func(s *scenario, _, later *sim.Call) {
+		s.Store.Filter = nil
+		require.ErrorContains(s.t, s.SyncArchive(), archive.ErrForked.Error())
+		require.NoError(s.t, s.SetSettings("archive=none"))
+		s.Run(time.Second)
+		require.NoError(s.t, s.Store.Delete(s.Store.ListNames())) // Every URL of the simulation has the same store.
+		require.NoError(s.t, s.SetSettings("archive="+string(sim.ArchiveURL)))
+		require.NoError(s.t, s.SyncArchive())
+		s.restoreToTime(archive.Latest).requireValues(later)
+	})
+}
+
+func TestArchiveOfAnotherHistoryIsNoSurvivor(t *testing.T) {
+	for name, hasMarker := range map[string]bool{"with a fork marker": true, "without a fork marker": false} {
+		t.Run(name, func(t *testing.T) {
+			runBelowArchivedBallots(t, func(s *scenario, _, later *sim.Call) {
+				s.waitUntilHealthy()
+				if hasMarker {
+					s.Store.Filter = nil
+					s.Run(time.Minute)
+				}
+				nodes := s.listNodesExcept(s.a, s.b)
+				s.cutPower(nodes...)
+				for _, node := range nodes {
+					node.Wipe()
+				}
+				s.Store.Filter = nil
+				s.startNodes(nodes...)
+				s.Run(10 * time.Second)
+				diagnosis := s.diagnosePartition(0)
+				require.True(s.t, diagnosis.Loss.HasReceipt(later.Response.Ballot, later.Response.Decree), "%+v", diagnosis.Loss)
+				require.Contains(s.t, diagnosis.Reason, archive.ErrForked.Error())
+				s.requireValues(s.approveAndWrite(diagnosis.Loss))
+			})
+		})
+	}
+}
+
+func TestServerOfAnEarlierServiceMarksTheArchiveAsForked(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 5, Configure: configureDonor}, func(s *scenario) {
+		s.forkAfterApproval(true)
+		require.ErrorContains(s.t, s.SyncArchive(), archive.ErrForked.Error())
+		require.False(s.t, s.verifyArchive(false).IsIntact())
+	})
+}
+
+func TestDeposedPrimaryStoresNoForkMarker(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureShortRetention}, func(s *scenario) {
+		s.writeKey()
+		s.Block(s.a.Address(), sim.Meta)
+		s.Block(sim.Meta, s.a.Address())
+		s.CutFromNodes(s.a.Address(), true, true)
+		s.Run(time.Minute)
+		s.Heal()
+		s.waitUntilHealthy()
+		write := s.writeKey()
+		require.NoError(s.t, s.SyncArchive())
+		s.restoreToTime(archive.Latest).requireValues(write)
+	})
+}
+
+func TestRebuildAdoptsNoArchiveOfAnotherHistory(t *testing.T) {
+	runBelowArchivedBallots(t, func(s *scenario, _, later *sim.Call) {
+		s.waitUntilHealthy()
+		s.runTask(wire.TaskCheckpoint)
+		s.loseMetadata(s.a, s.b)
+		s.Store.Filter = nil
+		s.rebuildMetadata(s.a, s.b)
+		s.Run(time.Second)
+		last := s.approveAndWrite(s.diagnosePartition(0).Loss)
+		s.requireValues(later, last)
+		// The outcome depends on whether the last rebuild has passed the archived terms.
+		if err := s.SyncArchive(); err != nil {
+			require.ErrorContains(s.t, err, archive.ErrForked.Error())
+		} else {
+			s.restoreToTime(archive.Latest).requireValues(later, last)
+		}
+	})
+}

@@ -1,0 +1,43 @@
+# Guards against a second history, in the archive or on a node that a rebuild has heard.
+- name: fork_marker_is_a_gap
+  file: operator/archives/survey.go
+  text: 'index.IsForked()'
+  replacement: 'false'
+  package: testing/incident
+  test: TestApprovalWithoutTheArchiveContinuesBelowItsBallots
+- name: audit_fails_below_an_archived_ballot
+  file: storage/archive/audit.go
+  text: 'checkListedBallots(index.current.Load().objects, record.Partition, writer.Ballot)'
+  replacement: 'nil'
+  package: testing/incident
+  test: TestServerOfAnEarlierServiceMarksTheArchiveAsForked
+- name: fork_marker_needs_a_lease
+  file: node/archiver/record.go
+  text: 's.conflictAt+maxLease && a.env.HasLease()'
+  replacement: 's.conflictAt+maxLease'
+  package: testing/incident
+  test: TestDeposedPrimaryStoresNoForkMarker
+- name: archive_with_a_higher_term_is_no_survivor
+  file: meta/archive_evidence.go
+  text: 'uint64(archived.Ballot/model.BallotsPerTerm) > l.term+l.state.TermOffset'
+  replacement: 'false'
+  package: testing/incident
+  test: TestArchiveOfAnotherHistoryIsNoSurvivor
+- name: rebuild_adopts_no_other_archived_history
+  file: meta/archive_evidence.go
+  text: 'return hasWritesAfterRebuild &&'
+  replacement: 'return false && hasWritesAfterRebuild &&'
+  package: testing/incident
+  test: TestRebuildAdoptsNoArchiveOfAnotherHistory
+- name: heard_disk_is_compared_with_approvals
+  file: meta/registration.go
+  text: 'l.needsApprovalCheck(connection, &request)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestHeardDiskReportsTheWritesThatFollowAnApproval
+- name: run_of_a_replaced_service_is_refused
+  file: meta/session.go
+  text: 'l.hasRunUnderReplacedService(session.node, heartbeat.Applied)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestHeardRunReportsTheWritesThatFollowAnApproval
