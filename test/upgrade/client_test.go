@@ -67,7 +67,8 @@ func (c *cluster) openClient() (client *redis.Client) {
 		}
 		_, output := c.runCommand(&status, "status")
 		for _, node := range status.Nodes {
-			if node.Alive && strings.Contains(c.readClusterFile(), node.ClientAddress) {
+			// The leader withholds an unconfirmed address, and go-redis replaces an empty Addr by localhost:6379.
+			if node.Alive && node.ClientAddress != "" && strings.Contains(c.readClusterFile(), node.ClientAddress) {
 				client = redis.NewClient(&redis.Options{
 					Addr: node.ClientAddress, MaxRetries: -1, DialerRetries: 1, DisableIdentity: true, ReadTimeout: time.Minute,
 				})
