@@ -14,7 +14,8 @@ would accept the other history's lower decrees.
 
 **Open.** That archive takes no further writes of the partition. The operator must set a new URL, after which a restore has them.
 
-**Tests.** `archive_fork_test.go`. `TestApprovalWithoutTheArchiveContinuesBelowItsBallots` asserts the gap, and marks the failed sync as an expected failure. The case was not run on processes.
+**Tests.** `archive_fork_test.go`. `TestApprovalWithoutTheArchiveContinuesBelowItsBallots` asserts the gap, and marks the failed sync as an expected failure.
+On real processes the sync and the restore fail, `archive verify` exits with 3, and a restore from a new URL has the write.
 
 **Cost.** After a restore or a rebuild without a node, each new server lists its partition once more.
 

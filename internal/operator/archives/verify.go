@@ -29,6 +29,11 @@ func (v *Verification) IsIntact() bool {
 	return len(v.Problems) == 0 && !slices.ContainsFunc(v.Gaps, func(gap Gap) bool { return gap.To == nil })
 }
 
+// IsForked reports whether a partition has a fork marker, which no repair removes.
+func (v *Verification) IsForked() bool {
+	return slices.ContainsFunc(v.Gaps, func(gap Gap) bool { return gap.Cause == archive.ErrForked.Error() })
+}
+
 // Verify checks every digest. If removesDamaged is set, it deletes the corrupt objects and the checkpoints that need them, so
 // that a running cluster notices their absence.
 func (s *Source) Verify(removesDamaged bool) (*Verification, error) {
