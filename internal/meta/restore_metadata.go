@@ -315,6 +315,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 			state.Unheard = unheard
 		}
 	}
+	definition.RestoreSource = addSkippedTerms(definition.RestoreSource, dumps, state.TermOffset)
 	result.Unproven = restorePartitions(state, branches, &unheard)
 	expelReplacedServers(state, dumps)
 	result.Complete, result.Incomplete = definition.Partitions-len(result.Unproven), len(result.Unproven)

@@ -1,11 +1,14 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // Two rebuilds that hear disjoint nodes share no state, so only the wall clock can separate their terms and decrees.
@@ -49,6 +52,31 @@ func skipUnheardTerms(heardTerm uint64, wallTime int64) uint64 {
 		return clockTerm
 	}
 	return minOffset + (clockTerm-minOffset)%unknownTermLead
+}
+
+// addSkippedTerms returns a copy of source, which may be nil, for a rebuild that continues after termOffset. dumps is indexed as in mergeDumps.
+func addSkippedTerms(source *model.RestoreSource, dumps []*wire.RecordDump, termOffset uint64) *model.RestoreSource {
+	if source == nil {
+		return nil
+	}
+	next, heardTerm := *source, uint64(0)
+	next.SkippedTerms = slices.Clone(source.SkippedTerms)
+	for _, dump := range dumps {
+		if dump == nil {
+			continue
+		}
+		heardTerm = max(heardTerm, dump.HighestTerm)
+		// A disk may have seen a rebuild that the newest definition lacks.
+		for _, terms := range cmp.Or(dump.Definition.GetRestoreSource(), source).SkippedTerms {
+			if !slices.Contains(next.SkippedTerms, terms) {
+				next.SkippedTerms = append(next.SkippedTerms, terms)
+			}
+		}
+	}
+	if heardTerm < termOffset {
+		next.SkippedTerms = append(next.SkippedTerms, model.TermRange{First: heardTerm + 1, Last: termOffset})
+	}
+	return &next
 }
 
 // getMinDecreeLimit bounds the decrees of a history that the rebuild of state has not heard.

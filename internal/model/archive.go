@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-//msgp:vartuple RestoreSource
+//msgp:vartuple RestoreSource TermRange
 //msgp:ignore ArchiveLocation
 
 // ArchiveVersion is the cluster version that permits an archive.
@@ -117,6 +117,20 @@ type RestoreSource struct {
 	Fence Ballot
 	// Time is the requested restore point, in Unix nanoseconds.
 	Time int64
+	// SkippedTerms lists the terms that rebuilds of the metadata have skipped since. Another restore may have used them.
+	SkippedTerms []TermRange `json:"-"`
+}
+
+// TermRange is the terms from First to Last, both included.
+type TermRange struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// ContainsBallot reports whether one of ranges has the term of ballot.
+func ContainsBallot(ranges []TermRange, ballot Ballot) bool {
+	term := uint64(ballot / BallotsPerTerm)
+	return slices.ContainsFunc(ranges, func(terms TermRange) bool { return terms.First <= term && term <= terms.Last })
 }
 
 // HoldsHistory reports whether record is sealed at a restored position. The receiver and record may be nil.

@@ -5912,12 +5912,19 @@ func (z *ReplicaState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, string(z.URL))
 	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendUint64(o, uint64(z.Fence))
 	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedTerms)))
+	for za0001 := range z.SkippedTerms {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.SkippedTerms[za0001].First)
+		o = msgp.AppendUint64(o, z.SkippedTerms[za0001].Last)
+	}
 	return
 }
 
@@ -5970,6 +5977,53 @@ func (z *RestoreSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedTerms")
+			return
+		}
+		if cap(z.SkippedTerms) >= int(zb0004) {
+			z.SkippedTerms = (z.SkippedTerms)[:zb0004]
+		} else {
+			z.SkippedTerms = make([]TermRange, zb0004)
+		}
+		for za0001 := range z.SkippedTerms {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkippedTerms", za0001)
+				return
+			}
+			for zb0005 > 0 {
+				z.SkippedTerms[za0001].First, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedTerms", za0001, "First")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.SkippedTerms[za0001].Last, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedTerms", za0001, "Last")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -5984,7 +6038,7 @@ func (z *RestoreSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RestoreSource) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.URL)) + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(string(z.URL)) + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.SkippedTerms) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -7208,6 +7262,59 @@ func (z *Tail) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Tail) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TermRange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.First)
+	o = msgp.AppendUint64(o, z.Last)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TermRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.First, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Last, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TermRange) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -31,7 +31,7 @@ type archiveState struct {
 // getSourceArchive returns the archive from which the cluster was restored, or nil.
 func (n *Node) getSourceArchive() *archive.Archive {
 	state, access, source := &n.archive, &n.options.Archive, n.identity.current.Definition.GetRestoreSource()
-	if source != nil && access.OpenStore != nil && state.restoreSource != *source {
+	if source != nil && access.OpenStore != nil && (state.restoreSource.URL != source.URL || state.restoreSource.Cluster != source.Cluster) {
 		state.restoreSource, state.source = *source, archive.NewRestoreSource(access.OpenStore(source.URL), source.Cluster, access.Concurrency)
 	}
 	return state.source

@@ -16,6 +16,7 @@ func describeRestoredHistory(state *metastate.State, partition model.PartitionID
 		return nil
 	}
 	history := &admin.RestoredHistory{Partition: partition, Time: ToTime(record.LastSeal().Time), FirstBallot: source.Fence, LastBallot: record.Ballot}
+	history.SkippedTerms = source.SkippedTerms
 	if index := slices.IndexFunc(events, func(event metastate.Event) bool { return event.Ballot >= source.Fence }); index >= 0 {
 		history.Time = ToTime(events[index].Time)
 	}

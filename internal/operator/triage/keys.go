@@ -176,6 +176,9 @@ func matchRestoredHistory(history *admin.RestoredHistory, receipt *admin.Point) 
 	if receipt == nil {
 		return MatchPartition
 	}
+	if model.ContainsBallot(history.SkippedTerms, receipt.Ballot) {
+		return MatchReceipt
+	}
 	if history.FirstBallot <= receipt.Ballot && receipt.Ballot <= history.LastBallot {
 		return MatchNone
 	}

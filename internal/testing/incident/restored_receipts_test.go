@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -89,7 +89,7 @@ func TestKeyLookupMatchesWritesOfAnotherRestore(t *testing.T) {
 	})
 }
 
-func TestRebuiltClusterCallsWritesOfALaterRestoreSafe(t *testing.T) {
+func TestRebuiltClusterMatchesWritesOfALaterRestore(t *testing.T) {
 	runScript(t, donorOptions, func(s *scenario) {
 		s.writeKey()
 		require.NoError(s.t, s.SyncArchive())
@@ -102,9 +102,17 @@ func TestRebuiltClusterCallsWritesOfALaterRestoreSafe(t *testing.T) {
 		}
 		write := second.writeKey()
 		require.Equal(s.t, triage.MatchReceipt, first.matchReceipt(write, time.Time{}))
-		first.writeKeys(5)
-		first.approveAndWrite(first.rebuildWithout(first.getServer()))
-		knownbug.ExpectSymptom(s.t, 334, first.matchReceipt(write, time.Time{}) == triage.MatchNone,
-			"a rebuild without a node skips the terms of a later restore, whose receipts then count as the cluster's own")
+		earlier := first.writeKeys(5)
+		gone := first.getServer()
+		own := first.approveAndWrite(first.rebuildWithout(gone))
+		require.Equal(s.t, triage.MatchReceipt, first.matchReceipt(write, time.Time{}))
+		require.Equal(s.t, triage.MatchNone, first.matchReceipt(own, time.Time{}))
+
+		// The skipped terms outlast the metadata, and include no write of this cluster.
+		last := first.approveAndWrite(first.rebuildWithout(gone, first.getServer()))
+		require.Equal(s.t, triage.MatchReceipt, first.matchReceipt(write, time.Time{}))
+		for _, kept := range append(earlier, own, last) {
+			require.False(s.t, model.ContainsBallot(first.GetState().Definition.RestoreSource.SkippedTerms, kept.Response.Ballot))
+		}
 	})
 }

@@ -41,3 +41,9 @@
   replacement: 'false'
   package: testing/incident
   test: TestHeardRunReportsTheWritesThatFollowAnApproval
+- name: skipped_terms_are_at_risk
+  file: operator/triage/keys.go
+  text: 'model.ContainsBallot(history.SkippedTerms, receipt.Ballot)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRebuiltClusterMatchesWritesOfALaterRestore
