@@ -33,6 +33,8 @@ const (
 	salvageAsking
 	// salvageFetching copies the donor's tables that have keys of lost blocks.
 	salvageFetching
+	// salvageRepairing asks the holders once more for the lost blocks. Flushes continue meanwhile.
+	salvageRepairing
 	// salvageReady awaits the end of the running flush.
 	salvageReady
 	salvageWriting
@@ -211,7 +213,17 @@ func (r *Replica) acceptSalvageDonation(donor model.NodeID, checkpoint *model.Ma
 	state.phase, state.deadline = salvageFetching, r.env.Now()+state.attempts[0].getTimeout()
 	state.fetch = r.startFetch(inputs, donor, transfer.CatchUp, func(fetch *tableFetch) {
 		if fetch.done {
-			state.phase = salvageReady
+			r.repairBeforeSalvage()
+		}
+	})
+}
+
+func (r *Replica) repairBeforeSalvage() {
+	primary, state := r.primary, &r.primary.checkpoints.salvage
+	state.phase = salvageRepairing
+	r.env.Tables.RepairBeforeSalvage(r.partition, r.newSalvageRequest(), func(unrepairable []model.LostBlock) {
+		if r.primary == primary {
+			state.phase, state.source.Unrepairable = salvageReady, unrepairable
 			r.advanceCheckpoints()
 		}
 	})

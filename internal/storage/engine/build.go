@@ -58,6 +58,8 @@ type build struct {
 	// mustNotMerge is set once an input of the flush has proved unreadable.
 	mustNotMerge bool
 	joinsGaps    bool
+	// unrepairable is as in SalvageRequest.
+	unrepairable []model.LostBlock
 	// deletes removes the keys of deletedBlocks, which are those of request.Missed, from the base. deleteSize estimates its memory.
 	deletes       []model.Entry
 	deleteSize    int
@@ -137,7 +139,7 @@ func (b *build) rewriteFiles(files []model.TableFile, next func()) {
 	e, last := b.engine, len(files)-1
 	job := &mergeJob{
 		merge: e.Store.NewMerge(b.partition.id, b.manifest, files[last:], b.rewriteID),
-		pool:  &e.buildPool, gapPolicy: allowAllGaps,
+		pool:  &e.buildPool, gapPolicy: allowAllGaps, unrepairable: b.unrepairable,
 		done: func(result table.Compaction, err error) {
 			if err != nil {
 				b.done(err)

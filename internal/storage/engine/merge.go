@@ -3,7 +3,9 @@ package engine
 import (
 	"errors"
 	"log/slog"
+	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 )
@@ -22,6 +24,8 @@ type mergeJob struct {
 	merge     *table.Merge
 	pool      *transfer.WorkerPool
 	gapPolicy gapPolicy
+	// unrepairable is as in SalvageRequest.
+	unrepairable []model.LostBlock
 	// done receives table.ErrDamaged if gapPolicy forbids a gap that the merge needs.
 	done func(table.Compaction, error)
 }
@@ -49,11 +53,17 @@ func (e *Engine) runMerge(job *mergeJob) {
 }
 
 // skipLostBlocks tries a last repair of the lost blocks in the file that cause names, and then turns those
-// that remain into gaps.
+// that remain into gaps. It asks no holder if all of them are in job.unrepairable.
 func (e *Engine) skipLostBlocks(job *mergeJob, cause error) {
 	corruption := table.AsCorruption(cause)
 	partition, file := corruption.Partition, &corruption.File
-	e.VerifyAndRepair(job.pool, partition, *file, e.FindLostFile(partition, file).GetSpans(), func(_ transfer.Verification, err error) {
+	verifyBlocks := e.VerifySpans
+	if slices.ContainsFunc(e.GetLostBlocks(partition, &model.Manifest{Files: []model.TableFile{*file}}), func(block model.LostBlock) bool {
+		return !block.IsIn(job.unrepairable)
+	}) {
+		verifyBlocks = e.VerifyAndRepair
+	}
+	verifyBlocks(job.pool, partition, *file, e.FindLostFile(partition, file).GetSpans(), func(_ transfer.Verification, err error) {
 		lost := e.FindLostFile(partition, file)
 		if err != nil {
 			e.abortMerge(job, err)

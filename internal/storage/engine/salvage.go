@@ -6,6 +6,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 )
 
 // SalvageRequest describes a checkpoint with lost blocks, and an older copy of the same history.
@@ -20,6 +21,8 @@ type SalvageRequest struct {
 	Ranges []model.Gap
 	// ID starts transfer.ReservedSequenceCount sequences that no other request uses.
 	ID model.FileID
+	// Unrepairable is the result of RepairBeforeSalvage, or nil. These blocks become gaps without another request to a holder.
+	Unrepairable []model.LostBlock
 
 	// keys and decrees hold the keys of Ranges, and the decrees of their Through.
 	keys    model.KeyRangeSet
@@ -90,6 +93,49 @@ func (e *Engine) ListSalvageInputs(partition model.PartitionID, request SalvageR
 	})}
 }
 
+// listSalvageableFiles returns the files of request.Target that a Salvage rewrites.
+func (e *Engine) listSalvageableFiles(partition model.PartitionID, request *SalvageRequest) []model.TableFile {
+	return slices.DeleteFunc(slices.Clone(request.Target.Files), func(file model.TableFile) bool {
+		if e.FindLostFile(partition, &file) == nil || slices.Contains(request.Base.Files, file) {
+			return true
+		}
+		_, reaches := request.findEntries(file.Through)
+		return !reaches
+	})
+}
+
+// RepairBeforeSalvage runs the last repairs that a Salvage of request needs before it makes gaps. They can wait for a slow holder
+// and, unlike the Salvage, stay valid if the checkpoint changes. done runs later, and receives the sorted blocks that are still lost.
+func (e *Engine) RepairBeforeSalvage(partition model.PartitionID, request SalvageRequest, done func(unrepairable []model.LostBlock)) {
+	rewritten, checked := e.listSalvageableFiles(partition, &request), &model.Manifest{}
+	runningCount := 1
+	finishRepair := func() {
+		if runningCount--; runningCount == 0 {
+			done(e.GetLocatedBlocks(partition, checked))
+		}
+	}
+	for _, file := range request.Target.Files {
+		spans := e.FindLostFile(partition, &file).GetSpans() // A rewrite also reads the files below its gaps.
+		if len(spans) == 0 || len(rewritten) == 0 {
+			continue
+		}
+		// The rewrite would find each further bad block separately, and wait for its repair.
+		if layout, err := table.NewLayout(&file); err == nil && slices.Contains(rewritten, file) {
+			spans = []table.Span{{Count: layout.BlockCount}}
+		}
+		runningCount++
+		unpin := e.PinFiles(partition, file)
+		e.VerifyAndRepair(&e.MaintenancePool, partition, file, spans, func(_ transfer.Verification, err error) {
+			if transfer.LogRepairFailure(table.GetKey(partition, &file), err); err == nil {
+				checked.Files = append(checked.Files, file)
+			}
+			finishRepair()
+			unpin()
+		})
+	}
+	e.RunLater(finishRepair)
+}
+
 // Salvage returns a manifest that is equivalent to request.Target, with its files durable, in which new tables
 // replace each lost block whose keys the older copy is proven to hold. If there is no such block, it returns
 // request.Target itself.
@@ -99,14 +145,8 @@ func (e *Engine) Salvage(partition model.PartitionID, request SalvageRequest, do
 		done(manifest, err)
 		unpin()
 	})
-	b.manifest = request.Target
-	damaged := slices.DeleteFunc(slices.Clone(request.Target.Files), func(file model.TableFile) bool {
-		if e.FindLostFile(partition, &file) == nil || slices.Contains(request.Base.Files, file) {
-			return true
-		}
-		_, reaches := request.findEntries(file.Through)
-		return !reaches
-	})
+	b.manifest, b.unrepairable = request.Target, request.Unrepairable
+	damaged := e.listSalvageableFiles(partition, &request)
 	e.RunLater(func() {
 		b.rewriteFiles(damaged, func() { b.fillGaps(&request, b.groupGaps(&request), request.ID) })
 	})

@@ -148,3 +148,42 @@ func TestSecondSalvageDoesNotRestoreAKeyThatTheFirstFoundDeleted(t *testing.T) {
 	require.NotEmpty(t, loseBlocks(n, target, 0))
 	n.RequireContent(n.SalvageManifest(target, n.BuildRuns(entries[:3]), nil), enginetest.ComputeContent(entries))
 }
+
+// The holder returns before the periodic retry. The older copy has only the writes of block 0, so a gap of block 12 would stay lost.
+func TestSalvageMakesNoGapOfABlockThatAHolderSupplies(t *testing.T) {
+	t.Parallel()
+	for _, isRepairedFirst := range []bool{true, false} {
+		cluster := enginetest.NewMemoryCluster(t, 4096, 2)
+		t.Cleanup(cluster.Close)
+		n, holder := cluster.Nodes[0], cluster.Nodes[1]
+		entries := numberEntries(0, enginetest.GenerateEntries(400, 256, 1))
+		target := n.BuildRuns(entries)
+		cluster.Replicate(target)
+		holder.DamageBlock(target.Files[0], 0)
+		holder.Stop()
+		require.Len(t, loseBlocks(n, target, 0, 12), 2)
+		holder.Restart()
+
+		request := engine.SalvageRequest{
+			Target: target, Base: &model.Manifest{}, Entries: entries, ID: cluster.AllocateID(),
+			Ranges: n.ListLostRanges(enginetest.Partition, target)[:1],
+		}
+		if isRepairedFirst {
+			cluster.RunCall(func(finish func()) {
+				n.RepairBeforeSalvage(enginetest.Partition, request, func(unrepairable []model.LostBlock) {
+					request.Unrepairable = unrepairable
+					finish()
+				})
+			})
+		}
+		var salvaged *model.Manifest
+		cluster.RunCall(func(finish func()) {
+			n.Salvage(enginetest.Partition, request, func(result *model.Manifest, err error) {
+				require.NoError(t, err)
+				salvaged = result
+				finish()
+			})
+		})
+		require.Empty(t, n.GetLostBlocks(enginetest.Partition, salvaged), "isRepairedFirst=%t", isRepairedFirst)
+	}
+}

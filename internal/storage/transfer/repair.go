@@ -157,6 +157,19 @@ type Verification struct {
 func (m *Manager) VerifyAndRepair(
 	pool *WorkerPool, partition model.PartitionID, file model.TableFile, spans []table.Span, done func(Verification, error),
 ) {
+	m.VerifySpans(pool, partition, file, spans, func(result Verification, err error) {
+		if err != nil || len(result.Bad) == 0 {
+			done(result, err)
+			return
+		}
+		m.repairBlocksAnew(partition, file, result.Bad, func(err error) { done(result, err) })
+	})
+}
+
+// VerifySpans is VerifyAndRepair without any request to a holder. The blocks of spans that it finds intact are no longer lost.
+func (m *Manager) VerifySpans(
+	pool *WorkerPool, partition model.PartitionID, file model.TableFile, spans []table.Span, done func(Verification, error),
+) {
 	var result Verification
 	pool.Submit(func() error {
 		layout, err := table.NewLayout(&file)
@@ -177,11 +190,7 @@ func (m *Manager) VerifyAndRepair(
 				return !isBad && slices.ContainsFunc(spans, func(span table.Span) bool { return span.Contains(block) })
 			})
 		}
-		if err != nil || len(result.Bad) == 0 {
-			done(result, err)
-			return
-		}
-		m.repairBlocksAnew(partition, file, result.Bad, func(err error) { done(result, err) })
+		done(result, err)
 	})
 }
 

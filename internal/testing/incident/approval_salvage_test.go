@@ -12,6 +12,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // The primary keeps its role while it lacks file descriptors, and cannot create the table for the keys that the archive has supplied.
@@ -42,7 +43,7 @@ func TestFlushesContinueWhileAnApprovalAwaitsASlowStore(t *testing.T) {
 		s.approveLoss(0, s.diagnosePartition(0).Loss)
 		s.Run(time.Second)
 		require.Positive(s.t, countLostBlocks(s.a))
-		// The entries take over 10 minutes. TestSalvageFromASlowStoreDelaysFlushes covers the write of their table.
+		// The entries take over 10 minutes. TestFlushesContinueDuringASalvageFromASlowStore covers the write of their table.
 		for flushCount := 0; flushCount < 300 && countLostBlocks(s.a) > 0; flushCount++ {
 			require.True(s.t, s.flushNewKey() || countLostBlocks(s.a) == 0, "flush %d is overdue", flushCount)
 		}
@@ -59,11 +60,19 @@ func (s *scenario) flushNewKey() bool {
 	return s.getManifest().Position.Decree >= write.Response.Decree
 }
 
-func TestSalvageFromASlowStoreDelaysFlushes(t *testing.T) {
-	runScript(t, donorOptions, func(s *scenario) {
+func TestFlushesContinueDuringASalvageFromASlowStore(t *testing.T) {
+	variants := map[string]func(*scenario){
+		"known damage": func(*scenario) {},
+		"undetected damage": func(s *scenario) {
+			s.zeroBlockOfNewestTable(3)
+			s.setStoreFate(sim.StoreIsSlow, 12*time.Second, isTableRead) // That block needs a second read of the entries.
+		},
+	}
+	runVariants(t, donorOptions, variants, func(s *scenario, addDamage func(*scenario)) {
 		s.writeArchivedHistory()
 		s.setStoreFate(sim.StoreIsSlow, 12*time.Second, isStoreRead)
 		s.loseUnarchivedBlock()
+		addDamage(s)
 		overdueCount := 0
 		for flushCount := 0; countLostBlocks(s.a) > 0; flushCount++ {
 			require.Less(s.t, flushCount, 1800, "the lost block remains after the longest read of the archive")
@@ -71,8 +80,31 @@ func TestSalvageFromASlowStoreDelaysFlushes(t *testing.T) {
 				overdueCount++
 			}
 		}
-		knownbug.ExpectSymptom(s.t, 332, overdueCount > 5, "no flush runs while the salvage's job awaits the store")
+		require.Zero(s.t, overdueCount)
 		s.verifyApprovedKeysAreKept()
+	})
+}
+
+// The flush that applies a deletion turns the other lost blocks of its table into gaps, after a last repair.
+func TestLastRepairOfADeletionDelaysFlushes(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		s.writeArchivedHistory()
+		s.Store.Filter = func(request sim.StoreRequest) (sim.StoreFate, time.Duration) {
+			if isTableRead(request) {
+				return sim.StoreIsSlow, 12 * time.Second
+			}
+			return sim.StoreIsSlow, time.Hour
+		}
+		s.loseUnarchivedBlock()
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.zeroBlockOfNewestTable(3)
+		s.runTask(wire.TaskScrub)
+		require.True(s.t, s.RunUntil(3*time.Minute, func() bool { return len(s.GetRecord(0).Deletions) > 0 }))
+		overdueCount := 0
+		for ; !s.flushNewKey(); overdueCount++ {
+			require.Less(s.t, overdueCount, 60, "the flush outlasts two repairs")
+		}
+		knownbug.ExpectSymptom(s.t, 430, overdueCount > 5, "no flush finishes while the flush of a deletion awaits the store")
 	})
 }
 

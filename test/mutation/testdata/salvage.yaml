@@ -250,3 +250,15 @@
   replacement: 'return keys'
   package: storage/engine
   test: TestSecondSalvageDoesNotRestoreAKeyThatTheFirstFoundDeleted
+- name: repair_precedes_salvage
+  file: storage/engine/salvage.go
+  text: 'e.VerifyAndRepair('
+  replacement: 'e.VerifySpans('
+  package: storage/engine
+  test: TestSalvageMakesNoGapOfABlockThatAHolderSupplies
+- name: repair_precedes_gap
+  file: storage/engine/merge.go
+  text: 'verifyBlocks = e.VerifyAndRepair'
+  replacement: 'verifyBlocks = e.VerifySpans'
+  package: storage/engine
+  test: TestSalvageMakesNoGapOfABlockThatAHolderSupplies
