@@ -21,4 +21,9 @@ grows without a bound. Shortened keys, or block numbers without keys, would only
 keys that no report has listed. **A fix is left to try:** store each deletion and its key sets outside the record, in the metadata service, and let a stale copy fetch them page by page.
 That needs a new stored format and a new message, and the summary would remain for `meta rebuild`, which takes records from the nodes. It was not attempted.
 
+**A failed attempt.** A prototype kept the oldest deletions as block numbers without keys, instead of a summary, and let a copy that has the table find their ranges in its index. In the simulation, with
+191 deleted blocks, the stale copy then served exactly the primary's 427 keys. But it **lost a key without a report** if the primary had that key in its block cache when the block failed. The primary's rewrite
+copies such a key and narrows the gap, so the report and the deletion omit it, while the index still gives the whole range: the primary had 428 keys, and the copy 427. That is worse than `DAMAGED`, so the
+prototype was dropped. A stored hash of each range could detect that case, but would not help a copy that lacks the table.
+
 **Cost.** Each change of such a record carries up to 1 MiB more. It was not timed.
