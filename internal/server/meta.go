@@ -97,6 +97,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 		ClusterID: cluster.ID, Name: options.Name, FS: options.FS, GetWallTime: s.GetWallTime,
 		Listener: raftListener, Restored: options.Restored, Logger: options.Logger, CountClients: s.contacts.getCount,
 		GetFirstOwnIndex: s.firstOwnIndex.Load, IsRebuild: metastate.IsRebuildCommand,
+		DecodeStamp: metastate.DecodeStamp, DecodeLeaderships: metastate.DecodeLeaderships,
 		Dial: func(ctx context.Context, name string) (net.Conn, error) {
 			return endpoint.Dial(ctx, name, addresses[name], transport.ChannelRaft)
 		},

@@ -128,7 +128,7 @@ func (m *Member) markSuperseded(peer string) {
 
 func (m *Member) hasOtherHistory(status peerStatus) bool {
 	return status.HasOtherHistory || m.contradictsLog(m.getCommitted().Position, status.Committed) ||
-		m.log.contradictsDigest(status.CommittedDigest)
+		m.log.contradictsDigest(status.CommittedDigest) || m.contradictsCommand(status.LastCommand)
 }
 
 // markForked keeps the disk from joining the group again. A member that has joined tells its peers, and stops.

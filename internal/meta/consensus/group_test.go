@@ -220,6 +220,8 @@ func (g *testGroup) createConfig(name string) Config {
 		Logger: slog.New(slog.NewTextHandler(g, nil)).With("member", name),
 
 		IsRebuild: func(command []byte) bool { return string(command) == rebuildCommand },
+
+		DecodeStamp: computeTestStamp, DecodeLeaderships: decodeTestLeaderships,
 	}
 }
 

@@ -67,6 +67,8 @@ type peerStatus struct {
 	WallTime int64
 	// FirstOwnIndex is likewise the result of Config.GetFirstOwnIndex.
 	FirstOwnIndex uint64
+	// LastCommand is the last command up to Committed. It is zero in a callback, and if the member's program does not report it.
+	LastCommand commandID
 }
 
 // sharesGroupWith reports whether both members have joined the same group.
@@ -97,6 +99,9 @@ func (m *Member) sendGreeting(stream net.Conn, peer string, isCallback bool) (ha
 	own, err := m.checkGreeting(received)
 	if err != nil {
 		return handshake{}, err
+	}
+	if !isCallback {
+		own.LastCommand = m.findLastCommandID(own.Committed.Position)
 	}
 	var status peerStatus
 	requestedAt := clock.Now()
@@ -144,6 +149,7 @@ func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
 		own.Refusal, own.IsCopy = err.Error(), errors.Is(err, errCopy)
 		return false, errors.Join(err, writeMessage(stream, own))
 	}
+	own.LastCommand = m.findLastCommandID(own.Committed.Position)
 	own.HasOtherHistory = m.hasOtherHistory(status)
 	isCompatible := m.checkHistory(received.Name, status)
 	own.IsForked = m.isForked.Load()

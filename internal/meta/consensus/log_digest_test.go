@@ -8,14 +8,16 @@ import (
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
-
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // createForkedDisks returns a stopped group whose logs have an election after one command. That is "lost" on m2, and
 // "restored" on the others. The members in committedNames have saved that the election is committed.
 func createForkedDisks(t *testing.T, committedNames ...string) *testGroup {
-	g := startGroup(t, 3)
+	return writeForkedLogs(t, startGroup(t, 3), committedNames...)
+}
+
+// writeForkedLogs is createForkedDisks for the running group g.
+func writeForkedLogs(t *testing.T, g *testGroup, committedNames ...string) *testGroup {
 	g.waitForRecordedRuns()
 	processes := g.getProcesses()
 	g.kill(g.names...)
@@ -118,20 +120,4 @@ func TestDigestComparesTheEntriesThatBothLogsHold(t *testing.T) {
 		digest.End.Term++
 		require.False(t, receiver.contradictsDigest(digest), "Raft replaces an entry of another term")
 	})
-}
-
-func TestSnapshotHidesAFork(t *testing.T) {
-	g := createForkedDisks(t, "m0", "m1", "m2")
-	g.start("m0", "m1")
-	g.commit("without the intact member")
-	g.waitForConvergence()
-	g.takeSnapshot("m0")
-	g.takeSnapshot("m1")
-	g.kill("m0", "m1")
-	g.start("m0", "m1")
-	g.waitForLeader()
-	g.start("m2")
-	intact := g.getProcess("m2")
-	waitUntil(t, "m2 joins or finds the fork", func() bool { return intact.hasJoined.Load() || intact.isForked.Load() })
-	knownbug.ExpectSymptom(t, 291, intact.hasJoined.Load(), "an intact member joins a majority that has compacted the differing entries")
 }

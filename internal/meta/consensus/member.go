@@ -15,6 +15,7 @@ import (
 	"github.com/hashicorp/raft"
 	"golang.org/x/time/rate"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
 
@@ -46,6 +47,12 @@ type Config struct {
 	GetFirstOwnIndex func() uint64
 	// IsRebuild, if not nil, reports whether command replaces the whole state. It must be safe for concurrent use.
 	IsRebuild func(command []byte) bool
+	// DecodeStamp, if not nil, returns the random stamp of the leadership that proposed command, or 0 if that is unknown.
+	// It must be safe for concurrent use.
+	DecodeStamp func(command []byte) uint64
+	// DecodeLeaderships, if not nil, returns the first index of each stamp, in order, and the last command of the snapshot
+	// that starts with prefix. It returns zero values if they are unknown, and must be safe for concurrent use.
+	DecodeLeaderships func(prefix []byte) (leaderships []model.Revision, applied model.Revision)
 	// Logger defaults to slog.Default. The Raft library's messages have level debug.
 	Logger *slog.Logger
 }
@@ -102,6 +109,9 @@ func Start(config Config, machine StateMachine) (*Member, error) {
 	}
 	if config.IsRebuild == nil {
 		config.IsRebuild = func([]byte) bool { return false }
+	}
+	if config.DecodeStamp == nil {
+		config.DecodeStamp = func([]byte) uint64 { return 0 }
 	}
 	if config.GetWallTime == nil {
 		config.GetWallTime = func() int64 { return 0 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
 
@@ -30,9 +31,13 @@ type snapshotStore struct {
 	state      *stateStore
 	log        *logStore
 	fail       func(error)
+	// decodeLeaderships is Config.DecodeLeaderships.
+	decodeLeaderships func([]byte) ([]model.Revision, model.Revision)
 
 	// position is nil if there is no snapshot.
 	position atomic.Pointer[position]
+	// stamps is nil without a snapshot or decodeLeaderships.
+	stamps atomic.Pointer[snapshotStamps]
 	// size is the length of the snapshot's data.
 	size atomic.Int64
 	// needsReplacement requests a new snapshot of the state machine, because the file has a bad sector or an old format.
@@ -123,11 +128,14 @@ type snapshotSink struct {
 	// pending is the incomplete last frame.
 	pending []byte
 	size    int64
+	// prefix holds the first snapshotPrefixSize bytes.
+	prefix []byte
 }
 
 func (s *snapshotSink) ID() string { return snapshotFileName }
 
 func (s *snapshotSink) Write(data []byte) (count int, err error) {
+	s.prefix = append(s.prefix, data[:min(len(data), snapshotPrefixSize-len(s.prefix))]...)
 	for count < len(data) && err == nil {
 		length := min(len(data)-count, snapshotFrameSize-len(s.pending))
 		s.pending, count = append(s.pending, data[count:count+length]...), count+length
@@ -165,6 +173,7 @@ func (s *snapshotSink) Close() error {
 	if err := s.writer.commit(); err != nil {
 		return s.reportError(err)
 	}
+	s.store.storeStamps(s.position.Index, s.prefix)
 	s.store.position.Store(new(s.position))
 	s.store.size.Store(s.size)
 	s.store.needsReplacement.Store(false)

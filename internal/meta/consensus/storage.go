@@ -34,7 +34,8 @@ func openStorage(config Config, fail func(error)) (storage, error) {
 		return storage{}, err
 	}
 	log := &logStore{fileSystem: config.FS, state: state, fail: fail}
-	return storage{state: state, log: log, snapshots: &snapshotStore{fileSystem: config.FS, state: state, log: log, fail: fail}}, nil
+	snapshots := &snapshotStore{fileSystem: config.FS, state: state, log: log, fail: fail, decodeLeaderships: config.DecodeLeaderships}
+	return storage{state: state, log: log, snapshots: snapshots}, nil
 }
 
 // load reads the snapshot and the log, records what they have lost, and starts a new run. It replaces no file that
@@ -51,6 +52,7 @@ func (s storage) load(config Config) (snapshot, error) {
 	hasUnusableSnapshot := errors.Is(err, errSnapshotDamaged) || errors.Is(err, errNoHeader) || errors.Is(err, errForeignFile)
 	switch {
 	case err == nil:
+		s.snapshots.storeStamps(value.position.Index, value.data)
 		s.snapshots.position.Store(new(value.position))
 		s.snapshots.size.Store(int64(len(value.data)))
 	case hasUnusableSnapshot:

@@ -16,3 +16,9 @@
   replacement: ''
   package: meta/consensus
   test: TestDigestComparesTheEntriesThatBothLogsHold
+- name: last_command_is_compared_with_the_snapshot
+  file: meta/consensus/command_stamps.go
+  text: 'return stamps.lacksCommand(other)'
+  replacement: 'return false'
+  package: meta/consensus
+  test: TestSnapshotHidesNoFork
