@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 	"testing/synctest"
 
@@ -12,6 +13,13 @@ import (
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
+
+// runInSerialBubble is synctest.Test with GOMAXPROCS 1, so t must not be parallel. Go 1.26 runs all timers of a bubble in
+// one context of the race detector, which can crash if two threads run timers at once.
+func runInSerialBubble(t *testing.T, test func(*testing.T)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, test)
+}
 
 // compactAndRestart leaves the named members without any entry up to their last command.
 func (g *testGroup) compactAndRestart(names ...string) {
@@ -26,7 +34,7 @@ func (g *testGroup) compactAndRestart(names ...string) {
 func TestSnapshotHidesNoFork(t *testing.T) {
 	for name, hasLeader := range map[string]bool{"running majority": true, "simultaneous start": false} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runInSerialBubble(t, func(t *testing.T) {
 				g := writeForkedLogs(t, startSimulatedGroup(t, 3), "m0", "m1", "m2")
 				g.start("m0", "m1")
 				g.commit("without the intact member")
@@ -43,7 +51,7 @@ func TestSnapshotHidesNoFork(t *testing.T) {
 }
 
 func TestCompactedRebuildSupersedesAFork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInSerialBubble(t, func(t *testing.T) {
 		g := writeForkedLogs(t, startSimulatedGroup(t, 3), "m0", "m1", "m2")
 		g.start("m0", "m1")
 		g.commit(rebuildCommand)
@@ -71,7 +79,7 @@ func TestMemberBehindASnapshotIsNoFork(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runInSerialBubble(t, func(t *testing.T) {
 				g := startSimulatedGroup(t, 3)
 				stopMember(g)
 				for round := range 3 {
