@@ -87,3 +87,31 @@ func TestLyingLoneReaderAndLostMetadataUndoOnlyAnUnacknowledgedWrite(t *testing.
 		knownbug.ExpectSymptom(s.t, 220, read.IsOK() && read.Value == 0, "a value that was read is gone without an approval")
 	})
 }
+
+// No order of the primary's sync and its Prepare prevents this case: the first disk with an entry can be the lone reader's.
+func TestRestartedPrimaryAsALyingLoneReaderUndoesOnlyAnUnacknowledgedWrite(t *testing.T) {
+	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
+		acknowledged := s.writeKeys(2)
+		beforeWrite := s.waitForIdleDisks()
+		write := s.startUnreplicatedWrite(s.newKey(0), s.b, s.c)
+		s.cutPower(s.b, s.c)
+		s.killNodes(s.a)
+		s.startNodes(s.a)
+		s.waitForReader(s.a)
+		s.requireValues(write)
+		require.False(s.t, write.Answered)
+		s.SetClientFilter(func(call *sim.Call, _ *wire.Request) (fate sim.ClientFate) {
+			if call == write {
+				fate.Delay = time.Hour // No retry applies the write again.
+			}
+			return fate
+		})
+		s.loseWritesSince(s.a, beforeWrite)
+		s.loseMetadata()
+		s.rebuildMetadata()
+		s.waitUntilHealthy()
+		s.requireValues(acknowledged...)
+		read := s.Get(write.Key)
+		knownbug.ExpectSymptom(s.t, 220, read.IsOK() && read.Value == 0, "a value that was read is gone without an approval")
+	})
+}
