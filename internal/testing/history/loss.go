@@ -2,11 +2,13 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
@@ -161,12 +163,16 @@ func (l partitionLosses) removeLosses(key string, operations []*Operation) []*Op
 }
 
 func (l partitionLosses) findPutsAtRisk(operations []*Operation) map[ValueID]bool {
-	firstReadTimes := map[ValueID]int64{}
+	firstReadTimes, lastReadCalls := map[ValueID]int64{}, map[ValueID]int64{}
 	for _, read := range operations {
 		if time, exists := firstReadTimes[read.Value]; read.Kind == Get && (!exists || read.Return < time) {
 			firstReadTimes[read.Value] = read.Return
 		}
+		if time, exists := lastReadCalls[read.Value]; read.Kind == Get && (!exists || read.Call > time) {
+			lastReadCalls[read.Value] = read.Call
+		}
 	}
+	getOverwriteTime := l.indexOverwrites(operations)
 	atRisk := map[ValueID]bool{}
 	for _, put := range operations {
 		deadline := put.getDeadline()
@@ -174,10 +180,27 @@ func (l partitionLosses) findPutsAtRisk(operations []*Operation) map[ValueID]boo
 			deadline = min(deadline, time)
 		}
 		if put.Kind == Put && l.findDecreeRange(put, deadline) != nil {
-			atRisk[put.Value] = true
+			// No loss explains a value that returns after a write that the reports keep.
+			lastReadCall, isRead := lastReadCalls[put.Value]
+			atRisk[put.Value] = !isRead || lastReadCall <= getOverwriteTime(deadline)
 		}
 	}
 	return atRisk
+}
+
+// indexOverwrites returns a lookup of the first return of an acknowledged put or delete that no report covers, and that is called after deadline.
+func (l partitionLosses) indexOverwrites(operations []*Operation) func(deadline int64) int64 {
+	writes := slices.DeleteFunc(slices.Clone(operations), func(write *Operation) bool {
+		return write.Kind != Put && write.Kind != Delete || !write.isAcknowledgedWrite() || l.covers(write)
+	})
+	slices.SortFunc(writes, func(a, b *Operation) int { return cmp.Compare(a.Call, b.Call) })
+	firstReturns := append(make([]int64, len(writes)), math.MaxInt64)
+	for index, write := range slices.Backward(writes) {
+		firstReturns[index] = min(write.Return, firstReturns[index+1])
+	}
+	return func(deadline int64) int64 {
+		return firstReturns[sort.Search(len(writes), func(index int) bool { return writes[index].Call > deadline })]
+	}
 }
 
 // removeDelete removes the absent reads between a delete that may be lost and the first acknowledged put

@@ -29,6 +29,16 @@ func TestLossReportToleratesExactlyItsLosses(t *testing.T) {
 		"lost before the range": {decrees, []Operation{before, inside, newFinalGet(0, 50)}, LostWrite, []string{"put 1.2"}},
 		"lost after the range":  {decrees, []Operation{before, inside, after, newFinalGet(2, 50)}, LostWrite, nil},
 		"stale after the range": {decrees, []Operation{before, inside, after, newGet(1, 42, 43)}, NotLinearizable, nil},
+		"abandoned value after the range": {
+			decrees, []Operation{before, inside, after, newGet(2, 42, 43), newFinalGet(3, 50)}, NotLinearizable, nil,
+		},
+		"abandoned value after a later delete": {
+			decrees, []Operation{before, inside, setDecree(newDelete(40, 41), 21), newGet(2, 42, 43), newFinalGet(0, 50)}, NotLinearizable, nil,
+		},
+		"abandoned value during a later write": {decrees, []Operation{before, inside, newGet(2, 22, 43), after, newFinalGet(3, 50)}, "", nil},
+		"unanswered put after the range": {
+			decrees, []Operation{before, setOutcome(newPut(2, 20, 21), NoReply), after, newGet(3, 42, 43), newFinalGet(2, 50)}, "", nil,
+		},
 		"lost delete": {
 			decrees, []Operation{before, setDecree(newDelete(20, 21), 20), newGet(0, 22, 23), newFinalGet(1, 50)}, "", []string{"delete "},
 		},
