@@ -20,6 +20,7 @@ const (
 	// An unanswered request is repeated after archiveRetryInterval, until archiveReadTimeout.
 	archiveRetryInterval, archiveReadTimeout = time.Second, 5 * time.Minute
 	// maxArchiveFailureCount reads must fail before the store counts as unreadable, and each live node's if needsEveryReader holds.
+	// Otherwise a node's failure for another partition counts too, so that an outage does not have each node read each partition.
 	maxArchiveFailureCount = 3
 	// archiveSurveyTimeout is how long a diagnosis waits for the archive.
 	archiveSurveyTimeout = 3 * time.Second
@@ -36,6 +37,20 @@ type archiveReadState struct {
 	nextReader int
 	// overtakenServers has the server of each running read that has yet to reply, although another node has found a position.
 	overtakenServers map[model.PartitionID]model.NodeID
+	// hasLastReadFailed is the outcome of each node's last read, of any partition.
+	hasLastReadFailed    map[model.NodeID]bool
+	lastSuccessfulReader *model.NodeID
+}
+
+func (s *archiveReadState) recordOutcome(reader model.NodeID, reply *wire.TaskReply) {
+	if s.hasLastReadFailed[reader] = reply.Error != ""; reply.Error == "" {
+		s.lastSuccessfulReader = &reader
+	}
+}
+
+// mayHaveAccess reports whether node may read the store. The failures since the last success may concern only their partitions.
+func (s *archiveReadState) mayHaveAccess(node model.NodeID) bool {
+	return !s.hasLastReadFailed[node] || s.lastSuccessfulReader != nil && *s.lastSuccessfulReader == node
 }
 
 // archiveRead is one running read.
@@ -64,6 +79,7 @@ func (l *Leader) requestArchiveEvidence(partition model.PartitionID) {
 	state := &l.archiveReads
 	if state.isPending == nil {
 		state.isPending, state.requestedAt = map[model.PartitionID]bool{}, map[model.PartitionID]time.Duration{}
+		state.hasLastReadFailed = map[model.NodeID]bool{}
 	}
 	if !state.isPending[partition] {
 		state.isPending[partition], state.queue = true, append(state.queue, partition)
@@ -146,6 +162,7 @@ func (l *Leader) handleArchiveReply(read *archiveRead, reply *wire.TaskReply) {
 	}
 	if reply != nil {
 		read.addReply(reply, l.now)
+		l.archiveReads.recordOutcome(read.reader, reply)
 	}
 	if reader, isFound := l.selectNextReader(read); isFound {
 		read.reader, read.probes = reader, archiveProbes{}

@@ -59,9 +59,11 @@ func (l *Leader) selectNextReader(read *archiveRead) (model.NodeID, bool) {
 	isCandidate := func(node model.NodeID) bool {
 		return l.getSession(node).isLive() && !slices.Contains(read.answeredNodes, node)
 	}
-	if isBelowLimit := read.failureCount < maxArchiveFailureCount; !read.isDirectory && read.result.Error != "" && (isBelowLimit || l.needsEveryReader(read)) {
+	if !read.isDirectory && read.result.Error != "" {
+		isBelowLimit := read.failureCount < maxArchiveFailureCount
+		acceptsAnyNode := isBelowLimit || l.needsEveryReader(read)
 		for range l.sessions {
-			if node := l.takeNextReader(); isCandidate(node) {
+			if node := l.takeNextReader(); isCandidate(node) && (acceptsAnyNode || l.archiveReads.mayHaveAccess(node)) {
 				return node, true
 			}
 		}

@@ -151,6 +151,8 @@ func (l *Leader) Approve(partition model.PartitionID, token, operator string, do
 			refuse(fmt.Errorf("another approval is being stored: %w", ErrNotLeader))
 		case !matchesToken(loss, token) && len(silent) > 0:
 			refuse(fmt.Errorf("the nodes %v sent no evidence: %w", l.GetNodeNames(silent), ErrNotLeader))
+		case !matchesToken(loss, token) && l.needsArchive(&findings[0]) && l.isArchiveReadPending(&findings[0]) && l.mayHaveLiveNode():
+			refuse(fmt.Errorf("%s, so the token cannot be compared with the loss report: repeat the approval", admin.ArchiveReadOverdueMessage))
 		case !matchesToken(loss, token):
 			refuse(errStaleToken)
 		case l.checkServerArchiveAccess(&findings[0]) != nil:

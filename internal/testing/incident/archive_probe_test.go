@@ -101,3 +101,35 @@ func TestApprovalWithoutALiveNodeReportsNoLeader(t *testing.T) {
 		knownbug.ExpectSymptom(s.t, 323, errors.Is(err, meta.ErrNotLeader), "an approval that awaits the archive reports a missing leader")
 	})
 }
+
+func TestDeadPartitionKeepsItsArchiveWhileOneNodeReadsTheStore(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureDonor, Nodes: 6}, func(s *scenario) {
+		s.writeArchivedHistory()
+		s.wipeReplicas()
+		s.startNodes(s.a, s.b, s.c)
+		s.requireStaysDead()
+		token, reader := s.diagnosePartition(0).Loss.Token, s.Nodes[s.seed%6]
+		s.setStoreFate(sim.StoreFails, 0, func(request sim.StoreRequest) bool { return isStoreRead(request) && request.Node != reader })
+		for range s.Nodes {
+			require.Equal(s.t, token, s.diagnosePartition(0).Loss.Token)
+		}
+	})
+}
+
+func TestTokenIsNotStaleWhileANewLeaderReadsTheArchive(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		s.writeArchivedHistory()
+		s.wipeReplicas()
+		s.startNodes(s.Nodes...)
+		s.requireStaysDead()
+		token := s.diagnosePartition(0).Loss.Token
+		s.setStoreFate(sim.StoreIsSlow, 2*time.Second, isStoreRead)
+		s.electLeaders(1)
+		_, err := s.Approve(0, token)
+		require.ErrorContains(s.t, err, admin.ArchiveReadOverdueMessage)
+		for deadline := s.Now() + 5*time.Minute; err != nil && s.Now() < deadline; _, err = s.Approve(0, token) {
+			require.ErrorContains(s.t, err, admin.ArchiveReadOverdueMessage)
+		}
+		require.NoError(s.t, err)
+	})
+}

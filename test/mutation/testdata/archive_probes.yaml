@@ -10,3 +10,9 @@
   replacement: 'false'
   package: testing/incident
   test: TestHungStoreOfOneNodeDoesNotFailAnApproval
+- name: dead_partition_asks_every_node_that_may_have_access
+  file: meta/archive_readers.go
+  text: ' || l.archiveReads.mayHaveAccess(node)'
+  replacement: ''
+  package: testing/incident
+  test: TestDeadPartitionKeepsItsArchiveWhileOneNodeReadsTheStore

@@ -1,0 +1,15 @@
+# Three nodes without the store hid the archive of a dead partition (row 460)
+
+**Found by** an independent test of the fix for [row 321](row-321-two-nodes-without-the-store.md), on real processes. Three of six nodes could not reach S3. Every fourth report
+said that the archive could not be read, and its approval restarted the partition without its 500 archived writes.
+
+**Cause.** Only a served partition asked every node. A dead one stopped after three failures in a row of the rotation.
+
+**Fix.** The leader keeps the outcome of each node's last read. After three failures it still asks each live node whose last read has not failed, and the last successful reader.
+Asking every node for every partition was rejected: an outage of the store would cause 19 million reads at the size of the brief.
+
+**Limit.** If every node has failed and only some then regain access, the rotation finds them at three nodes for each read. Until then the report says that the archive could not be read.
+
+**Cost.** The first report in an outage of the store waits for one failed read of each live node, in turn.
+
+**Test.** `TestDeadPartitionKeepsItsArchiveWhileOneNodeReadsTheStore`. The first case now keeps all 500 writes.
