@@ -43,7 +43,7 @@ superseded side stale.
 the lost command, it installs the snapshot, also if either side runs the program without this fix.
 
 Under the race detector, the new simulated tests crashed in `runtime.(*timer).maybeRunChan` in both of two runs with 40 or more repetitions. Go 1.26.8 shares one race context among
-the timers of a bubble. They now run on one thread, where 80 repetitions passed.
+the timers of a bubble. They now run on one thread, where 80 repetitions passed. So do the other simulated tests of that package.
 
 **Cost.** Each handshake, except a callback, decodes the stamp of one or two commands. Not timed. A superseded member with its own snapshot, which the group's snapshot used to
 replace unnoticed, can now wait until its directory is emptied, as it does without compaction. A member that has missed 16,384 leaderships is still not compared.

@@ -6,7 +6,6 @@ import (
 	"net"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -63,7 +62,7 @@ func TestSnapshotThatCannotBeStoredRepeatsNoCommand(t *testing.T) {
 }
 
 func TestIncident58SlowTransferOutlastsItsDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInSerialBubble(t, func(t *testing.T) {
 		const unitCount = 100
 		sender, receiver := net.Pipe()
 		go func() {

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -70,7 +69,7 @@ func TestCommitJustBeforeAPowerCutRevealsARestore(t *testing.T) {
 }
 
 func TestBarrierAwaitsAMemberUnlessItIsLateOrUnreachable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInSerialBubble(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		barrier := newCommitBarrier(ctx, 1, func() position { return position{} })

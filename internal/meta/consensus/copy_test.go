@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -43,8 +42,7 @@ func (c *copiedGroup) runCopy() bool {
 }
 
 func TestCopyAtAnotherAddressDoesNotJoinWhileAPeerIsSilent(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	runInSerialBubble(t, func(t *testing.T) {
 		c := prepareCopy(t)
 		c.copyConfig.Address = copyAddress
 		c.original.setIsolated("copy", true)
@@ -59,8 +57,7 @@ func TestCopyAtAnotherAddressDoesNotJoinWhileAPeerIsSilent(t *testing.T) {
 }
 
 func TestRefusedCopyDoesNotJoinWhenThePeerBecomesSilent(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	runInSerialBubble(t, func(t *testing.T) {
 		c := prepareCopy(t)
 		require.False(t, c.runCopy())
 		c.original.setIsolated("copy", true)
@@ -70,8 +67,7 @@ func TestRefusedCopyDoesNotJoinWhenThePeerBecomesSilent(t *testing.T) {
 }
 
 func TestCopyAtTheSameAddressStopsAtALateRefusal(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	runInSerialBubble(t, func(t *testing.T) {
 		c := prepareCopy(t)
 		c.original.setIsolated("copy", true)
 		knownbug.ExpectSymptom(t, 391, c.runCopy(), "a copy whose address resolves to it on only one peer joins while the other peer is silent")
@@ -84,8 +80,7 @@ func TestCopyAtTheSameAddressStopsAtALateRefusal(t *testing.T) {
 }
 
 func TestMovedMemberNeedsEveryPeerOnce(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	runInSerialBubble(t, func(t *testing.T) {
 		g := startSimulatedGroup(t, 3)
 		startMoved := func() {
 			config := g.createConfig("m0")

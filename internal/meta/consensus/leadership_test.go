@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -79,8 +78,7 @@ func TestResponsesInFlightDoNotConfirmLeadership(t *testing.T) {
 // The test runs in simulated time, since a stall of heartbeatTimeout ends the term. That time stops while a goroutine
 // waits for writeMutex, so the test hangs if a confirmation needs the disk.
 func TestConfirmLeadershipDoesNotWaitForADisk(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	runInSerialBubble(t, func(t *testing.T) {
 		g := startSimulatedGroup(t, 3)
 		leader, term := g.waitForLeader()
 		for _, process := range g.getProcesses() {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -61,8 +60,7 @@ func TestLargeCommandsAreReplicated(t *testing.T) {
 
 // The test runs in simulated time, since the race detector can take over waitTimeout to copy the state on a busy machine.
 func TestLargeLogTriggersASnapshot(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	runInSerialBubble(t, func(t *testing.T) {
 		g := startSimulatedGroup(t, 1)
 		for index := range minSnapshotLogSize / copyCount >> 20 {
 			g.commit(fmt.Sprint(index, strings.Repeat("a", 1<<20)))
