@@ -1,0 +1,26 @@
+package resp
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/router"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+)
+
+// node-redis 6.4 takes the host of an address in SMIGRATED to end at the first colon.
+func TestNodeRedisMisreadsTheIPv6HostOfAMigration(t *testing.T) {
+	t.Parallel()
+	parseSourceHost := func(address string) string {
+		nodes := []router.NodeState{{ClientAddress: address}, {ClientAddress: "other:5", IsServing: true}}
+		_, source, isFound := strings.Cut(string(appendMigration(nil, nodes, 0)), "$")
+		require.True(t, isFound, "the push has no address")
+		host, _, _ := strings.Cut(strings.Fields(source)[1], ":")
+		return host
+	}
+	require.Equal(t, "127.0.0.1", parseSourceHost("127.0.0.1:4"))
+	require.Equal(t, "n0.example", parseSourceHost("n0.example:4"))
+	knownbug.ExpectSymptom(t, 463, parseSourceHost("[::1]:4") != "::1", "node-redis matches no node with the source of a migration")
+}
