@@ -73,6 +73,13 @@ func (i *QuarantineItem) FindCheckpointLoss(approvals []Event) *Loss {
 			}
 		}
 	}
+	// LastDecree may be the last damaged decree. A checkpoint from before that approval can end anywhere in the best copy.
+	for _, approval := range approvals {
+		if loss := approval.Loss; loss != nil && len(loss.DamagedDecrees) > 0 &&
+			loss.FirstDecree <= i.CheckpointDecree && i.CheckpointDecree <= loss.BestCopy.Decree {
+			return loss
+		}
+	}
 	return nil
 }
 

@@ -125,13 +125,24 @@ func listPartitionsInNeed(o operation, items []admin.QuarantineItem) (partitions
 		}
 		err := errNeeded
 		if !slices.ContainsFunc(diagnosis.Partitions, func(listed admin.PartitionDiagnosis) bool { return listed.ID == id }) {
-			err = runReplay(o, itemsByPartition[id], options)
+			err = checkItemsRedundant(o, itemsByPartition[id], options)
 		}
 		if errors.Is(err, errNeeded) || errors.Is(err, replay.ErrMissingReport) {
+			partitions = append(partitions, id)
+		} else if errors.Is(err, replay.ErrUnreportedLoss) {
+			o.PrintErrf("Partition %d: %v; review it with 'salvor quarantine export'.\n", id, err)
 			partitions = append(partitions, id)
 		} else if err != nil {
 			return nil, fmt.Errorf("check whether partition %d needs its items: %w", id, err)
 		}
 	}
 	return partitions, nil
+}
+
+// checkItemsRedundant runs the dry replay of options on items, which belong to one partition, and checks the writes that it skips.
+func checkItemsRedundant(o operation, items []admin.QuarantineItem, options replay.Options) error {
+	if err := runReplay(o, items, &options); err != nil {
+		return err
+	}
+	return replay.CheckRedundancy(o.Context(), &options)
 }

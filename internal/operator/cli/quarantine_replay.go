@@ -61,7 +61,7 @@ func openReplayStore(o operation) (*router.Router, error) {
 }
 
 // runReplay completes options for items, which belong to one partition, and runs the replay.
-func runReplay(o operation, items []admin.QuarantineItem, options replay.Options) error {
+func runReplay(o operation, items []admin.QuarantineItem, options *replay.Options) error {
 	if len(items) == 0 {
 		return nil
 	}
@@ -71,7 +71,7 @@ func runReplay(o operation, items []admin.QuarantineItem, options replay.Options
 	}
 	options.Quarantine, options.Partition, options.Approvals, options.Items = o.client, history.Partition, history.Approvals, items
 	options.MissingReports = history.MissingReports
-	return replay.Run(o.Context(), &options)
+	return replay.Run(o.Context(), options)
 }
 
 // replaySummary counts the results of a replay by outcome.
@@ -115,7 +115,7 @@ func replayQuarantine(o operation, list *admin.QuarantineList, options replay.Op
 		}
 		return stream.printElement(result)
 	}
-	if err = runReplay(o, list.Items, options); err != nil && !errors.Is(err, replay.ErrMissingReport) {
+	if err = runReplay(o, list.Items, &options); err != nil && !errors.Is(err, replay.ErrMissingReport) {
 		err = fmt.Errorf("%w\nThe replay is incomplete, and is safe to repeat", err)
 	} else if count := len(summary.reviews); count > 0 {
 		err = errors.Join(err, fmt.Errorf("%s cannot be applied safely; see them with 'salvor quarantine export'", formatCount(count, "write")))
