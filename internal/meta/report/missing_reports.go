@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
@@ -15,16 +16,19 @@ func findMissingReports(state *metastate.State, partition model.PartitionID, eve
 	if record == nil {
 		return nil
 	}
-	firstPoint, lastDecree, hasContradiction := model.Decree(math.MaxUint64), model.Decree(0), false
+	firstPoint, lastDecree, approvalCount := model.Decree(math.MaxUint64), model.Decree(0), 0
+	var sealApprovals, contradictionApprovals []*metastate.Event
 	var reportedBlocks []model.LostBlock
 	for index := range events {
 		event := &events[index]
 		if event.Kind != metastate.EventApproval || event.Loss == nil {
 			continue
 		}
+		approvalCount++
 		if reportedBlocks = append(reportedBlocks, event.Loss.Blocks...); event.Loss.LastBallot != 0 {
-			hasContradiction = true
+			contradictionApprovals = append(contradictionApprovals, event)
 		} else if event.Loss.Last != 0 {
+			sealApprovals = append(sealApprovals, event)
 			firstPoint, lastDecree = min(firstPoint, event.Point.Decree), max(lastDecree, event.Loss.Last)
 		}
 	}
@@ -40,8 +44,18 @@ func findMissingReports(state *metastate.State, partition model.PartitionID, eve
 	if record.LostThrough > lastDecree {
 		missing.LastDecree = record.LostThrough
 	}
+	missing.LastDecree = max(missing.LastDecree, findLastUnreportedEntry(record, sealApprovals))
+	if metastate.MayHaveDroppedApprovals(approvalCount) {
+		missing.LastDecree = max(missing.LastDecree, boundErasedApprovals(record, sealApprovals, math.MaxUint64))
+	} else if state.TermOffset != 0 {
+		firstOwnBallot := model.Ballot((state.TermOffset + 1) * model.BallotsPerTerm)
+		missing.LastDecree = max(missing.LastDecree, boundErasedApprovals(record, sealApprovals, firstOwnBallot))
+	}
 	for _, found := range record.Contradictions {
-		if found.Approved && !hasContradiction && found.Node != model.ArchiveNode { // describeRestoredHistory bounds those of a source.
+		isReported := slices.ContainsFunc(contradictionApprovals, func(approval *metastate.Event) bool {
+			return approval.Loss.First <= found.First && found.Last.Decree <= approval.Loss.Last && found.Last.Ballot <= approval.Loss.LastBallot
+		})
+		if found.Approved && !isReported && found.Node != model.ArchiveNode { // describeRestoredHistory bounds those of a source.
 			missing.LastDecree = max(missing.LastDecree, found.Last.Decree)
 		}
 	}
@@ -52,6 +66,39 @@ func findMissingReports(state *metastate.State, partition model.PartitionID, eve
 		missing.Before = ToTime(events[0].Time)
 	}
 	return &missing
+}
+
+// findLastUnreportedEntry returns the last of record.LostEntries that none of approvals covers, or 0. A later seal may have
+// subsumed the one that lost it.
+func findLastUnreportedEntry(record *model.Record, approvals []*metastate.Event) (last model.Decree) {
+	for _, lost := range record.LostEntries {
+		if !slices.ContainsFunc(approvals, func(approval *metastate.Event) bool {
+			return slices.Contains(approval.Loss.Entries, lost) || approval.Point.Decree < lost.First && lost.Last <= approval.Loss.Last
+		}) {
+			last = max(last, lost.Last)
+		}
+	}
+	return last
+}
+
+// boundErasedApprovals bounds the decrees of the approvals that record may no longer show, or returns 0. approvals lists,
+// oldest first, the stored ones with a seal, and is complete only from the ballot completeSince on.
+func boundErasedApprovals(record *model.Record, approvals []*metastate.Event, completeSince model.Ballot) (last model.Decree) {
+	if len(approvals) == 0 {
+		return 0 // LostThrough is the bound.
+	}
+	oldest := approvals[0]
+	hasPrunedSeal := slices.ContainsFunc(record.Seals, func(seal model.Seal) bool { return seal.Pruned == model.PrunedApproved })
+	if hasPrunedSeal || len(record.LostEntries) >= recovery.MaxLostRangeCount {
+		last = oldest.Point.Decree
+	}
+	// oldest may have subsumed a seal whose range its report does not reach. That range ends below the next higher point.
+	if oldest.Loss.Source != recovery.SourceDecreeLimit && oldest.Point.Ballot < completeSince {
+		if index := slices.IndexFunc(approvals, func(later *metastate.Event) bool { return later.Point.Decree > oldest.Point.Decree }); index >= 0 {
+			last = approvals[index].Point.Decree
+		}
+	}
+	return min(last, record.LostThrough)
 }
 
 func isRestoreSeal(definition *model.Definition, seal model.Seal) bool {

@@ -19,7 +19,7 @@ func TestRecordBoundsTheApprovalsThatItsHistoryLacks(t *testing.T) {
 	oneBlock := model.Record{AcceptedBlocks: make([]model.LostBlock, 1)}
 	otherBlock := metastate.StoredLoss{Blocks: []model.LostBlock{{Block: 1}}}
 	twoBlocks := model.Record{AcceptedBlocks: []model.LostBlock{{}, {Block: 1}}}
-	contradicted := model.Record{Contradictions: []model.Contradiction{{Last: model.Position{Decree: 7}, Approved: true}}}
+	contradicted := model.Record{Contradictions: []model.Contradiction{{First: 5, Last: model.Position{Decree: 7}, Approved: true}}}
 	for name, test := range map[string]struct {
 		record   model.Record
 		losses   []metastate.StoredLoss

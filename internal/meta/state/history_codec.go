@@ -16,6 +16,9 @@ const (
 	maxEarlierDetailSize = 16 << 10
 )
 
+// MayHaveDroppedApprovals reports whether a history with approvalCount approvals may have dropped older ones.
+func MayHaveDroppedApprovals(approvalCount int) bool { return approvalCount >= maxApprovalCount }
+
 // History is a partition's newest events. It is stored as an array of Event. No method modifies what a copy of
 // the History refers to, so a snapshot can share it.
 type History struct {
