@@ -124,13 +124,24 @@ func (l *Leader) Diagnose(partition *model.PartitionID, done func(admin.Diagnosi
 	})
 }
 
+// mayHaveLostBlocks reports whether a report of a lost block is current, or has expired only because the server is silent.
+// A silent node counts as live for longer than the lease after which its report expires.
+func (l *Leader) mayHaveLostBlocks(partition model.PartitionID) bool {
+	expiresAt := l.partitions[partition].LostBlocksUntil
+	if expiresAt == 0 || l.hasLostBlocks(partition) {
+		return expiresAt != 0
+	}
+	server := l.getReportedServer(partition)
+	return server != nil && l.getSession(server.Node).heardAt < expiresAt-l.cluster.Settings.Lease/2
+}
+
 // listDiagnosedPartitions returns partition or, if that is nil, each that is dead or has lost blocks.
 func (l *Leader) listDiagnosedPartitions(partition *model.PartitionID) (partitions []model.PartitionID) {
 	if partition != nil {
 		return []model.PartitionID{*partition}
 	}
 	for index := range l.partitions {
-		if id := model.PartitionID(index); l.getReportedServer(id) == nil || l.hasLostBlocks(id) {
+		if id := model.PartitionID(index); l.getReportedServer(id) == nil || l.mayHaveLostBlocks(id) {
 			partitions = append(partitions, id)
 		}
 	}

@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"slices"
+
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -86,7 +88,9 @@ func (l *Leader) getStatusWithoutMembers() admin.Status {
 	counts.Healthy, counts.Degraded = l.stateCounts[wire.StateHealthy], l.stateCounts[wire.StateDegraded]
 	counts.ReadOnly = l.stateCounts[wire.StateReadOnly]
 	counts.Dead = l.cluster.Partitions - counts.Healthy - counts.Degraded - counts.ReadOnly
-	if l.now < l.anyLostBlocksUntil {
+	if l.now < l.anyLostBlocksUntil || slices.ContainsFunc(l.sessions, func(session *session) bool {
+		return session.mayBeAlive() && session.heardAt < l.anyLostBlocksUntil
+	}) {
 		counts.Damaged = l.CountRecoveries().LostBlocks
 	}
 	status.AddConditions(l.listConditions(&status)...)
@@ -100,7 +104,7 @@ func (l *Leader) ListPartitions() admin.PartitionList {
 		id := model.PartitionID(index)
 		record, server := l.getRecord(id), l.getReportedServer(id)
 		partition := admin.Partition{ID: id, State: l.GetPartitionState(id).String(), Replicas: []string{}}
-		partition.Damaged = l.hasLostBlocks(id)
+		partition.Damaged = l.mayHaveLostBlocks(id)
 		if server != nil {
 			name := l.GetNodeName(server.Node)
 			partition.Primary, partition.Replicas = &name, []string{name}

@@ -48,7 +48,7 @@ func (l *Leader) CountRecoveries() RecoveryCounts {
 		if l.partitions[index].Stages.OpenedAt != 0 {
 			counts.Recovered++
 		}
-		if l.hasLostBlocks(model.PartitionID(index)) {
+		if l.mayHaveLostBlocks(model.PartitionID(index)) {
 			counts.LostBlocks++
 		}
 	}

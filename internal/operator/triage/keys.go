@@ -102,14 +102,19 @@ func (x LossIndex) AddRestoredHistory(restored admin.RestoredHistory) {
 }
 
 // AddUnexaminedPartitions puts every key at risk in those of partitions that diagnosis may have omitted because their server
-// was unresponsive. partitions is newer than diagnosis, so the server may have ended or been replaced since.
+// was unresponsive, or has examined with incomplete evidence. partitions is newer than diagnosis, so the server may have
+// ended or been replaced since.
 func (x LossIndex) AddUnexaminedPartitions(diagnosis *admin.Diagnosis, partitions []admin.Partition) {
-	isDiagnosed := map[model.PartitionID]bool{}
+	isUnresponsive := func(survivor admin.Survivor) bool { return slices.Contains(diagnosis.Unresponsive, survivor.Node) }
+	hasIncompleteEvidence := map[model.PartitionID]bool{}
 	for index := range diagnosis.Partitions {
-		isDiagnosed[diagnosis.Partitions[index].ID] = true
+		diagnosed := &diagnosis.Partitions[index]
+		hasIncompleteEvidence[diagnosed.ID] = slices.ContainsFunc(diagnosed.Survivors, isUnresponsive)
 	}
 	for _, partition := range partitions {
-		if !isDiagnosed[partition.ID] && (partition.Damaged || partition.Primary == nil || slices.Contains(diagnosis.Unresponsive, *partition.Primary)) {
+		isIncomplete, isDiagnosed := hasIncompleteEvidence[partition.ID]
+		hasUnresponsiveServer := partition.Primary != nil && slices.Contains(diagnosis.Unresponsive, *partition.Primary)
+		if isIncomplete || hasUnresponsiveServer || !isDiagnosed && (partition.Damaged || partition.Primary == nil) {
 			x[partition.ID] = append(x[partition.ID], indexedLoss{isUnexamined: true})
 		}
 	}

@@ -1,0 +1,34 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+)
+
+func TestSilenceOfAServerEndsNoReportOfALostBlock(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeTable(20)
+		s.loseBlock(1)
+		s.Run(observationPeriod)
+		for _, node := range s.Nodes {
+			node.Pause()
+		}
+		var counts admin.PartitionCounts
+		for range 3000 {
+			sim.StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Diagnosis, error)) {
+				counts = leader.GetStatus().Partitions
+				require.Positive(s.t, counts.Damaged+counts.Dead)
+				require.True(s.t, counts.Dead > 0 || leader.ListPartitions().Partitions[0].Damaged)
+				leader.Diagnose(nil, done)
+			}, func(diagnosis admin.Diagnosis, err error) { require.False(s.t, err == nil && diagnosis.IsAllWell()) })
+			s.Run(time.Millisecond)
+		}
+		require.Positive(s.t, counts.Dead)
+	})
+}

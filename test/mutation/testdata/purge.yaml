@@ -1,0 +1,36 @@
+- name: checkpoint_after_a_damaged_entry_is_replayed
+  file: operator/admin/quarantine.go
+  text: 'i.CheckpointDecree <= loss.BestCopy.Decree'
+  replacement: 'false'
+  package: operator/replay
+  test: TestCheckpointThatEndsAfterTheReportSuppliesADamagedEntry
+- name: purge_compares_unreported_writes
+  file: operator/replay/redundancy.go
+  text: 'response.Verdict != wire.VerdictHolds'
+  replacement: 'response != nil'
+  package: operator/replay
+  test: TestCommittedWriteOutsideTheReportsIsComparedWithThePartition
+- name: missing_report_compares_entries
+  file: meta/report/missing_reports.go
+  text: 'findLastUnreportedEntry(record, sealApprovals)'
+  replacement: '0'
+  package: meta/report
+  test: TestStoredApprovalHidesNoMissingReport
+- name: missing_report_bounds_erased_approvals
+  file: meta/report/missing_reports.go
+  text: 'state.TermOffset != 0'
+  replacement: 'false'
+  package: meta/report
+  test: TestStoredApprovalHidesNoMissingReport
+- name: silent_server_keeps_its_lost_blocks
+  file: meta/diagnose.go
+  text: 'l.getSession(server.Node).heardAt < expiresAt-l.cluster.Settings.Lease/2'
+  replacement: 'false'
+  package: testing/incident
+  test: TestSilenceOfAServerEndsNoReportOfALostBlock
+- name: incomplete_evidence_puts_keys_at_risk
+  file: operator/triage/keys.go
+  text: 'if isIncomplete ||'
+  replacement: 'if isIncomplete && false ||'
+  package: operator/triage
+  test: TestKeysOfADiagnosedPartitionWithIncompleteEvidenceAreAtRisk
