@@ -10,6 +10,6 @@ A heard run that has seen another term of the replaced service is refused, so th
 
 **Tests.** `TestHeardDiskReportsTheWritesThatFollowAnApproval`, `TestHeardRunReportsTheWritesThatFollowAnApproval`. The cases were not run on processes.
 
-**Cost.** One dump at such a registration. It needs cluster version 3.
-
-**Limit.** A rebuild that hears every node stores no revisions, so it refuses no run. It also skips no terms, so a later term of the replaced service usually halts it.
+**Cost.** One dump at such a registration. It needs cluster version 3. As for an unheard node, a primary that prepared entries after the approval costs a second one.
+A first version also compared an unheard disk again after its merge, and so stopped a partition needlessly in one of 4,000 rollback schedules.
+The disks' revisions are stored only while a node is unheard. Otherwise every run that was cut off from before the rebuild until after an approval restarts.

@@ -14,8 +14,19 @@ import (
 // needsApprovalCheck reports whether the disk of request must be compared with the approvals since the rebuild before it registers.
 func (l *Leader) needsApprovalCheck(connection Connection, request *wire.Register) bool {
 	node, unheard := request.Address.Node, &l.state.Unheard
+	session := l.getSession(node)
 	if request.Newest.Term > l.state.TermOffset || !request.Newest.IsAfter(unheard.GetHeardDisk(node).Newest) ||
-		slices.Contains(unheard.Nodes, node) || l.getSession(node).checkedDump == connection.ID || !l.state.Definition.HasVersion(3) {
+		slices.Contains(unheard.Nodes, node) || session.hasReturnedUnheard || session.checkedDump == connection.ID {
+		return false
+	}
+	return l.hasApprovalSinceRebuild()
+}
+
+// hasApprovalSinceRebuild reports whether an approval follows the last rebuild, and a record can store a contradiction of it.
+func (l *Leader) hasApprovalSinceRebuild() bool {
+	source := l.state.Definition.GetRestoreSource()
+	isOffsetFromRestore := source != nil && uint64(source.Fence/model.BallotsPerTerm) > l.state.TermOffset
+	if isOffsetFromRestore || !l.state.Definition.HasVersion(3) {
 		return false
 	}
 	isNewApproval := func(seal model.Seal) bool {
@@ -34,17 +45,18 @@ func (l *Leader) requestApprovalCheck(connection Connection, node model.NodeID) 
 
 // checkApprovals lets the node of session register once each write in dump that follows an approval has a loss report.
 func (l *Leader) checkApprovals(connection Connection, session *session, dump *wire.RecordDump) {
+	session.hasReturnedUnheard = session.hasReturnedUnheard || slices.Contains(l.state.Unheard.Nodes, session.node)
 	if session.requestedDump == connection.ID && !l.halted && l.reportWritesAfterApprovals(session.node, dump) {
 		session.checkedDump = connection.ID
 	}
 }
 
 // hasRunUnderReplacedService reports whether applied, the revision in a heartbeat of node, follows the node's dump and is not
-// from the rebuilt service.
+// from the rebuilt service. Without a stored dump, it assumes so once there is an approval.
 func (l *Leader) hasRunUnderReplacedService(node model.NodeID, applied model.Revision) bool {
-	if applied.Term > l.state.TermOffset {
+	if applied.Term == 0 || applied.Term > l.state.TermOffset {
 		return false
 	}
 	heardTerm := l.state.Unheard.GetHeardDisk(node).Newest.Term
-	return heardTerm != 0 && applied.Term > heardTerm
+	return applied.Term > heardTerm && (heardTerm != 0 || l.hasApprovalSinceRebuild())
 }

@@ -61,6 +61,8 @@ type session struct {
 	unusableDump uint64
 	// requestedDump is the last connection of requestApprovalCheck, and checkedDump the last that has passed checkApprovals.
 	requestedDump, checkedDump uint64
+	// hasReturnedUnheard is set once the node has sent a dump for mergeReturnedDisk, which compares it with the approvals.
+	hasReturnedUnheard bool
 	// stoppedRun is the last run that a registration has shown to have stopped cleanly, or 0.
 	stoppedRun model.RunID
 	// drainingRun is the run whose drain this leader has proposed.

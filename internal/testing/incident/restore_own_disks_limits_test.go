@@ -82,7 +82,8 @@ func (s *scenario) hideRebuildFromTwoMembers() {
 }
 
 func TestHeardRunReportsTheWritesThatFollowAnApproval(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 5}, func(s *scenario) {
+	variants := map[string]bool{"a node stays unheard": false, "the unheard node returns": true}
+	runVariants(t, sim.Options{Nodes: 5}, variants, func(s *scenario, isReturning bool) {
 		s.writeKeys(3)
 		s.Run(time.Second)
 		s.LeaveFaultModel()
@@ -96,6 +97,11 @@ func TestHeardRunReportsTheWritesThatFollowAnApproval(t *testing.T) {
 		s.rebuildMetadata(gone)
 		s.Isolate(s.a.Address())
 		s.Isolate(s.b.Address())
+		if isReturning {
+			s.startNodes(gone)
+		} else {
+			others = s.listNodesExcept(s.a, s.b, gone)
+		}
 		s.Run(2 * s.Config.Settings.IsolationTimeout)
 		s.approveAndWrite(s.diagnosePartition(0).Loss)
 
