@@ -156,7 +156,7 @@ func (l *Leader) proposeRestore(request *admin.RestoreRequest, archived []model.
 	l.command.TermOffset, l.command.Time = offset, max(l.command.Time, request.ClusterTime)
 	for index, restored := range request.Partitions {
 		record := l.getRecord(model.PartitionID(index))
-		seal := model.Seal{Position: restored.Position, Fence: source.Fence, Time: l.driver.GetWallTime(), Approved: true}
+		seal := model.Seal{Position: restored.Position, Fence: source.Fence, Time: l.getCorrectedWallTime(), Approved: true}
 		next := metastate.NewRestoredRecord(record, &archived[index], seal)
 		event := &metastate.Event{
 			Kind: metastate.EventSeal, Rule: "restore", Point: seal.Position, Reason: "an operator restored the archive of cluster " + source.Cluster,

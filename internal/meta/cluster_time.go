@@ -179,6 +179,24 @@ func (s *timeState) isOutvoted(reading clustertime.Offset) bool {
 	return 2*agreeingCount < len(s.readings)
 }
 
+// getCorrectedWallTime replaces the leader's wrong wall clock by the median one, as a node does for its entries. The times of
+// seals, events and loss reports are compared with those of entries.
+func (l *Leader) getCorrectedWallTime() int64 {
+	state, wallTime := &l.time, l.driver.GetWallTime()
+	own := time.Duration(wallTime) - l.driver.Now()
+	var clockError time.Duration
+	if state.clock.IsAgreed() {
+		clockError = state.clock.GetError(own)
+	} else if state.isOutvoted(own) {
+		lower, upper := clustertime.GetMedians(slices.AppendSeq([]clustertime.Offset{own}, maps.Values(state.readings)))
+		clockError = own - min(max(own, lower), upper)
+	}
+	if clockError.Abs() > clustertime.Tolerance {
+		return wallTime - int64(clockError)
+	}
+	return wallTime
+}
+
 func (l *Leader) getOwnOffset() clustertime.Offset {
 	return time.Duration(l.driver.GetWallTime()) - l.driver.Now()
 }

@@ -176,7 +176,7 @@ func (l *Leader) completeChange(change *metastate.Change) {
 		record := l.getRecord(next.Partition)
 		l.partitions[next.Partition].AddLeaseHolder(record, next)
 		if change.Event != nil {
-			change.Event.Complete(record, next, l.driver.GetWallTime())
+			change.Event.Complete(record, next, l.getCorrectedWallTime())
 		}
 		l.stampCopying(next)
 		if l.state.Definition.HasVersion(3) {

@@ -20,13 +20,13 @@ const (
 type Seal struct {
 	Position Position
 	Fence    Ballot
-	// Time is the metadata leader's wall clock at the decision, in Unix nanoseconds.
+	// Time is the metadata leader's wall clock at the decision, corrected towards the median one, in Unix nanoseconds.
 	Time int64
 	// Approved is set when an operator accepted a loss, in this seal or in one that it subsumes.
 	Approved bool
 	// Pruned applies to the ballots from the preceding seal's Fence up to, and excluding, Position.Ballot.
 	Pruned Pruning
-	// ApprovalTime, if nonzero, is the Time of the seal that stored the approval. It needs cluster version 3.
+	// ApprovalTime, if nonzero, is the corrected wall time of the approval. It needs cluster version 3.
 	ApprovalTime int64
 }
 

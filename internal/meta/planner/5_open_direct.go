@@ -70,7 +70,7 @@ func (p *Planner) planDirectOpen(record *model.Record, decision *recovery.Decisi
 		p.actions.StopsRenewals = true
 	}
 	next := p.newSealedRecord(record, decision, p.Round.Ballot, event)
-	event.Complete(record, next, p.Clock.GetWallTime())
+	event.Complete(record, next, p.GetCorrectedWallTime())
 	p.proposeOpen(next, ready, event)
 	return true
 }

@@ -29,6 +29,9 @@ type Cluster struct {
 		Now() time.Duration
 		GetWallTime() int64
 	}
+	// GetCorrectedWallTime is Clock.GetWallTime, or the median wall clock if that differs.
+	GetCorrectedWallTime func() int64
+
 	State     *metastate.State
 	StartedAt time.Duration
 	// BallotBase is above the ballots of every earlier leadership, and below those of this one.
