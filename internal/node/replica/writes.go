@@ -41,6 +41,8 @@ type pendingWrite struct {
 	decree   model.Decree
 	existed  bool
 	previous string
+	// startedAt is when the write joined writeQueue.pending.
+	startedAt time.Duration
 }
 
 // writeQueue holds a primary's unanswered writes. The node bounds their total size.
@@ -52,6 +54,7 @@ type writeQueue struct {
 	// expiryBarrier is the last decree whose write found a key with an expiry present. Until that is committed, the
 	// committed state must not show the key as expired.
 	expiryBarrier model.Decree
+	backlog       backlogLimit
 }
 
 // HandleRequest starts a valid client request. Host.Respond is called exactly once for caller.
@@ -130,6 +133,9 @@ func (r *Replica) advanceWrite(write *waitingWrite) {
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Expired: true, Detail: "the write's deadline has passed"})
 	case r.env.retries.isSuperseded(retryKey{r.partition, write.entry.Write}, write.caller.ID):
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "a later attempt of the write has arrived"})
+	case queue.isAtBacklogLimit():
+		// Response.Overloaded would shrink the client's window for the node's other partitions too.
+		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the partition is overloaded: earlier writes await their commit"})
 	case len(queue.blocked) > 0 || !r.canAssignDecree():
 		queue.blocked = append(queue.blocked, write.copyForWait())
 	case write.isPlainSet():
@@ -145,7 +151,7 @@ func (w *waitingWrite) hasExpired(now time.Duration) bool { return int64(now) >=
 // appendWrite gives the final entry of write its decree.
 func (r *Replica) appendWrite(write *waitingWrite) model.Decree {
 	queue, decree := &r.primary.writes, r.assignDecree(write.entry)
-	queue.pending = append(queue.pending, pendingWrite{write.caller, r.grantBallot, decree, write.entry.Existed, write.entry.Previous})
+	queue.pending = append(queue.pending, pendingWrite{write.caller, r.grantBallot, decree, write.entry.Existed, write.entry.Previous, r.env.Now()})
 	return decree
 }
 
@@ -183,6 +189,7 @@ func (r *Replica) awaitCommit(write pendingWrite) {
 	index, _ := slices.BinarySearchFunc(queue.pending, write.decree, func(other pendingWrite, decree model.Decree) int {
 		return cmp.Compare(other.decree, decree)
 	})
+	write.startedAt = r.env.Now()
 	queue.pending = slices.Insert(queue.pending, index, write)
 }
 
@@ -207,6 +214,7 @@ func (r *Replica) acknowledgeWrites(through model.Decree) {
 		}
 	}
 	queue.pending = slices.Delete(queue.pending, 0, count)
+	queue.backlog.commitCount += float64(count)
 }
 
 // endRequests answers the requests of a primary that loses its role. The successor knows the pending writes' fates.
@@ -227,6 +235,7 @@ func (r *Replica) endRequests() {
 func (r *Replica) expireWrites(now time.Duration) {
 	queue := &r.primary.writes
 	r.env.retries.expireAttempts(now)
+	queue.tickBacklogLimit(now)
 	queue.blocked = slices.DeleteFunc(queue.blocked, func(write waitingWrite) bool {
 		if write.hasExpired(now) {
 			r.refuseWrite(&write, wire.Response{
