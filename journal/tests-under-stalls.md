@@ -38,3 +38,10 @@ by design. The test now runs in simulated time over pipes, with the same asserti
 | `TestInstalledBinary/rolling_upgrade` | 11 timeouts, in a run of 165 s | Seven runs whose load lasted 4 to 18 s had no error. With four or eight clusters on two busy cores, runs of that length had timeouts, mostly with stalls of the load generator itself | The intervals with errors, and the processes' logs |
 
 A shortage of CPU time thus gives both symptoms. That it caused these two failures is not proven.
+
+**At a load of 500, with a slow disk,** `TestGoldenDirectoriesOpenWhole` found a [real bug](row-440-timed-out-writes-starve-later-ones.md).
+`TestIncident56OnRealProcesses` and `TestIncident43IdleClientsStarveNeitherDiskNorReplication` got `UNKNOWN`, with "no response before the timeout" or "the primary
+changed while the write was pending". From the code, only `expireCall` ends a write with either text, so neither precedes its deadline. These failures were not reproduced.
+
+**The upgrade tests dialed 127.0.0.1:6379** in that run. Until a cluster with changed addresses has a leader, its provisional `status` shows live nodes without a
+`client_address`, [by design](row-159-clone-writes-to-original.md). go-redis replaces an empty address by its default. The tests now skip such a node.
