@@ -17,7 +17,7 @@ others with `TRYAGAIN`, which the router retries until the timeout. The limit en
 
 | Case | Before | After |
 | --- | --- | --- |
-| 1 MiB log, 100 ms: 3,200 writes, repeated until acknowledged | 1,408, 1,484 and 2,233 remain after 75 s or more, with no success in the last 48 s. 877d2b1 stops at 1,596 | All done in 38, 38 and 35 s |
+| 1 MiB log, 100 ms: 3,200 writes, repeated until acknowledged | 1,408, 1,484 and 2,347 remain after 90 s, with no success in the last 56 s. One run of 877d2b1 stayed at 1,596 from 13 s to its end at 29 s | All done in 38, 38 and 35 s |
 | Default log, 4 MB/s, values of 16 KiB: acknowledged in 92 s | 2,057, 1,936, 3,030, and none in the last 12 s | 5,133, 3,449, 5,133 |
 | Default log, 400 ms and 700 ms, one run each | No error | No error, and the same counts |
 | Cost: default log, 300 ms, a stall of 4.5 s every 15 s: acknowledged in about 92 s | 49,152, 48,396, 52,352 | 45,059, 42,675, 49,990 |
