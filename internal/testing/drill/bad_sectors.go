@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -19,7 +20,7 @@ var badSectorModes = []string{fault.ModeFlip, fault.ModeZero, fault.ModeMisdirec
 
 // diskSurvey lists the sectors of one node that hold data.
 type diskSurvey struct {
-	name       string
+	name, rack string
 	fileSystem vfs.FS
 	// logSectors holds the sectors in which a value written since the last checkpoint begins.
 	logSectors []logSector
@@ -30,6 +31,39 @@ type diskSurvey struct {
 type logSector struct {
 	fault.Sector
 	sequence uint64
+}
+
+// writePeriod is a range of sequences that excludes endSequence.
+type writePeriod struct{ firstSequence, endSequence uint64 }
+
+func (p writePeriod) containsSector(sector logSector) bool {
+	return p.firstSequence <= sector.sequence && sector.sequence < p.endSequence
+}
+
+// assignPeriods divides the logged writes evenly among racks. A stalled node can lack the writes of one period, so it
+// returns the first rotation of the periods in which every node has a sector, or else the last one.
+func assignPeriods(racks []string, surveys []*diskSurvey) map[string]writePeriod {
+	sequences := []uint64{math.MaxUint64}
+	for _, survey := range surveys {
+		for _, sector := range survey.logSectors {
+			sequences = append(sequences, sector.sequence)
+		}
+	}
+	slices.Sort(sequences)
+	getBoundary := func(index int) uint64 { return sequences[index*(len(sequences)-1)/len(racks)] }
+	periods := map[string]writePeriod{}
+	lacksSector := func(survey *diskSurvey) bool {
+		return !slices.ContainsFunc(survey.logSectors, periods[survey.rack].containsSector)
+	}
+	for rotation := range racks {
+		for index := range racks {
+			periods[racks[(index+rotation)%len(racks)]] = writePeriod{getBoundary(index), getBoundary(index + 1)}
+		}
+		if !slices.ContainsFunc(surveys, lacksSector) {
+			break
+		}
+	}
+	return periods
 }
 
 // damageSurvivably damages logs and tables so that each item stays intact on at least one copy.
@@ -49,18 +83,10 @@ func (d *drill) damageSurvivably(names []string, damage *badSectorsStep) error {
 	if err != nil {
 		return err
 	}
-	lastSequence := d.checkpointSequence
-	for _, survey := range surveys {
-		for _, sector := range survey.logSectors {
-			lastSequence = max(lastSequence, sector.sequence)
-		}
-	}
-	racks := d.cluster.Config.ListRacks()
-	periodLength := (lastSequence-d.checkpointSequence)/uint64(len(racks)) + 1
+	periods := assignPeriods(d.cluster.Config.ListRacks(), surveys)
 	tableSeed, isDamaged := d.random.Uint64(), map[fault.Sector]bool{}
 	for _, survey := range surveys {
-		periodStart := d.checkpointSequence + periodLength*uint64(slices.Index(racks, d.getRack(survey.name)))
-		logSectors := d.chooseLogSectors(survey, periodStart, periodStart+periodLength, damage.Log)
+		logSectors := d.chooseLogSectors(survey, periods[survey.rack], damage.Log)
 		tableSectors := d.chooseTableSectors(survey, tableSeed, isDamaged, damage.Table)
 		if len(logSectors) < min(1, damage.Log) || len(tableSectors) < min(1, damage.Table) {
 			return fmt.Errorf(
@@ -86,7 +112,7 @@ func (d *drill) surveyDisk(name string) (*diskSurvey, error) {
 	if err != nil {
 		return nil, err
 	}
-	survey := &diskSurvey{name: name, fileSystem: fileSystem, tableSectors: map[string][]fault.Sector{}}
+	survey := &diskSurvey{name: name, rack: d.getRack(name), fileSystem: fileSystem, tableSectors: map[string][]fault.Sector{}}
 	for _, sector := range sectors {
 		if strings.HasPrefix(sector.File, "tables/") {
 			survey.tableSectors[sector.File] = append(survey.tableSectors[sector.File], sector)
@@ -103,10 +129,10 @@ func (d *drill) surveyDisk(name string) (*diskSurvey, error) {
 	return survey, nil
 }
 
-func (d *drill) chooseLogSectors(survey *diskSurvey, firstSequence, endSequence uint64, count int) []fault.Sector {
+func (d *drill) chooseLogSectors(survey *diskSurvey, period writePeriod, count int) []fault.Sector {
 	var chosen []fault.Sector
 	for _, index := range d.random.Perm(len(survey.logSectors)) {
-		if sector := survey.logSectors[index]; len(chosen) < count && firstSequence <= sector.sequence && sector.sequence < endSequence {
+		if sector := survey.logSectors[index]; len(chosen) < count && period.containsSector(sector) {
 			chosen = append(chosen, sector.Sector)
 		}
 	}
