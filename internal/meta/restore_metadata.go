@@ -316,7 +316,13 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 		}
 	}
 	definition.RestoreSource = addSkippedTerms(definition.RestoreSource, dumps, state.TermOffset)
-	result.Unproven = restorePartitions(state, branches, &unheard)
+	restorePartitions(state, branches, &unheard)
+	addReportsForEarlierProofs(state, dumps, images, l.driver.GetWallTime())
+	for _, partition := range state.Partitions {
+		if needsApproval(partition.Record) {
+			result.Unproven = append(result.Unproven, partition.Record.Partition)
+		}
+	}
 	expelReplacedServers(state, dumps)
 	result.Complete, result.Incomplete = definition.Partitions-len(result.Unproven), len(result.Unproven)
 	return state, result
@@ -334,9 +340,8 @@ func expelReplacedServers(state *metastate.State, dumps []*wire.RecordDump) {
 	}
 }
 
-// restorePartitions gives each partition of state the record that continues its element of branches, and returns the
-// partitions that need an approval.
-func restorePartitions(state *metastate.State, branches []*branch, unheard *metastate.UnheardDisks) (unproven []model.PartitionID) {
+// restorePartitions gives each partition of state the record that continues its element of branches.
+func restorePartitions(state *metastate.State, branches []*branch, unheard *metastate.UnheardDisks) {
 	placements := placePartitions(state)
 	minLimit := getMinDecreeLimit(state)
 	for index, chosen := range branches {
@@ -353,9 +358,5 @@ func restorePartitions(state *metastate.State, branches []*branch, unheard *meta
 		if metastate.IsSuspended(partition.Record) {
 			partition.Record.DecreeLimit = max(partition.Record.DecreeLimit, minLimit)
 		}
-		if needsApproval(partition.Record) {
-			unproven = append(unproven, partition.Record.Partition)
-		}
 	}
-	return unproven
 }

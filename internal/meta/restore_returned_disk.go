@@ -36,7 +36,11 @@ func (l *Leader) mergeReturnedDisk(connection Connection, session *session, dump
 	} else if !l.stopRelocatedPartitions(session.node, dump) || !l.reportWritesAfterApprovals(session.node, dump) {
 		return
 	}
-	l.command.Images = l.findExposedImages(session.node, dump)
+	exposed := l.findExposedImages(session.node, dump)
+	if !l.reportEarlierProofs(exposed, dump) {
+		return
+	}
+	l.command.Images = exposed
 	for _, node := range l.command.Images {
 		l.logger.Error("the metadata rebuild has heard an image, whose partitions need an approval", "node", l.GetNodeName(node), "exposed_by", connection.Name)
 	}

@@ -1,6 +1,10 @@
 package meta
 
 import (
+	"fmt"
+	"slices"
+	"strings"
+
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -9,6 +13,8 @@ import (
 // A rebuild at cluster version 2 cannot store what the heard disks knew. A disk that had version 3 before that rebuild shows that every heard
 // disk has missed the upgrade, so any of them may be an image. Invariant: each partition has a loss report before that disk registers,
 // because the registration replaces its definition.
+
+const unheardUpgradeAlarm = "this node has an upgrade that the metadata rebuild did not hear, so any partition may lack acknowledged writes; "
 
 // precedesVersion2Rebuild reports whether revision precedes a rebuild that heard no disk of cluster version 3.
 func (l *Leader) precedesVersion2Rebuild(revision model.Revision) bool {
@@ -25,14 +31,43 @@ func (l *Leader) reportUnheardUpgrade(session *session, dump *wire.RecordDump) (
 	if !dump.Definition.HasVersion(3) || !l.precedesVersion2Rebuild(dump.Definition.Revision) {
 		return true
 	} else if !l.state.Definition.HasVersion(3) {
+		if !l.needsUpgradeReport(session.node, dump) {
+			return true
+		}
 		l.repeatUpgrade(session)
 		return false
 	}
 	isReported = true
-	for partition := range l.partitions {
-		isReported = l.proposeWithdrawal(session.node, metastate.HeardCopy{Partition: model.PartitionID(partition)}) && isReported
+	for _, partition := range l.state.Partitions {
+		if record := partition.Record; !l.withdrawEarlierProof(session.node, record, dump) {
+			isReported = false
+		} else if !hasReportThroughTerm(record, l.state.Definition.UpgradeTermOffset) {
+			isReported = l.proposeWithdrawal(session.node, metastate.HeardCopy{Partition: record.Partition}) && isReported
+		}
 	}
 	return isReported
+}
+
+// needsUpgradeReport reports whether the unheard upgrade in dump, from node, stops any partition. Cluster version 2 resumes no
+// suspended record, so the witnesses of such a record need not be cleared.
+func (l *Leader) needsUpgradeReport(node model.NodeID, dump *wire.RecordDump) bool {
+	return slices.ContainsFunc(l.state.Partitions, func(partition metastate.Partition) bool {
+		record := partition.Record
+		return l.hasEarlierProof(record, dump) ||
+			!metastate.IsSuspended(record) && l.withdrawProof(node, metastate.HeardCopy{Partition: record.Partition}) != nil
+	})
+}
+
+// checkDeferredRegistrations refuses an approval while a running node waits for repeatUpgrade, because its copies are in no diagnosis.
+func (l *Leader) checkDeferredRegistrations() error {
+	for node, name := range l.cluster.NodeNames {
+		_, isConnected := l.connections[name]
+		session := l.getSession(model.NodeID(node))
+		if isConnected && l.now < session.refusalAlarmUntil && strings.HasPrefix(session.refusalAlarm, unheardUpgradeAlarm) {
+			return fmt.Errorf("%s may hold the writes at risk; let it register, or stop it, before an approval: %s", name, session.refusalAlarm)
+		}
+	}
+	return nil
 }
 
 // repeatUpgrade proposes the upgrade that the disk of session's node has, or raises an alarm while a process cannot run in that version.
@@ -47,8 +82,7 @@ func (l *Leader) repeatUpgrade(session *session) {
 		l.proposeDefinition(next)
 		return
 	}
-	text := "this node has an upgrade that the metadata rebuild did not hear, so any partition may lack acknowledged writes; " +
-		"the loss reports and the node's registration wait, because " + err.Error()
+	text := unheardUpgradeAlarm + "the loss reports and the node's registration wait, because " + err.Error()
 	if text != session.refusalAlarm || l.now >= session.refusalAlarmUntil-refusalAlarmPeriod/2 {
 		l.raiseRefusalAlarm(name, text)
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
@@ -169,5 +171,71 @@ func TestReturnedDiskExposesNoImagesToAServiceOfVersion2(t *testing.T) {
 		s.Run(2 * s.Config.Settings.IsolationTimeout)
 		read := s.Get(lost.Key)
 		knownbug.ExpectSymptom(s.t, 215, read.IsOK() && len(read.Response.Value) == 0, "an acknowledged write reads as absent")
+	})
+}
+
+// restartWithVersion2Program makes `upgrade finalize` refuse because of node.
+func (s *scenario) restartWithVersion2Program(node *sim.Node) {
+	s.t.Helper()
+	s.stopNodes(node)
+	interceptMessages(s, node.Address(), sim.Meta, sim.Deliver, func(request *wire.Register) bool {
+		request.Software.Max = 2
+		return true
+	})
+	s.startNodes(node)
+}
+
+func TestDisksWithAnUnheardUpgradeDonateIfNoPartitionIsProven(t *testing.T) {
+	runVariants(t, connectedNodesOfVersion2, map[string]int{"one rebuild": 1, "two rebuilds": 2}, func(s *scenario, rebuildCount int) {
+		gone, heard, write := []*sim.Node{s.a, s.b, s.c}, s.listNodesExcept(s.a, s.b, s.c), s.writeKey()
+		s.stopNodes(heard...)
+		s.finalizeUpgrade()
+		for range rebuildCount {
+			s.loseMetadata(gone...)
+			s.rebuildMetadata(gone...)
+			s.Run(2 * s.Config.Settings.IsolationTimeout)
+		}
+		s.restartWithVersion2Program(heard[0])
+		s.startNodes(gone...)
+		s.approveLosses([]model.PartitionID{0})
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		s.requireValues(write)
+	})
+}
+
+func TestApprovalIsRefusedWhileADiskWithAnUnheardUpgradeCannotRegister(t *testing.T) {
+	runScript(t, connectedNodesOfVersion2, func(s *scenario) {
+		gone, _ := s.rebuildFromImagesBeforeUpgrade()
+		s.restartWithVersion2Program(s.c)
+		gone.Start()
+		s.Run(time.Minute)
+		partition := model.PartitionID(slices.IndexFunc(s.GetState().Partitions, func(stored metastate.Partition) bool {
+			return stored.Record.FindCopy(gone.ID) != nil
+		}))
+		_, err := s.Approve(partition, s.diagnosePartition(partition).Loss.Token)
+		require.ErrorContains(s.t, err, "supports version 3 on "+getName(s.c))
+		s.stopNodes(gone)
+		s.Run(time.Minute)
+		s.approveLoss(partition, s.diagnosePartition(partition).Loss)
+	})
+}
+
+// Every disk is intact, and the second rebuild runs at cluster version 3.
+func TestUnheardUpgradeNeedsNoSecondApprovalAfterAFurtherRebuild(t *testing.T) {
+	runScript(t, connectedNodesOfVersion2, func(s *scenario) {
+		gone, write := s.listNodesExcept(s.a, s.b, s.c), s.writeKey()
+		s.stopNodes(s.a, s.b, s.c)
+		s.finalizeUpgrade()
+		s.loseMetadata(gone...)
+		unproven := s.rebuildMetadata(gone...).Unproven
+		s.startNodes(gone[1])
+		s.finalizeUpgrade()
+		s.approveLosses(unproven)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		s.loseMetadata(gone[0])
+		s.rebuildMetadata(gone[0])
+		s.startNodes(gone[0])
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		s.requireValues(write)
 	})
 }
