@@ -61,7 +61,7 @@ func (l *Leader) needsUpgradeReport(node model.NodeID, dump *wire.RecordDump) bo
 // checkDeferredRegistrations refuses an approval while a running node waits for repeatUpgrade, because its copies are in no diagnosis.
 func (l *Leader) checkDeferredRegistrations() error {
 	for node, name := range l.cluster.NodeNames {
-		_, isConnected := l.connections[name]
+		isConnected := l.connections[name] != 0 && l.now < l.messageTimes[name]+l.cluster.Settings.Lease
 		session := l.getSession(model.NodeID(node))
 		if isConnected && l.now < session.refusalAlarmUntil && strings.HasPrefix(session.refusalAlarm, unheardUpgradeAlarm) {
 			return fmt.Errorf("%s may hold the writes at risk; let it register, or stop it, before an approval: %s", name, session.refusalAlarm)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -75,5 +76,25 @@ func TestApprovalAfterAnEarlierRebuildCoversItsImages(t *testing.T) {
 		s.Run(2 * s.Config.Settings.IsolationTimeout)
 		require.Empty(s.t, s.GetRecord(0).Contradictions)
 		s.requireValues(kept)
+	})
+}
+
+// The second rebuild stores nothing about the images, so the returned disk is compared with neither.
+func TestSecondRebuildWithoutTheImagesHidesTheirLoss(t *testing.T) {
+	runScript(t, connectedNodes, func(s *scenario) {
+		gone, lost := s.rebuildFromImages()
+		for range lost.Response.Decree {
+			s.writeKey()
+		}
+		s.Run(time.Second)
+		s.loseMetadata(gone, s.a, s.b)
+		s.rebuildMetadata(gone, s.a, s.b)
+		s.startNodes(gone)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		loss := s.diagnosePartition(0).Loss
+		s.approveLoss(0, loss)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		read, isReported := s.Get(lost.Key), loss.HasReceipt(lost.Response.Ballot, lost.Response.Decree)
+		knownbug.ExpectSymptom(s.t, 482, !isReported && read.IsOK() && len(read.Response.Value) == 0, "no report covers a lost write")
 	})
 }
