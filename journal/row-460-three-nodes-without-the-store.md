@@ -5,11 +5,12 @@ said that the archive could not be read, and its approval restarted the partitio
 
 **Cause.** Only a served partition asked every node. A dead one stopped after three failures in a row of the rotation.
 
-**Fix.** The leader keeps the outcome of each node's last read. After three failures it still asks each live node whose last read has not failed, and the last successful reader.
+**Fix.** The leader keeps the outcome of each node's last read. After three failures it still asks the last successful reader, and each live node whose last read has not failed, for up to 10 s.
+The first version had no such bound. A second test showed that a hung store then failed an approval after 311 s on 24 nodes, which had taken 67 s.
 Asking every node for every partition was rejected: an outage of the store would cause 19 million reads at the size of the brief.
 
 **Limit.** If every node has failed and only some then regain access, the rotation finds them at three nodes for each read. Until then the report says that the archive could not be read.
 
-**Cost.** The first report in an outage of the store waits for one failed read of each live node, in turn.
+**Cost.** In an outage of the store, a read takes up to 10 s longer.
 
-**Test.** `TestDeadPartitionKeepsItsArchiveWhileOneNodeReadsTheStore`. The first case now keeps all 500 writes.
+**Test.** `TestDeadPartitionKeepsItsArchiveWhileOneNodeReadsTheStore`, and `TestSearchForANodeWithAccessIsBounded`. The first case now keeps all 500 writes.

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,11 +47,6 @@ func (s *archiveReadState) recordOutcome(reader model.NodeID, reply *wire.TaskRe
 	if s.hasLastReadFailed[reader] = reply.Error != ""; reply.Error == "" {
 		s.lastSuccessfulReader = &reader
 	}
-}
-
-// mayHaveAccess reports whether node may read the store. The failures since the last success may concern only their partitions.
-func (s *archiveReadState) mayHaveAccess(node model.NodeID) bool {
-	return !s.hasLastReadFailed[node] || s.lastSuccessfulReader != nil && *s.lastSuccessfulReader == node
 }
 
 // archiveRead is one running read.
@@ -153,7 +149,7 @@ func (l *Leader) handleArchiveReply(read *archiveRead, reply *wire.TaskReply) {
 		read.reader, reply = read.probes.substituteNode, read.probes.substituteReply
 	}
 	if reply == nil && l.now >= read.deadline {
-		reply = &wire.TaskReply{Error: "no answer within " + archiveReadTimeout.String()}
+		reply = &wire.TaskReply{Error: cmp.Or(read.nodeError, "no answer within "+archiveReadTimeout.String())}
 	}
 	if reply == nil && l.getSession(read.reader).isLive() {
 		l.selectProbedNodes(read)

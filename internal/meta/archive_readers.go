@@ -13,7 +13,7 @@ import (
 // A node that lacks the mount of a directory store reads its own disk without an error, and finds nothing or an earlier position.
 // So one node's reply is only a lower bound of such a store, and a read takes the highest position among several nodes.
 
-// archiveComparisonTimeout bounds the wait for further nodes once a read has a position.
+// archiveComparisonTimeout bounds the wait for further nodes once a read has a position, or maxArchiveFailureCount failures.
 const archiveComparisonTimeout = 10 * time.Second
 
 func (l *Leader) hasDirectoryStore() bool { return l.cluster.HasDirectoryStore() }
@@ -61,9 +61,11 @@ func (l *Leader) selectNextReader(read *archiveRead) (model.NodeID, bool) {
 	}
 	if !read.isDirectory && read.result.Error != "" {
 		isBelowLimit := read.failureCount < maxArchiveFailureCount
-		acceptsAnyNode := isBelowLimit || l.needsEveryReader(read)
+		if !isBelowLimit && !l.needsEveryReader(read) {
+			return l.selectReaderWithAccess(read, isCandidate)
+		}
 		for range l.sessions {
-			if node := l.takeNextReader(); isCandidate(node) && (acceptsAnyNode || l.archiveReads.mayHaveAccess(node)) {
+			if node := l.takeNextReader(); isCandidate(node) {
 				return node, true
 			}
 		}
@@ -90,6 +92,23 @@ func (l *Leader) selectNextReader(read *archiveRead) (model.NodeID, bool) {
 	if read.isServerBehind() && read.access.evidence != nil && l.getSession(*read.server).isLive() {
 		read.deadline = l.now + archiveComparisonTimeout
 		return *read.server, true
+	}
+	return 0, false
+}
+
+// selectReaderWithAccess continues a failed read with a node that may reach the store, for up to archiveComparisonTimeout.
+func (l *Leader) selectReaderWithAccess(read *archiveRead, isCandidate func(model.NodeID) bool) (model.NodeID, bool) {
+	if read.deadline = min(read.deadline, l.now+archiveComparisonTimeout); l.now >= read.deadline {
+		return 0, false
+	}
+	// The failures since the last success may concern only their partitions.
+	if node := l.archiveReads.lastSuccessfulReader; node != nil && isCandidate(*node) {
+		return *node, true
+	}
+	for range l.sessions {
+		if node := l.takeNextReader(); isCandidate(node) && !l.archiveReads.hasLastReadFailed[node] {
+			return node, true
+		}
 	}
 	return 0, false
 }

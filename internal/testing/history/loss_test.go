@@ -138,3 +138,11 @@ func TestUnansweredDeleteMayBeLostByTheSecondOfTwoReports(t *testing.T) {
 	require.ErrorContains(t, Check(operations, Options{PartitionCount: 1, Losses: losses[:1]}).GetError(), NotLinearizable)
 	require.NoError(t, Check(operations, Options{PartitionCount: 1, Losses: losses}).GetError())
 }
+
+func TestLossReportToleratesAnAlternatingValue(t *testing.T) {
+	operations := []Operation{
+		setDecree(newPut(1, 10, 11), 9), setDecree(newPut(2, 20, 21), 10), newGet(1, 30, 31), newGet(2, 32, 33), newFinalGet(1, 50),
+	}
+	result := Check(operations, Options{PartitionCount: 1, Losses: []Loss{{Report: admin.Loss{FirstDecree: 10, LastDecree: 20}}}})
+	knownbug.ExpectSymptom(t, 465, result.GetError() == nil, "the check passes a value that is lost twice under one report")
+}

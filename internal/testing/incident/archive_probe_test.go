@@ -133,3 +133,25 @@ func TestTokenIsNotStaleWhileANewLeaderReadsTheArchive(t *testing.T) {
 		require.NoError(s.t, err)
 	})
 }
+
+func TestSearchForANodeWithAccessIsBounded(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureDonor, Nodes: 12}, func(s *scenario) {
+		s.writeArchivedHistory()
+		s.wipeReplicas()
+		s.startNodes(s.a, s.b, s.c)
+		s.requireStaysDead()
+		failingNodes := map[*sim.Node]bool{}
+		s.Store.Filter = func(request sim.StoreRequest) (sim.StoreFate, time.Duration) {
+			if !isStoreRead(request) {
+				return sim.StoreSucceeds, 0
+			} else if len(failingNodes) < 3 || failingNodes[request.Node] {
+				failingNodes[request.Node] = true
+				return sim.StoreFails, 0
+			}
+			return sim.StoreIsSlow, time.Hour
+		}
+		s.diagnosePartition(0)
+		s.Run(10 * time.Second)
+		require.Contains(s.t, s.diagnosePartition(0).Reason, "the archive could NOT be read")
+	})
+}

@@ -12,7 +12,7 @@
   test: TestHungStoreOfOneNodeDoesNotFailAnApproval
 - name: dead_partition_asks_every_node_that_may_have_access
   file: meta/archive_readers.go
-  text: ' || l.archiveReads.mayHaveAccess(node)'
-  replacement: ''
+  text: 'return l.selectReaderWithAccess(read, isCandidate)'
+  replacement: 'return 0, false'
   package: testing/incident
   test: TestDeadPartitionKeepsItsArchiveWhileOneNodeReadsTheStore
