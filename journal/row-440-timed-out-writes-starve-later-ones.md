@@ -26,7 +26,7 @@ others with `TRYAGAIN`, which the router retries until the timeout. The limit en
 **Options that lost.** Refusing writes only while the oldest one has waited 3 s admitted a whole pipeline whenever the queue emptied: 980 writes remained after 70 s.
 Extending the limit with each refusal gained nothing in the first case, and could throttle a disk with a high latency permanently.
 
-**Not cured.** A limit cannot help once one wait of the log outlasts the timeout. With a 1 MiB log and 200 ms, a prototype of the fix kept the queue bounded, but the
+**Not cured (row 441, `TestLargeTimedOutWritesStarveLaterOnes`).** A limit cannot help once one wait of the log outlasts the timeout. With a 1 MiB log and 200 ms, a prototype of the fix kept the queue bounded, but the
 log advanced only about every 4 s, and almost no write succeeded. From the code, a commit that finds no spare segment waits until `Preallocate` has made two.
 So these four cases can still fail on such a disk. With the default log, 1 MB/s and values of 16 KiB, almost no write succeeded before or after, and partitions were often read-only.
 That case was not analysed. The limit is also no bound on 32 large writes, or on a few writes to each of many partitions.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -63,5 +64,22 @@ func TestBacklogLimitEndsAfterAStall(t *testing.T) {
 		s.Run(11 * time.Second)
 		s.setDiskLatencies(500 * time.Millisecond)
 		require.Equal(s.t, batchSize, s.runWriteBatch(batchSize, respTimeout), "writes to slow disks after the limit")
+	})
+}
+
+// The backlog limit counts writes, and not their sizes.
+func TestLargeTimedOutWritesStarveLaterOnes(t *testing.T) {
+	runScript(t, backlogOptions, func(s *scenario) {
+		const batchSize, batchCount = 32, 4
+		s.SetValueSize(16 << 10)
+		s.setDiskLatencies(400 * time.Millisecond)
+		require.Equal(s.t, 1, s.runWriteBatch(1, respTimeout), "writes without a backlog")
+		s.runWriteBatch(batchSize, respTimeout)
+		s.runWriteBatch(batchSize, respTimeout)
+		acknowledgedCount := 0
+		for range batchCount {
+			acknowledgedCount += s.runWriteBatch(batchSize, respTimeout)
+		}
+		knownbug.ExpectSymptom(s.t, 441, acknowledgedCount == 0, "every write times out behind abandoned ones")
 	})
 }
