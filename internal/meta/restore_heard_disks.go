@@ -19,6 +19,9 @@ func summarizeDisk(node model.NodeID, dump *wire.RecordDump, copies []*heldCopy)
 		EarlierRuns: slices.Concat(dump.EarlierRuns, listReplacedRuns(node, dump)), ForgottenThrough: dump.ForgottenThrough,
 		Leaderships: dump.Leaderships,
 	}
+	if dump.Definition != nil {
+		disk.FormerDisks = dump.Definition.Retained.FormerDisks
+	}
 	for _, held := range copies {
 		for _, grant := range held.record.Copies {
 			if grant.Node == node {
@@ -145,6 +148,7 @@ func (l *Leader) findExposedImages(node model.NodeID, dump *wire.RecordDump) (im
 			images = append(images, id)
 		}
 	}
+	images = append(images, listExposedReplacements(unheard, summarizeDisk(node, dump, l.listHeldCopies(node, dump, len(l.partitions))))...)
 	slices.Sort(images)
 	return slices.Compact(images)
 }

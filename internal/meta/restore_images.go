@@ -28,11 +28,9 @@ func (l *Leader) findImages(definition *model.Definition, dumps []*wire.RecordDu
 		}
 		images[node] = images[node] || mayFollowRestore && l.mayReplaceLostDisk(node, dump, definition.Partitions)
 	}
-	var peers []metastate.HeardDisk
-	for _, dump := range dumps {
-		if dump != nil {
-			peers = append(peers, metastate.HeardDisk{Leaderships: dump.Leaderships})
-		}
+	peers := summarizeHeardDisks(dumps, nil, nil)
+	for node := range knownRuns {
+		images[node] = images[node] || isReplacementOfOtherBranch(node, peers[node], peers, l.state.Contains)
 	}
 	getGeneration := func(node model.NodeID) model.Generation {
 		if knownRuns[node] == nil {
@@ -302,10 +300,13 @@ func listReplacedDisks(definition *model.Definition, unheard []model.NodeID, dum
 }
 
 // predatesKnownRun reports whether dump, from a returned disk of node, lacks a known run of any generation, and has seen no
-// entry late enough for a later run to have replaced that one.
+// entry late enough for a later run to have replaced that one, or whether it has its generation from another branch.
 func (l *Leader) predatesKnownRun(node model.NodeID, dump *wire.RecordDump) bool {
 	member, runs := model.Member{Node: node, Generation: dump.Generation}, collectRuns(node, dump, len(l.partitions))
 	disk := summarizeDisk(node, dump, l.listHeldCopies(node, dump, len(l.partitions)))
+	if isReplacementOfOtherBranch(node, disk, l.state.Unheard.HeardDisks, l.state.Unheard.HaltedLog.Contains) {
+		return true
+	}
 	isReplaced := slices.ContainsFunc(l.state.Unheard.KnownRuns, func(known metastate.KnownRun) bool { return known.Member == member && known.Term == 0 })
 	return slices.ContainsFunc(l.state.Unheard.KnownRuns, func(known metastate.KnownRun) bool {
 		former := model.FormerRun{Member: known.Member, Run: known.Run, Registration: known.NamedAt}

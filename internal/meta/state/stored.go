@@ -97,6 +97,8 @@ type HeardDisk struct {
 	// ForgottenThrough and Leaderships are as in wire.RecordDump.
 	ForgottenThrough model.Revision
 	Leaderships      []model.Revision
+	// FormerDisks is that of its definition, for every node.
+	FormerDisks []model.RetainedDisk
 }
 
 // HeardCopy is what a HeardDisk held of one partition.

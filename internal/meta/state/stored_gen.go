@@ -1105,8 +1105,8 @@ func (z *HeardCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HeardDisk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o, err = z.Newest.MarshalMsg(o)
 	if err != nil {
@@ -1144,6 +1144,14 @@ func (z *HeardDisk) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Leaderships[za0005].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Leaderships", za0005)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
+	for za0006 := range z.FormerDisks {
+		o, err = z.FormerDisks[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerDisks", za0006)
 			return
 		}
 	}
@@ -1312,6 +1320,27 @@ func (z *HeardDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerDisks")
+			return
+		}
+		if cap(z.FormerDisks) >= int(zb0011) {
+			z.FormerDisks = (z.FormerDisks)[:zb0011]
+		} else {
+			z.FormerDisks = make([]model.RetainedDisk, zb0011)
+		}
+		for za0006 := range z.FormerDisks {
+			bts, err = z.FormerDisks[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerDisks", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1333,6 +1362,10 @@ func (z *HeardDisk) Msgsize() (s int) {
 	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size)) + z.ForgottenThrough.Msgsize() + msgp.ArrayHeaderSize
 	for za0005 := range z.Leaderships {
 		s += z.Leaderships[za0005].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.FormerDisks {
+		s += z.FormerDisks[za0006].Msgsize()
 	}
 	return
 }

@@ -2,8 +2,8 @@
   file: meta/restore_images.go
   text: 'if len(source.leaderships) == 0 {'
   replacement: 'if true {'
-  package: testing/incident
-  test: TestRebuildFindsImagesWithAGenerationOfTheRestoredBranch
+  package: meta
+  test: TestDiskWithoutFormerDisksNeedsTheBranchOfItsPeer
 - name: third_disk_connects_two_leaderships
   file: meta/restore_images.go
   text: 'if hasSeenNamed && '

@@ -123,8 +123,8 @@
   file: meta/restore_images.go
   text: 'return !hasEntry && !isMember &&'
   replacement: 'return false && !hasEntry && !isMember &&'
-  package: testing/incident
-  test: TestWipedDisksThatARestoredServiceRegistersAreNotHeard
+  package: meta
+  test: TestDiskWithoutFormerDisksNeedsTheBranchOfItsPeer
 - name: history_member_needs_a_heard_peer
   file: meta/state/restore_record.go
   text: ' || u.hasUncheckedMember(record)'

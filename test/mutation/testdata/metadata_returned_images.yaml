@@ -14,8 +14,8 @@
   file: meta/restore_images.go
   text: '!haveSameLastLeader(dumps)'
   replacement: 'false'
-  package: testing/incident
-  test: TestWipedDisksThatARestoredServiceRegistersAreNotHeard
+  package: meta
+  test: TestDiskWithoutFormerDisksNeedsTheBranchOfItsPeer
 - name: replaced_disk_is_heard_under_the_same_last_leader
   file: meta/restore_images.go
   text: '!haveSameLastLeader(dumps)'
