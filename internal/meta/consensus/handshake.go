@@ -203,6 +203,7 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 	recorded := received.RecordedRun
 	var isContradicted, isOtherGroup bool
 	err := m.state.update(func(state *memberState) {
+		state.IsRunUnannounced = false
 		isKnown := slices.Contains(state.Runs, recorded)
 		switch {
 		case state.GroupID != 0 && received.GroupID != 0 && state.GroupID != received.GroupID:

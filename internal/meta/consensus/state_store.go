@@ -40,7 +40,7 @@ const (
 	diskValid diskStatus = "valid"
 )
 
-// run identifies one start of a member. Sequence increases with each start.
+// run identifies one start of a member. Sequence increases with each run that a peer may have recorded.
 type run struct {
 	Sequence uint64
 	ID       uint64
@@ -64,6 +64,9 @@ type memberState struct {
 	Disk diskStatus
 	// Runs holds this disk's latest runs in order. The last is the current one.
 	Runs []run
+	// IsRunUnannounced is set until the current run's first handshake. No peer can have recorded such a run, so the next
+	// start replaces it, and a crash loop evicts nothing from Runs.
+	IsRunUnannounced bool `json:",omitempty"`
 	// PeerRuns holds the latest run of each peer. It is saved before any Raft RPC with that run.
 	PeerRuns map[string]run
 	// Floor bounds the entries that the member acknowledged and then lost. While its log ends below

@@ -145,6 +145,10 @@ func (s storage) startRun(state *memberState, lost loss, isRestored bool) {
 	case state.Disk == diskIncomplete && lost.unbounded == nil:
 		state.Disk = diskValid
 	}
+	if state.IsRunUnannounced {
+		state.Runs = state.Runs[:len(state.Runs)-1]
+	}
+	state.IsRunUnannounced = true
 	var previous run
 	if len(state.Runs) > 0 {
 		previous = state.getRun()
