@@ -39,7 +39,7 @@ func (r *lossReplay) readEntries(ctx context.Context) ([]*candidate, error) {
 	entries := make(map[admin.Point]candidate)
 	for _, item := range r.Items {
 		overlapsItem := func(loss *admin.Loss) bool {
-			return loss.FirstDecree <= item.LastDecree && item.FirstDecree <= loss.LastDecree
+			return loss.FirstDecree <= item.LastDecree && (item.FirstDecree <= loss.LastDecree || loss.OwnBallots != nil)
 		}
 		if r.findLoss(overlapsItem) == nil {
 			continue

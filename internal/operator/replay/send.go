@@ -49,6 +49,10 @@ func (r *lossReplay) queueWrite(ctx context.Context, write candidate) error {
 	if write.loss.LastBallot != 0 {
 		write.since = min(write.since, write.loss.FirstDecree-1)
 	}
+	// The history continues after LastDecree, which can be below the decrees of an unheard rebuild.
+	if write.loss.OwnBallots != nil {
+		write.since = min(write.since, write.loss.LastDecree)
+	}
 	if r.pending = append(r.pending, write); len(r.pending) < MaxPendingCount {
 		return nil
 	}
