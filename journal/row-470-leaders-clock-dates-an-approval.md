@@ -19,6 +19,9 @@ A reading can be late, so a fast clock is then corrected only beyond a minute.
 **What failed.** The first version corrected `Seal.Time` without a bound. A fast leader's seal of cluster version 2 was then later than its next approval, and
 a rebuild needed a second one. `Time` now stays after that of the previous seal if the leader's own clock does. `ApprovalTime` has no such bound.
 
+An independent test then showed a regression: two nodes that returned from a power cut with slow clocks moved the end of every time window before the lost writes.
+That end is an upper bound, so it is now the later of the leader's time and the median (`TestTimeWindowIgnoresTheSurvivorsSlowClocks`).
+
 **Tests.** `approval_time_test.go`. Both cases above pass on real processes: the first serves, and the second stops the partition.
 
 **Cost.** None in formats.

@@ -197,6 +197,11 @@ func (l *Leader) getCorrectedWallTime() int64 {
 	return wallTime
 }
 
+// getLatestWallTime bounds the times of lost writes. The clocks that outvote the leader's may have become slow since those writes.
+func (l *Leader) getLatestWallTime() int64 {
+	return max(l.driver.GetWallTime(), l.getCorrectedWallTime())
+}
+
 func (l *Leader) getOwnOffset() clustertime.Offset {
 	return time.Duration(l.driver.GetWallTime()) - l.driver.Now()
 }

@@ -52,7 +52,7 @@ func (l *Leader) completeLoss(record *model.Record, decision *recovery.Decision)
 			loss.LikelyLast = min(loss.Last, max(loss.LikelyLast, l.estimateLastDecree(record.Partition, silentAt)))
 		}
 	}
-	loss.ToTime = cmp.Or(loss.ToTime, l.getCorrectedWallTime())
+	loss.ToTime = cmp.Or(loss.ToTime, l.getLatestWallTime())
 	return &loss
 }
 

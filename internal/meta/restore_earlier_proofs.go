@@ -65,7 +65,7 @@ func (l *Leader) withdrawEarlierProof(node model.NodeID, record *model.Record, d
 		return true
 	} else if !l.partitions[record.Partition].proposed {
 		next := metastate.NewEpoch(record)
-		addFullReport(next, node, l.state, l.getCorrectedWallTime())
+		addFullReport(next, node, l.state, l.getLatestWallTime())
 		l.proposeRecord(next, nil)
 	}
 	return false

@@ -240,7 +240,7 @@ func (l *Leader) withdrawProof(node model.NodeID, heard metastate.HeardCopy) *mo
 	last.Decree = max(last.Decree, record.LostThrough+metastate.UnknownDecreeLead, getMinDecreeLimit(l.state))
 	next := metastate.NewEpoch(record)
 	next.Contradictions = append(slices.Clip(record.Contradictions), model.Contradiction{
-		Partition: record.Partition, Node: node, First: heard.Committed + 1, Last: last, ToTime: l.getCorrectedWallTime(),
+		Partition: record.Partition, Node: node, First: heard.Committed + 1, Last: last, ToTime: l.getLatestWallTime(),
 	})
 	return next
 }

@@ -317,7 +317,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 	}
 	definition.RestoreSource = addSkippedTerms(definition.RestoreSource, dumps, state.TermOffset)
 	restorePartitions(state, branches, &unheard)
-	addReportsForEarlierProofs(state, dumps, images, l.getCorrectedWallTime())
+	addReportsForEarlierProofs(state, dumps, images, l.getLatestWallTime())
 	for _, partition := range state.Partitions {
 		if needsApproval(partition.Record) {
 			result.Unproven = append(result.Unproven, partition.Record.Partition)

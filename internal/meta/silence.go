@@ -22,7 +22,7 @@ type expiredTimeout struct{ timeout, grantedUntil time.Duration }
 
 // toWallTime converts a time of the leader's monotonic clock.
 func (l *Leader) toWallTime(moment time.Duration) int64 {
-	return l.getCorrectedWallTime() + int64(moment-l.driver.Now())
+	return l.getLatestWallTime() + int64(moment-l.driver.Now())
 }
 
 // getLastContact returns a time at or after the start of every lease that run has received.

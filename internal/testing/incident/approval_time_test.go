@@ -164,3 +164,20 @@ func TestCorrectionOfALeadersFastClockKeepsTheOrderOfSeals(t *testing.T) {
 		require.Empty(s.t, s.rebuildMetadata().Unproven)
 	})
 }
+
+func TestTimeWindowIgnoresTheSurvivorsSlowClocks(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 5}, func(s *scenario) {
+		s.Run(time.Second)
+		_, answeredAt := s.writeKey().GetWallTimes()
+		s.cutPower(s.Nodes...)
+		s.ElectLeader()
+		survivors := s.listNodesExcept(s.a, s.b, s.c)
+		for _, node := range survivors {
+			node.Start()
+			node.ShiftWallClock(-time.Hour)
+		}
+		outage := 2 * s.Config.Settings.IsolationTimeout
+		s.Run(outage)
+		require.WithinRange(s.t, s.diagnosePartition(0).Loss.ToTime, answeredAt, answeredAt.Add(2*outage))
+	})
+}
