@@ -20,6 +20,8 @@ import (
 type Provisional struct {
 	leader   *Leader
 	evidence [][]model.Evidence
+	// incompleteNodes names the nodes whose evidence may lack a lost block.
+	incompleteNodes []string
 }
 
 // provisionalDriver is the Driver of a Leader that handles no event.
@@ -85,6 +87,9 @@ func NewProvisional(file *config.Cluster, states []*metastate.State, views []*wi
 		}
 		stored := state.GetOrCreateNode(node)
 		viewsByNode[node], stored.Address.Run, stored.Generation, stored.Software = view, view.Run, view.Dump.Generation, view.Dump.Software
+		if view.HasUnreadFiles {
+			p.incompleteNodes = append(p.incompleteNodes, view.Dump.Address.Name)
+		}
 		for _, item := range view.Evidence {
 			if int(item.Partition) < len(p.evidence) {
 				item.Epoch, item.Member.Node = state.Partitions[item.Partition].Record.Epoch, node
@@ -218,7 +223,7 @@ func (p *Provisional) GetHistory(partition model.PartitionID) admin.History {
 // Diagnose is Leader.Diagnose.
 func (p *Provisional) Diagnose(partition *model.PartitionID) admin.Diagnosis {
 	l := p.leader
-	diagnosis := admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{}, LocalErrors: l.listLocalErrors(), Unresponsive: []string{}}
+	diagnosis := admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{}, LocalErrors: l.listLocalErrors(), Unresponsive: append([]string{}, p.incompleteNodes...)}
 	for _, id := range l.listDiagnosedPartitions(partition) {
 		stored := &l.state.Partitions[id]
 		described := l.describeFinding(&finding{stored.Record, l.evaluateEvidence(stored.Record, stored.Committed, p.evidence[id])})

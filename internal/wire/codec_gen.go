@@ -3282,8 +3282,8 @@ func (z *NodeStats) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Dump.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dump")
@@ -3323,6 +3323,7 @@ func (z *NodeView) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.HasUnreadFiles)
 	return
 }
 
@@ -3433,6 +3434,14 @@ func (z *NodeView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasUnreadFiles, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUnreadFiles")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -3455,6 +3464,7 @@ func (z *NodeView) Msgsize() (s int) {
 	for za0002 := range z.Marks {
 		s += z.Marks[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

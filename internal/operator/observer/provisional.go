@@ -109,7 +109,8 @@ func (s *provisionalSource) Diagnose(_ context.Context, partition *model.Partiti
 		return nil, err
 	}
 	diagnosis := s.state.Diagnose(partition)
-	diagnosis.Provenance, diagnosis.Conditions, diagnosis.Unresponsive = s.status.Provenance, s.status.Conditions, s.outdatedNodes
+	diagnosis.Provenance, diagnosis.Conditions = s.status.Provenance, s.status.Conditions
+	diagnosis.Unresponsive = append(diagnosis.Unresponsive, s.outdatedNodes...)
 	return &diagnosis, nil
 }
 

@@ -106,15 +106,17 @@ func (x LossIndex) AddRestoredHistory(restored admin.RestoredHistory) {
 // ended or been replaced since.
 func (x LossIndex) AddUnexaminedPartitions(diagnosis *admin.Diagnosis, partitions []admin.Partition) {
 	isUnresponsive := func(survivor admin.Survivor) bool { return slices.Contains(diagnosis.Unresponsive, survivor.Node) }
-	hasIncompleteEvidence := map[model.PartitionID]bool{}
+	isDiagnosed := map[model.PartitionID]bool{}
 	for index := range diagnosis.Partitions {
 		diagnosed := &diagnosis.Partitions[index]
-		hasIncompleteEvidence[diagnosed.ID] = slices.ContainsFunc(diagnosed.Survivors, isUnresponsive)
+		isDiagnosed[diagnosed.ID] = true
+		if slices.ContainsFunc(diagnosed.Survivors, isUnresponsive) {
+			x[diagnosed.ID] = append(x[diagnosed.ID], indexedLoss{isUnexamined: true})
+		}
 	}
 	for _, partition := range partitions {
-		isIncomplete, isDiagnosed := hasIncompleteEvidence[partition.ID]
 		hasUnresponsiveServer := partition.Primary != nil && slices.Contains(diagnosis.Unresponsive, *partition.Primary)
-		if isIncomplete || hasUnresponsiveServer || !isDiagnosed && (partition.Damaged || partition.Primary == nil) {
+		if hasUnresponsiveServer || !isDiagnosed[partition.ID] && (partition.Damaged || partition.Primary == nil) {
 			x[partition.ID] = append(x[partition.ID], indexedLoss{isUnexamined: true})
 		}
 	}

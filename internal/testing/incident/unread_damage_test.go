@@ -10,6 +10,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // diagnoseUntilLossReport diagnoses the cluster repeatedly, and requires that no diagnosis before the loss report is all well.
@@ -94,4 +95,20 @@ func TestServingPartitionWithASilentPrimaryHasNoReportOfDecrees(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestProvisionalDiagnosisNamesTheNodesWithUnreadFiles(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeTable(20)
+		s.loseBlock(1)
+		s.Run(observationPeriod)
+		require.Empty(s.t, s.observeWithoutQuorum(true).Diagnose(nil).Unresponsive)
+		s.killNodes(s.Nodes...)
+		s.Filter = func(sim.Address, sim.Address, wire.Message) sim.Fate { return sim.Drop }
+		for _, node := range s.Nodes {
+			node.Start()
+		}
+		s.Run(observationPeriod)
+		require.NotEmpty(s.t, s.observeWithoutQuorum(true).Diagnose(nil).Unresponsive)
+	})
 }

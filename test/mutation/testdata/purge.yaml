@@ -30,7 +30,7 @@
   test: TestSilenceOfAServerEndsNoReportOfALostBlock
 - name: incomplete_evidence_puts_keys_at_risk
   file: operator/triage/keys.go
-  text: 'if isIncomplete ||'
-  replacement: 'if isIncomplete && false ||'
+  text: 'if slices.ContainsFunc(diagnosed.Survivors,'
+  replacement: 'if false && slices.ContainsFunc(diagnosed.Survivors,'
   package: operator/triage
   test: TestKeysOfADiagnosedPartitionWithIncompleteEvidenceAreAtRisk
