@@ -58,6 +58,22 @@ func TestEqualLastEntriesHideNoFork(t *testing.T) {
 	require.False(t, g.getProcess("m2").hasJoined.Load())
 }
 
+// Without stamps, only the digest shows the difference in a handshake.
+func TestEqualLastEntriesWithoutStampsHideNoFork(t *testing.T) {
+	g := createForkedDisks(t, "m0", "m1", "m2")
+	startWithoutStamps := func(name string) {
+		config := g.createConfig(name)
+		config.DecodeStamp, config.DecodeLeaderships = nil, nil
+		g.startWithConfig(config)
+	}
+	startWithoutStamps("m0")
+	startWithoutStamps("m1")
+	g.commit("without the intact member")
+	startWithoutStamps("m2")
+	g.waitForStoredFork()
+	require.False(t, g.getProcess("m2").hasJoined.Load())
+}
+
 func TestRebuildSupersedesAForkWithEqualLastEntries(t *testing.T) {
 	g := createForkedDisks(t, "m0", "m1", "m2")
 	g.start("m0", "m1")

@@ -3,7 +3,7 @@
   text: 'm.log.contradictsDigest(status.CommittedDigest)'
   replacement: 'false'
   package: meta/consensus
-  test: TestEqualLastEntriesHideNoFork
+  test: TestEqualLastEntriesWithoutStampsHideNoFork
 - name: digest_is_compared_in_each_append
   file: meta/consensus/fork.go
   text: ' || m.log.contradictsDigest(getAttachedDigest(request))'
