@@ -196,7 +196,7 @@ func (l *Leader) reportWritesAfterApprovals(node model.NodeID, dump *wire.Record
 	isReported = true
 	for _, held := range l.listHeldCopies(node, dump, len(l.partitions)) {
 		record := l.getRecord(held.record.Partition)
-		if !held.contradictsApproval(record) || l.hasOnlyFencedEntries(held, l.getNodeNamesOfDump(dump)) {
+		if !held.contradictsApproval(record) {
 			continue
 		}
 		found := held.describeContradiction(record)

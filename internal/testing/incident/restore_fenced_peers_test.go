@@ -49,12 +49,15 @@ func (s *scenario) prepareWriteAfterApproval() []*sim.Call {
 	return writes
 }
 
-func TestUnacknowledgedWriteOfAGonePrimaryStopsNoPartition(t *testing.T) {
+func TestUnacknowledgedWriteOfAGonePrimaryStopsItsPartition(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 5}, func(s *scenario) {
 		writes := s.prepareWriteAfterApproval()
+		s.LeaveFaultModel() // The continuous checks permit no stop.
 		s.startNodes(s.a)
 		s.Run(time.Second)
-		require.Empty(s.t, s.GetRecord(0).Contradictions)
+		knownbug.ExpectSymptom(s.t, 510, s.GetRecord(0).IsStopped(), "an unacknowledged write needs a second approval")
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.waitUntil("the partition serves", func() bool { return s.Get(writes[0].Key).IsOK() })
 		s.requireValues(writes...)
 	})
 }
