@@ -10,8 +10,9 @@ read and sync, they commit about 100 writes/s, and the default log about 2,000.
 
 **Fix.** When over 32 writes of a partition have waited 4 s, its primary limits its pending writes to 32 more than it commits in 1.5 s. It refuses the
 others with `TRYAGAIN`, which the router retries until the timeout. The limit ends 10 s after its cause.
+That [failed writes on disks with a high latency](backlog-limit-without-timeouts.md), so the limit now also needs evidence of timeouts. The figures below precede that change.
 
-**Test.** `TestTimedOutWritesDoNotStarveLaterOnes` gets no acknowledgement in eight batches without the fix. `TestBacklogLimitEndsAfterAStall` fails if the limit stays.
+**Test.** `TestTimedOutWritesDoNotStarveLaterOnes` gets no acknowledgement in eight batches without the fix. `TestBacklogLimitEndsAfterTimeouts` fails if the limit stays.
 
 **Measured** on three real nodes with four partitions, one RESP pipeline, and `local limit` on all nodes. The versions ran side by side on a busy machine.
 

@@ -41,6 +41,7 @@ type pendingWrite struct {
 	decree   model.Decree
 	existed  bool
 	previous string
+	id       model.WriteID
 	// startedAt is when the write joined writeQueue.pending.
 	startedAt time.Duration
 }
@@ -103,6 +104,7 @@ func (r *Replica) refuseWrite(write *waitingWrite, refusal wire.Response) {
 }
 
 func (r *Replica) startWrite(caller Caller, request *wire.Request) {
+	r.primary.writes.recordAwaitedSequence(request.Write, request.Lag)
 	finding, isAnswered := r.resolveRetry(caller, request)
 	if isAnswered {
 		return
@@ -151,7 +153,7 @@ func (w *waitingWrite) hasExpired(now time.Duration) bool { return int64(now) >=
 // appendWrite gives the final entry of write its decree.
 func (r *Replica) appendWrite(write *waitingWrite) model.Decree {
 	queue, decree := &r.primary.writes, r.assignDecree(write.entry)
-	queue.pending = append(queue.pending, pendingWrite{write.caller, r.grantBallot, decree, write.entry.Existed, write.entry.Previous, r.env.Now()})
+	queue.pending = append(queue.pending, pendingWrite{write.caller, r.grantBallot, decree, write.entry.Existed, write.entry.Previous, write.entry.Write, r.env.Now()})
 	return decree
 }
 

@@ -83,3 +83,40 @@ func TestLargeTimedOutWritesStarveLaterOnes(t *testing.T) {
 		knownbug.ExpectSymptom(s.t, 441, acknowledgedCount == 0, "every write times out behind abandoned ones")
 	})
 }
+
+// Commits take longer than respTimeout, but the client awaits them.
+func TestAwaitedWritesStartNoBacklogLimit(t *testing.T) {
+	runScript(t, backlogOptions, func(s *scenario) {
+		const batchSize = 200
+		s.SetValueSize(1 << 10)
+		s.setDiskLatencies(400 * time.Millisecond)
+		startedAt := s.Now()
+		require.Equal(s.t, 2*batchSize, s.runWriteBatch(2*batchSize, 20*time.Second))
+		require.Greater(s.t, s.Now()-startedAt, 2*respTimeout)
+
+		s.Run(5 * time.Second)
+		s.SetValueSize(16)
+		s.setDiskLatencies(500 * time.Millisecond)
+		require.Equal(s.t, batchSize, s.runWriteBatch(batchSize, respTimeout), "writes after the slow commits")
+	})
+}
+
+func TestBacklogLimitEndsAfterTimeouts(t *testing.T) {
+	runScript(t, backlogOptions, func(s *scenario) {
+		const batchSize = 200
+		s.SetValueSize(1 << 10)
+		s.setDiskLatencies(400 * time.Millisecond)
+		for range 4 {
+			s.runWriteBatch(2*batchSize, respTimeout)
+		}
+		call := s.RouteWrite(wire.OperationSet, s.newKey(0), time.Second)
+		s.waitUntil("the write has an outcome", func() bool { return call.Answered })
+		require.Contains(s.t, call.Response.Detail, "the partition is overloaded")
+
+		s.setDiskLatencies(0)
+		s.Run(25 * time.Second)
+		s.SetValueSize(16)
+		s.setDiskLatencies(500 * time.Millisecond)
+		require.Equal(s.t, batchSize, s.runWriteBatch(batchSize, respTimeout), "writes to slow disks after the limit")
+	})
+}
