@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 )
 
@@ -18,6 +19,8 @@ func (a *Archiver) startRecord(s *stream, finish func(error)) {
 	if followsSkippedTerms && !mustCheckBallot {
 		s.base = baseUnknown
 	}
+	committed := getCommittedPoint(s.replica)
+	hasWriteAfterConflict := committed.Position.Ballot == writer.Ballot && committed.Position.Decree > s.conflictDecree
 	a.runRequests(func() (err error) {
 		if mustCheckBallot {
 			err = a.archive.CheckBallot(record.Partition, writer.Ballot)
@@ -26,16 +29,37 @@ func (a *Archiver) startRecord(s *stream, finish func(error)) {
 		case err == nil:
 			return a.archive.PutRecord(writer, record)
 		case isForkProven && errors.Is(err, archive.ErrHigherBallot):
-			return cmp.Or(a.archive.PutForkMarker(record.Partition, writer.Ballot), err)
+			return cmp.Or(a.maybePutForkMarker(record, committed, hasWriteAfterConflict), err)
 		default:
 			return err
 		}
 	}, func() { s.record, s.conflictAt = record, 0 }, finish)
 }
 
+// maybePutForkMarker runs on a worker. A server that is only outdated stores no marker, which would discard a complete archive.
+func (a *Archiver) maybePutForkMarker(record *model.Record, committed archive.Point, hasWriteAfterConflict bool) error {
+	if !hasWriteAfterConflict {
+		if isDivergent, err := a.archive.HasDivergentWrite(record, committed); !isDivergent {
+			return err
+		}
+	}
+	return a.archive.PutForkMarker(record.Partition, record.Ballot)
+}
+
+func getCommittedPoint(r *replica.Replica) archive.Point {
+	point := archive.Point{Position: r.GetCommitted(), Time: r.GetManifest().Time}
+	if entries := r.GetCommittedEntries(); len(entries) > 0 {
+		point.Time = entries[len(entries)-1].Time
+	}
+	return point
+}
+
 // noteConflict takes the result of a job. After a conflict, only startRecord runs.
 func (a *Archiver) noteConflict(s *stream, err error) {
 	if errors.Is(err, archive.ErrHigherBallot) || errors.Is(err, archive.ErrForked) {
+		if s.conflictAt == 0 {
+			s.conflictDecree = s.replica.GetCommitted().Decree
+		}
 		s.record, s.conflictAt = nil, cmp.Or(s.conflictAt, a.env.Now())
 		s.failures[jobAudit] = failure{} // The record's job reports the conflict.
 	}

@@ -29,6 +29,8 @@ type stream struct {
 	base   baseState
 	// conflictAt is when a listing first showed a higher ballot or a fork marker, or 0.
 	conflictAt time.Duration
+	// conflictDecree is the committed decree at conflictAt.
+	conflictDecree model.Decree
 	// cursor is the end of the entries that batches have stored.
 	cursor model.Position
 	// startCount counts the calls of restartStream. Each voids what the running jobs learn about the base.

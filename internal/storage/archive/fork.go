@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,7 +10,8 @@ import (
 )
 
 // The record with the highest ballot clips every object, so a directory can hold only one history of a partition. A rebuild of
-// the metadata can continue below the ballots of a history that it did not hear. Its server then stores a fork marker.
+// the metadata can continue below the ballots of a history that it did not hear. Its server stores a fork marker once it has a write
+// that the archived history lacks.
 
 var (
 	// ErrHigherBallot means that the writer is deposed, or that the archive holds another history.
@@ -32,6 +34,38 @@ func (x *Index) IsForked() bool { return hasForkMarker(x.current.Load().objects)
 // PutForkMarker tells readers that the archive lacks the history of the server at ballot. Nothing deletes the marker.
 func (a *Archive) PutForkMarker(partition model.PartitionID, ballot model.Ballot) error {
 	return a.putObject(formatName(a.getPartitionDirectory(partition), forkKey{ballot}), encodeEnvelope(&model.Record{}))
+}
+
+// HasDivergentWrite reports whether committed, the last committed entry of the server of record, is a write outside the archived
+// history. An entry that precedes the archived seal that excludes it is none: it was unacknowledged, or its loss was approved.
+func (a *Archive) HasDivergentWrite(record *model.Record, committed Point) (bool, error) {
+	listed, err := a.readListing(record.Partition, nil)
+	if err != nil || listed.record == nil {
+		return false, err
+	}
+	archived, position := listed.record, committed.Position
+	_, seal := archived.GetDecreeBound(position.Ballot)
+	if seal == nil || archived.IsValid(position, 0) && !archived.ConflictsWithSeal(position) {
+		return false, nil
+	}
+	followsOtherApproval := slices.ContainsFunc(record.Seals, func(own model.Seal) bool {
+		followsRebuild := own.Fence/model.BallotsPerTerm >= model.UnknownTermLead
+		return own.Approved && followsRebuild && position.Decree > record.LostThrough && !hasApproval(archived, own)
+	})
+	sealTime := seal.Time
+	if seal.Approved && !hasApproval(record, *seal) {
+		sealTime = getApprovalTime(*seal)
+	}
+	return followsOtherApproval || committed.Time > sealTime, nil
+}
+
+func getApprovalTime(seal model.Seal) int64 { return cmp.Or(seal.ApprovalTime, seal.Time) }
+
+// hasApproval reports whether a seal of record has the approval of approved.
+func hasApproval(record *model.Record, approved model.Seal) bool {
+	return slices.ContainsFunc(record.Seals, func(seal model.Seal) bool {
+		return seal.Approved && getApprovalTime(seal) == getApprovalTime(approved)
+	})
 }
 
 // CheckBallot returns ErrForked or ErrHigherBallot if a reader would not follow the server of partition at ballot.

@@ -127,3 +127,55 @@ func TestRebuildAdoptsNoArchiveOfAnotherHistory(t *testing.T) {
 		}
 	})
 }
+
+// requireNoForkMarker gives the running servers the time to store a marker.
+func (s *scenario) requireNoForkMarker() {
+	s.t.Helper()
+	s.Run(time.Minute)
+	for _, name := range s.Store.ListNames() {
+		require.NotContains(s.t, name, ".fork")
+	}
+}
+
+func TestOutdatedLoneReaderStoresNoForkMarker(t *testing.T) {
+	variants := map[string]bool{"idle": false, "with an unacknowledged entry": true}
+	runVariants(t, sim.Options{Configure: configureDonor}, variants, func(s *scenario, hasUnacknowledgedEntry bool) {
+		s.writeKeys(3)
+		s.runTask(wire.TaskCheckpoint)
+		require.NoError(s.t, s.SyncArchive())
+		s.LeaveFaultModel()
+		s.DeposeLeader(0)
+		backup := s.SnapshotMeta()
+		s.ElectLeader()
+		s.Run(time.Second)
+		if hasUnacknowledgedEntry {
+			s.CutFromNodes(s.a.Address(), true, true)
+			s.sendWrite(s.a)
+			s.waitForIdleDisks()
+		}
+		s.cutPower(s.a)
+		s.Heal()
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		s.putKey(s.newKey(0))
+		require.NoError(s.t, s.SyncArchive())
+		s.switchMetadata(backup, s.a)
+		s.requireNoForkMarker()
+	})
+}
+
+func TestReplacedServiceStoresAForkMarkerOnlyAfterAWrite(t *testing.T) {
+	variants := map[string]time.Duration{"correct clocks": 0, "slow clocks": -time.Hour}
+	runVariants(t, sim.Options{Nodes: 5, Configure: configureDonor}, variants, func(s *scenario, clockOffset time.Duration) {
+		s.writeKey()
+		s.runTask(wire.TaskCheckpoint)
+		original := s.rebuildWithoutTwoMembers()
+		s.approveAndWrite(s.diagnosePartition(0).Loss)
+		require.NoError(s.t, s.SyncArchive())
+		s.switchMetadata(original, s.a, s.b)
+		s.ShiftAllWallClocks(clockOffset)
+		s.requireNoForkMarker()
+		s.writeKey()
+		s.Run(time.Minute)
+		require.ErrorContains(s.t, s.SyncArchive(), archive.ErrForked.Error())
+	})
+}

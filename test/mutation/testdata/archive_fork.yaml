@@ -47,3 +47,15 @@
   replacement: 'false'
   package: testing/incident
   test: TestRebuiltClusterMatchesWritesOfALaterRestore
+- name: fork_marker_needs_a_divergent_write
+  file: node/archiver/record.go
+  text: 'if !hasWriteAfterConflict {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestOutdatedLoneReaderStoresNoForkMarker
+- name: write_after_a_conflict_needs_no_clock
+  file: node/archiver/record.go
+  text: 'if !hasWriteAfterConflict {'
+  replacement: 'if true {'
+  package: testing/incident
+  test: TestReplacedServiceStoresAForkMarkerOnlyAfterAWrite
