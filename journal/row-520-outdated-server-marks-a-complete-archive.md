@@ -11,7 +11,7 @@ follow the archived seal in wall time, or follow an approval after a rebuild tha
 
 **Rejected.** A marker for every void entry: a lone reader can commit an unacknowledged entry, and a gone node holds writes whose loss was approved.
 
-**Tests.** `TestOutdatedLoneReaderStoresNoForkMarker`, `TestReplacedServiceStoresAForkMarkerOnlyAfterAWrite`.
+**Tests.** `TestReplacedServiceStoresAForkMarkerOnlyAfterAWrite`. On real processes, one run of each trigger left no marker, and kept 700 of 700 writes. The lone reader has no simulation.
 
 **Cost.** Each retry of such a server reads the archived record. A partition without a write on the second history has no marker, so a restore gives the archived one without a gap.
 

@@ -189,6 +189,9 @@ func (l *Leader) isArchiveOfAnotherHistory(record, archived *model.Record) bool 
 	if !record.Rebuilt {
 		return uint64(archived.Ballot/model.BallotsPerTerm) > l.term+l.state.TermOffset
 	}
+	if l.state.Unheard.HasEntryAfterApproval(archived, record) {
+		return true
+	}
 	// The terms of two rebuilds do not order them, so archived may predate the writes that followed the approval after one.
 	hasWritesAfterRebuild := record.LostThrough >= metastate.UnknownDecreeLead && l.state.Partitions[record.Partition].Committed > record.LostThrough
 	return hasWritesAfterRebuild && archived.IsVoid(model.Position{Ballot: record.Ballot, Decree: record.LostThrough + 1})

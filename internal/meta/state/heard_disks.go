@@ -53,6 +53,14 @@ func (u *UnheardDisks) hasUncheckedMember(record *model.Record) bool {
 	})
 }
 
+// HasEntryAfterApproval reports whether the last entry of a heard copy is in the history of current, and follows an approval
+// in archived that excludes it.
+func (u *UnheardDisks) HasEntryAfterApproval(archived, current *model.Record) bool {
+	return slices.ContainsFunc(u.listEntriesAfterApproval(archived, current), func(found model.Contradiction) bool {
+		return !current.IsVoid(found.Last) && !current.ConflictsWithSeal(found.Last)
+	})
+}
+
 // listEntriesAfterApproval returns a contradiction for each heard copy whose last entry follows an approval in record, which
 // replaces current. The heard copies have already been compared with the approvals of current.
 func (u *UnheardDisks) listEntriesAfterApproval(record, current *model.Record) (list []model.Contradiction) {

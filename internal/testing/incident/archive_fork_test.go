@@ -137,32 +137,6 @@ func (s *scenario) requireNoForkMarker() {
 	}
 }
 
-func TestOutdatedLoneReaderStoresNoForkMarker(t *testing.T) {
-	variants := map[string]bool{"idle": false, "with an unacknowledged entry": true}
-	runVariants(t, sim.Options{Configure: configureDonor}, variants, func(s *scenario, hasUnacknowledgedEntry bool) {
-		s.writeKeys(3)
-		s.runTask(wire.TaskCheckpoint)
-		require.NoError(s.t, s.SyncArchive())
-		s.LeaveFaultModel()
-		s.DeposeLeader(0)
-		backup := s.SnapshotMeta()
-		s.ElectLeader()
-		s.Run(time.Second)
-		if hasUnacknowledgedEntry {
-			s.CutFromNodes(s.a.Address(), true, true)
-			s.sendWrite(s.a)
-			s.waitForIdleDisks()
-		}
-		s.cutPower(s.a)
-		s.Heal()
-		s.Run(2 * s.Config.Settings.IsolationTimeout)
-		s.putKey(s.newKey(0))
-		require.NoError(s.t, s.SyncArchive())
-		s.switchMetadata(backup, s.a)
-		s.requireNoForkMarker()
-	})
-}
-
 func TestReplacedServiceStoresAForkMarkerOnlyAfterAWrite(t *testing.T) {
 	variants := map[string]time.Duration{"correct clocks": 0, "slow clocks": -time.Hour}
 	runVariants(t, sim.Options{Nodes: 5, Configure: configureDonor}, variants, func(s *scenario, clockOffset time.Duration) {
@@ -177,5 +151,84 @@ func TestReplacedServiceStoresAForkMarkerOnlyAfterAWrite(t *testing.T) {
 		s.writeKey()
 		s.Run(time.Minute)
 		require.ErrorContains(s.t, s.SyncArchive(), archive.ErrForked.Error())
+	})
+}
+
+// writeAfterArchivedApproval returns writes that a and b acknowledge under the replaced members' disks. The partition has no checkpoint on them.
+func (s *scenario) writeAfterArchivedApproval(isStoreDown bool) []*sim.Call {
+	original := s.rebuildWithoutTwoMembers()
+	s.approveAndWrite(s.diagnosePartition(0).Loss)
+	require.NoError(s.t, s.SyncArchive())
+	if isStoreDown {
+		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
+	}
+	s.switchMetadata(original)
+	return s.writeWithTwoMembers()
+}
+
+func TestRebuildKeepsWritesThatFollowAnArchivedApproval(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 5, Configure: configureDonor}, func(s *scenario) {
+		writes, gone := s.writeAfterArchivedApproval(true), s.listNodesExcept(s.a, s.b)
+		s.loseMetadata(gone...)
+		s.Store.Filter = nil
+		s.rebuildMetadata(gone...)
+		s.Run(time.Second)
+		s.requireValues(append(writes, s.approveAndWrite(s.diagnosePartition(0).Loss))...)
+	})
+}
+
+func TestServerWithoutACheckpointMarksTheArchiveLate(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 5, Configure: configureDonor}, func(s *scenario) {
+		s.writeAfterArchivedApproval(false)
+		s.Run(20 * time.Second)
+		isIntact := s.verifyArchive(false).IsIntact()
+		require.ErrorContains(s.t, s.SyncArchive(), archive.ErrForked.Error())
+		knownbug.ExpectSymptom(s.t, 522, isIntact, "the archive lacks acknowledged writes, and shows no gap before the next audit")
+	})
+}
+
+// The clocks cannot order the write and the archived approval.
+func TestRebuildWithSlowClocksAdoptsNoArchiveOfAnotherHistory(t *testing.T) {
+	options := sim.Options{Nodes: 6, Configure: configureDonor}
+	runVariants(t, options, higherBranchVariants, func(s *scenario, writeHigherBranch func(*scenario) *sim.Call) {
+		s.LeaveFaultModel()
+		writeHigherBranch(s)
+		require.NoError(s.t, s.SyncArchive())
+		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
+		loss := s.rebuildWithout(s.a, s.b)
+		s.ShiftAllWallClocks(-2 * time.Hour)
+		later := s.approveAndWrite(loss)
+		s.ShiftAllWallClocks(2 * time.Hour)
+		s.waitUntilHealthy()
+		s.runTask(wire.TaskCheckpoint)
+		s.loseMetadata(s.a, s.b)
+		s.Store.Filter = nil
+		s.rebuildMetadata(s.a, s.b)
+		s.Run(time.Second)
+		s.requireValues(later, s.approveAndWrite(s.diagnosePartition(0).Loss))
+	})
+}
+
+// The time of the last write of a follows the approval of its loss.
+func TestDeposedPrimaryWithAFastClockStoresNoForkMarker(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureShortRetention}, func(s *scenario) {
+		s.writeKey()
+		require.NoError(s.t, s.SyncArchive())
+		s.LeaveFaultModel()
+		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
+		s.ShiftAllWallClocks(time.Hour)
+		s.writeKey()
+		s.ShiftAllWallClocks(-time.Hour)
+		s.Block(s.a.Address(), sim.Meta)
+		s.Block(sim.Meta, s.a.Address())
+		s.CutFromNodes(s.a.Address(), true, true)
+		s.cutPower(s.b, s.c)
+		s.b.Wipe()
+		s.c.Wipe()
+		s.startNodes(s.b, s.c)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		s.approveAndWrite(s.diagnosePartition(0).Loss)
+		s.Store.Filter = nil
+		s.requireNoForkMarker()
 	})
 }

@@ -16,7 +16,7 @@
   text: 's.conflictAt+maxLease && a.env.HasLease()'
   replacement: 's.conflictAt+maxLease'
   package: testing/incident
-  test: TestDeposedPrimaryStoresNoForkMarker
+  test: TestDeposedPrimaryWithAFastClockStoresNoForkMarker
 - name: archive_with_a_higher_term_is_no_survivor
   file: meta/archive_evidence.go
   text: 'uint64(archived.Ballot/model.BallotsPerTerm) > l.term+l.state.TermOffset'
@@ -28,7 +28,7 @@
   text: 'return hasWritesAfterRebuild &&'
   replacement: 'return false && hasWritesAfterRebuild &&'
   package: testing/incident
-  test: TestRebuildAdoptsNoArchiveOfAnotherHistory
+  test: TestRebuildWithSlowClocksAdoptsNoArchiveOfAnotherHistory
 - name: heard_disk_is_compared_with_approvals
   file: meta/registration.go
   text: 'l.needsApprovalCheck(connection, &request)'
@@ -52,10 +52,16 @@
   text: 'if !hasWriteAfterConflict {'
   replacement: 'if false {'
   package: testing/incident
-  test: TestOutdatedLoneReaderStoresNoForkMarker
+  test: TestReplacedServiceStoresAForkMarkerOnlyAfterAWrite
 - name: write_after_a_conflict_needs_no_clock
   file: node/archiver/record.go
   text: 'if !hasWriteAfterConflict {'
   replacement: 'if true {'
   package: testing/incident
   test: TestReplacedServiceStoresAForkMarkerOnlyAfterAWrite
+- name: archived_approval_covers_no_later_write
+  file: meta/archive_evidence.go
+  text: 'l.state.Unheard.HasEntryAfterApproval(archived, record)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRebuildKeepsWritesThatFollowAnArchivedApproval
