@@ -95,6 +95,37 @@ func listPartitionsInNeed(o operation, items []admin.QuarantineItem) (partitions
 		return nil, err
 	}
 	defer store.Close()
+	itemsByPartition := groupItems(items, func(item admin.QuarantineItem) model.PartitionID { return item.Partition })
+	if partitions, err = removeUnrecoveredPartitions(o, itemsByPartition); err != nil {
+		return nil, err
+	}
+	errNeeded := errors.New("the partition may lack a write")
+	options := replay.Options{Store: store, DryRun: true, Report: func(result replay.Result) error {
+		if result.Outcome == replay.OutcomeApplied || result.Outcome.NeedsReview() {
+			return errNeeded
+		}
+		return nil
+	}}
+	for _, id := range slices.Sorted(maps.Keys(itemsByPartition)) {
+		err := checkItemsRedundant(o, itemsByPartition[id], options)
+		if errors.Is(err, errNeeded) || errors.Is(err, replay.ErrMissingReport) {
+			partitions = append(partitions, id)
+		} else if errors.Is(err, replay.ErrUnreportedLoss) {
+			o.PrintErrf("Partition %d: %v; review it with 'salvor quarantine export'.\n", id, err)
+			partitions = append(partitions, id)
+		} else if err != nil {
+			return nil, fmt.Errorf("check whether partition %d needs its items: %w", id, err)
+		}
+	}
+	// A partition can die or lose a block during the comparisons, which read every item.
+	unrecovered, err := removeUnrecoveredPartitions(o, itemsByPartition)
+	partitions = append(partitions, unrecovered...)
+	slices.Sort(partitions)
+	return slices.Compact(partitions), err
+}
+
+// removeUnrecoveredPartitions removes the partitions that are dead, damaged or diagnosed from itemsByPartition, and returns them.
+func removeUnrecoveredPartitions(o operation, itemsByPartition map[model.PartitionID][]admin.QuarantineItem) (partitions []model.PartitionID, err error) {
 	diagnosis, err := o.client.Diagnose(o.Context(), nil)
 	if err != nil {
 		return nil, err
@@ -108,32 +139,12 @@ func listPartitionsInNeed(o operation, items []admin.QuarantineItem) (partitions
 	if err != nil {
 		return nil, err
 	}
-	errNeeded := errors.New("the partition may lack a write")
-	options := replay.Options{Store: store, DryRun: true, Report: func(result replay.Result) error {
-		if result.Outcome == replay.OutcomeApplied || result.Outcome.NeedsReview() {
-			return errNeeded
-		}
-		return nil
-	}}
-	itemsByPartition := groupItems(items, func(item admin.QuarantineItem) model.PartitionID { return item.Partition })
-	for _, id := range slices.Sorted(maps.Keys(itemsByPartition)) {
+	for id := range itemsByPartition {
 		if slices.ContainsFunc(states.Partitions, func(listed admin.Partition) bool {
 			return listed.ID == id && (listed.Damaged || listed.State == "dead")
-		}) {
+		}) || slices.ContainsFunc(diagnosis.Partitions, func(listed admin.PartitionDiagnosis) bool { return listed.ID == id }) {
 			partitions = append(partitions, id)
-			continue
-		}
-		err := errNeeded
-		if !slices.ContainsFunc(diagnosis.Partitions, func(listed admin.PartitionDiagnosis) bool { return listed.ID == id }) {
-			err = checkItemsRedundant(o, itemsByPartition[id], options)
-		}
-		if errors.Is(err, errNeeded) || errors.Is(err, replay.ErrMissingReport) {
-			partitions = append(partitions, id)
-		} else if errors.Is(err, replay.ErrUnreportedLoss) {
-			o.PrintErrf("Partition %d: %v; review it with 'salvor quarantine export'.\n", id, err)
-			partitions = append(partitions, id)
-		} else if err != nil {
-			return nil, fmt.Errorf("check whether partition %d needs its items: %w", id, err)
+			delete(itemsByPartition, id)
 		}
 	}
 	return partitions, nil

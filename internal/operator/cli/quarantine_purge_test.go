@@ -40,3 +40,22 @@ func TestPurgeKeepsPartitionThatHasJustOpened(t *testing.T) {
 	requireOutput(t, runCommandLine(t, "quarantine", "purge"), exitFailed)
 	require.Empty(t, leader.getRequests(admin.PathQuarantinePurge))
 }
+
+func TestPurgeKeepsPartitionThatDiesDuringTheComparison(t *testing.T) {
+	state := "healthy"
+	leader := startFakeLeader(t, map[string]any{
+		admin.PathStatus: admin.Status{ClusterVersion: model.MaxClusterVersion}, admin.PathDiagnose: admin.Diagnosis{},
+		admin.PathPartitions:     func(admin.Request) any { return admin.PartitionList{Partitions: []admin.Partition{{State: state}}} },
+		admin.PathHistory:        admin.History{},
+		admin.PathQuarantineList: admin.QuarantineList{Items: []admin.QuarantineItem{{Node: "n0"}}},
+		admin.PathQuarantineExport: func(admin.Request) any {
+			state = "dead"
+			return admin.QuarantinePage{}
+		},
+		admin.PathQuarantinePurge: admin.TaskState{Done: true},
+	})
+	result := runCommandLine(t, "quarantine", "purge")
+	require.Empty(t, leader.getRequests(admin.PathQuarantinePurge))
+	requireOutput(t, result, exitFailed)
+	require.Contains(t, result.stderr, "kept the items")
+}

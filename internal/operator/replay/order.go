@@ -46,10 +46,23 @@ func (r *lossReplay) selectNewest(checkpoints []*lostCheckpoint, versions, entri
 			write.outcome = OutcomeSuperseded
 		}
 	}
+	if hasConflictingOrder(writes) {
+		newest.outcome = OutcomeUndecidable
+	}
 	if newest.checkpoint == nil {
 		return nil
 	}
 	return newest
+}
+
+// hasConflictingOrder reports whether the first of writes, which are sorted by compareAge, is above its report's end, and a
+// different write has a higher ballot. The decrees of an unheard rebuild are not comparable with those of another history.
+func hasConflictingOrder(writes []*candidate) bool {
+	first := writes[0]
+	return first.loss.OwnBallots != nil && first.order.Decree > first.loss.LastDecree &&
+		slices.ContainsFunc(writes, func(other *candidate) bool {
+			return other.order.Ballot > first.order.Ballot && !other.hasSameEffect(first)
+		})
 }
 
 // resolveOrder returns the newest of writes, which are sorted by their decrees, the highest first.

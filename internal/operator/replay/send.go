@@ -53,6 +53,10 @@ func (r *lossReplay) queueWrite(ctx context.Context, write candidate) error {
 	if write.loss.OwnBallots != nil {
 		write.since = min(write.since, write.loss.LastDecree)
 	}
+	// Ballots never fall within one history. So this write is of another than the best copy, whose writes below since may be newer.
+	if best := write.loss.BestCopy; write.order.Ballot < best.Ballot && write.since > best.Decree {
+		write.isUncertain = true
+	}
 	if r.pending = append(r.pending, write); len(r.pending) < MaxPendingCount {
 		return nil
 	}
