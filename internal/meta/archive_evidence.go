@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -55,6 +54,8 @@ type archiveRead struct {
 	reader       model.NodeID
 	deadline     time.Duration
 	failureCount int
+	// searchDeadline ends the selection of further readers after maxArchiveFailureCount failures, but not the wait for a selected one.
+	searchDeadline time.Duration
 	// isDirectory is set if a store is a directory, whose content can differ between nodes.
 	isDirectory bool
 	// server is the node that serves the partition, or nil.
@@ -149,7 +150,7 @@ func (l *Leader) handleArchiveReply(read *archiveRead, reply *wire.TaskReply) {
 		read.reader, reply = read.probes.substituteNode, read.probes.substituteReply
 	}
 	if reply == nil && l.now >= read.deadline {
-		reply = &wire.TaskReply{Error: cmp.Or(read.nodeError, "no answer within "+archiveReadTimeout.String())}
+		reply = &wire.TaskReply{Error: "no answer within " + archiveReadTimeout.String()}
 	}
 	if reply == nil && l.getSession(read.reader).isLive() {
 		l.selectProbedNodes(read)

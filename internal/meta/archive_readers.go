@@ -96,9 +96,9 @@ func (l *Leader) selectNextReader(read *archiveRead) (model.NodeID, bool) {
 	return 0, false
 }
 
-// selectReaderWithAccess continues a failed read with a node that may reach the store, for up to archiveComparisonTimeout.
+// selectReaderWithAccess continues a failed read with a node that may reach the store.
 func (l *Leader) selectReaderWithAccess(read *archiveRead, isCandidate func(model.NodeID) bool) (model.NodeID, bool) {
-	if read.deadline = min(read.deadline, l.now+archiveComparisonTimeout); l.now >= read.deadline {
+	if read.searchDeadline = cmp.Or(read.searchDeadline, l.now+archiveComparisonTimeout); l.now >= read.searchDeadline {
 		return 0, false
 	}
 	// The failures since the last success may concern only their partitions.

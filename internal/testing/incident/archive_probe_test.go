@@ -134,24 +134,46 @@ func TestTokenIsNotStaleWhileANewLeaderReadsTheArchive(t *testing.T) {
 	})
 }
 
+// failFirstThreeReaders makes partition 0 dead, and lets getFate decide the reads of the store by all later nodes. A slow one takes 4 s.
+// It returns the token of the report that has the archive.
+func (s *scenario) failFirstThreeReaders(getFate func(*sim.Node) sim.StoreFate) string {
+	s.writeArchivedHistory()
+	s.wipeReplicas()
+	s.startNodes(s.a, s.b, s.c)
+	s.requireStaysDead()
+	token, failingNodes := s.diagnosePartition(0).Loss.Token, map[*sim.Node]bool{}
+	s.Store.Filter = func(request sim.StoreRequest) (sim.StoreFate, time.Duration) {
+		if !isStoreRead(request) {
+			return sim.StoreSucceeds, 0
+		} else if len(failingNodes) < 3 || failingNodes[request.Node] {
+			failingNodes[request.Node] = true
+			return sim.StoreFails, 0
+		}
+		return getFate(request.Node), 4 * time.Second
+	}
+	return token
+}
+
 func TestSearchForANodeWithAccessIsBounded(t *testing.T) {
 	runScript(t, sim.Options{Configure: configureDonor, Nodes: 12}, func(s *scenario) {
-		s.writeArchivedHistory()
-		s.wipeReplicas()
-		s.startNodes(s.a, s.b, s.c)
-		s.requireStaysDead()
-		failingNodes := map[*sim.Node]bool{}
-		s.Store.Filter = func(request sim.StoreRequest) (sim.StoreFate, time.Duration) {
-			if !isStoreRead(request) {
-				return sim.StoreSucceeds, 0
-			} else if len(failingNodes) < 3 || failingNodes[request.Node] {
-				failingNodes[request.Node] = true
-				return sim.StoreFails, 0
+		requestCounts := map[*sim.Node]int{}
+		s.failFirstThreeReaders(func(node *sim.Node) sim.StoreFate { // Each attempt fails after one slow request.
+			if requestCounts[node]++; requestCounts[node]%2 == 1 {
+				return sim.StoreIsSlow
 			}
-			return sim.StoreIsSlow, time.Hour
-		}
+			return sim.StoreFails
+		})
 		s.diagnosePartition(0)
 		s.Run(10 * time.Second)
 		require.Contains(s.t, s.diagnosePartition(0).Reason, "the archive could NOT be read")
+	})
+}
+
+func TestSearchForANodeWithAccessAwaitsASlowReader(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureDonor, Nodes: 6}, func(s *scenario) {
+		token := s.failFirstThreeReaders(func(*sim.Node) sim.StoreFate { return sim.StoreIsSlow })
+		for range 8 {
+			require.Equal(s.t, token, s.diagnosePartition(0).Loss.Token)
+		}
 	})
 }
