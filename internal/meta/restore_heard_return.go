@@ -22,11 +22,15 @@ func (l *Leader) needsApprovalCheck(connection Connection, request *wire.Registe
 	return l.hasApprovalSinceRebuild()
 }
 
+// isOffsetFromRestore reports whether a restore, and no later rebuild, has set TermOffset.
+func (l *Leader) isOffsetFromRestore() bool {
+	source := l.state.Definition.GetRestoreSource()
+	return source != nil && uint64(source.Fence/model.BallotsPerTerm) > l.state.TermOffset
+}
+
 // hasApprovalSinceRebuild reports whether an approval follows the last rebuild, and a record can store a contradiction of it.
 func (l *Leader) hasApprovalSinceRebuild() bool {
-	source := l.state.Definition.GetRestoreSource()
-	isOffsetFromRestore := source != nil && uint64(source.Fence/model.BallotsPerTerm) > l.state.TermOffset
-	if isOffsetFromRestore || !l.state.Definition.HasVersion(3) {
+	if l.isOffsetFromRestore() || !l.state.Definition.HasVersion(3) {
 		return false
 	}
 	isNewApproval := func(seal model.Seal) bool {
@@ -54,7 +58,7 @@ func (l *Leader) checkApprovals(connection Connection, session *session, dump *w
 // hasRunUnderReplacedService reports whether applied, the revision in a heartbeat of node, follows the node's dump and is not
 // from the rebuilt service. Without a stored dump, it assumes so once there is an approval.
 func (l *Leader) hasRunUnderReplacedService(node model.NodeID, applied model.Revision) bool {
-	if applied.Term == 0 || applied.Term > l.state.TermOffset {
+	if applied.Term == 0 || applied.Term > l.state.TermOffset || l.isOffsetFromRestore() {
 		return false
 	}
 	heardTerm := l.state.Unheard.GetHeardDisk(node).Newest.Term

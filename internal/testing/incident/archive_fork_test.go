@@ -232,3 +232,33 @@ func TestDeposedPrimaryWithAFastClockStoresNoForkMarker(t *testing.T) {
 		s.requireNoForkMarker()
 	})
 }
+
+func TestRestoreAfterARebuildRefusesNoHeartbeat(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureDonor}, func(s *scenario) {
+		write := s.writeKey()
+		require.NoError(s.t, s.SyncArchive())
+		target := s.newEmptyCluster()
+		target.LeaveFaultModel()
+		target.loseMetadata(target.Nodes[3])
+		target.rebuildMetadata(target.Nodes[3])
+		target.Run(time.Minute)
+		applied := target.GetState().Applied
+		require.NoError(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)))
+		// Each node's next heartbeat has a revision from before the restore, like one that a slow link has delayed.
+		isDelayed := map[sim.Address]bool{}
+		target.Filter = func(from, _ sim.Address, message wire.Message) sim.Fate {
+			if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat && !isDelayed[from] {
+				heartbeat.Applied, isDelayed[from] = applied, true
+			}
+			return sim.Deliver
+		}
+		target.Run(time.Second)
+		require.NotEmpty(s.t, isDelayed)
+		target.Filter = nil
+		target.Run(time.Minute)
+		for _, node := range target.Nodes[:3] {
+			require.True(s.t, node.IsRunning())
+		}
+		target.requireValues(write)
+	})
+}
