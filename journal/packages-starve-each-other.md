@@ -12,6 +12,6 @@ packages use every core. With other work on the machine, the load reached 500. T
 | `test/runbook` | 260 s | 15 s |
 | `test/writes` | 243 s | 19 s |
 
-**Fix.** The test command runs two packages at a time, with an hour for each. No test's own limits, workload or seed changed.
+**Fix.** The test command runs two packages at a time, and the race detector four, with an hour for each. No test's own limits, workload or seed changed.
 
 **Cost.** CI takes longer, and no longer overloads the machine by accident. Such overload found rows 145 and 390; `go test ./...` still gives it.
