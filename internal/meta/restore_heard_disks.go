@@ -20,7 +20,7 @@ func summarizeDisk(node model.NodeID, dump *wire.RecordDump, copies []*heldCopy)
 		Leaderships: dump.Leaderships,
 	}
 	if dump.Definition != nil {
-		disk.FormerDisks = dump.Definition.Retained.FormerDisks
+		disk.FormerDisks, disk.ShortDisks = dump.Definition.Retained.FormerDisks, dump.Definition.Retained.ShortDisks
 	}
 	for _, held := range copies {
 		for _, grant := range held.record.Copies {

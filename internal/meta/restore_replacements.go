@@ -29,7 +29,10 @@ func hasUnseenReplacement(node model.NodeID, disk, source metastate.HeardDisk) b
 	isDiskEnd := func(ended model.RetainedDisk) bool {
 		return ended.Member.Generation == disk.Generation && slices.Contains(disk.Runs, ended.LastRun)
 	}
-	return slices.ContainsFunc(disk.FormerDisks, func(replaced model.RetainedDisk) bool {
+	unseenShortDisks := slices.DeleteFunc(slices.Clone(disk.ShortDisks), func(replaced model.RetainedDisk) bool {
+		return slices.Contains(source.ShortDisks, replaced)
+	})
+	return slices.ContainsFunc(slices.Concat(disk.FormerDisks, unseenShortDisks), func(replaced model.RetainedDisk) bool {
 		if replaced.Member.Node != node || replaced.Member.Generation == disk.Generation || slices.Contains(source.FormerDisks, replaced) {
 			return false
 		}

@@ -27,3 +27,13 @@ func TestDiskWithoutFormerDisksNeedsTheBranchOfItsPeer(t *testing.T) {
 			"without the named run, newest %+v", newest)
 	}
 }
+
+func TestEmptyDiskThatTheHaltedServiceRegisteredIsAnImage(t *testing.T) {
+	applied, lost := model.Revision{Term: 5, Index: 50, Stamp: 55}, model.Revision{Term: 3, Index: 60, Stamp: 33}
+	definition := &model.Definition{NodeNames: []string{"n0"}}
+	leader := &Leader{Service: &Service{state: &metastate.State{Definition: definition, Applied: applied, Leaderships: []model.Revision{applied}}}}
+	for newest, isImage := range map[model.Revision]bool{applied: true, lost: false} {
+		dump := &wire.RecordDump{Address: wire.NodeAddress{Run: 9}, Runs: []model.RunID{9}, Generation: 2, Newest: newest}
+		require.Equal(t, isImage, leader.findImages(definition, []*wire.RecordDump{dump}, nil)[0], "newest %+v", newest)
+	}
+}

@@ -34,6 +34,8 @@ func (l *Leader) proposeRetainedState() {
 			member := model.Member{Node: node, Generation: disk.Generation}
 			if kept := (model.RetainedDisk{Member: member, LastRun: disk.LastRun}); getFormerDisk(kept) == disk {
 				retained.FormerDisks = append(retained.FormerDisks, kept)
+			} else {
+				retained.ShortDisks = append(retained.ShortDisks, kept)
 			}
 		}
 	}

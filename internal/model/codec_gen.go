@@ -6186,8 +6186,8 @@ func (z *RetainedPolicy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RetainedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Decommissioned)))
 	for za0001 := range z.Decommissioned {
 		o = msgp.AppendUint32(o, uint32(z.Decommissioned[za0001]))
@@ -6207,6 +6207,17 @@ func (z *RetainedState) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Policy")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ShortDisks)))
+	for za0003 := range z.ShortDisks {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.ShortDisks[za0003].Member.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ShortDisks", za0003, "Member")
+			return
+		}
+		o = msgp.AppendUint64(o, uint64(z.ShortDisks[za0003].LastRun))
 	}
 	return
 }
@@ -6304,6 +6315,57 @@ func (z *RetainedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShortDisks")
+			return
+		}
+		if cap(z.ShortDisks) >= int(zb0007) {
+			z.ShortDisks = (z.ShortDisks)[:zb0007]
+		} else {
+			z.ShortDisks = make([]RetainedDisk, zb0007)
+		}
+		for za0003 := range z.ShortDisks {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ShortDisks", za0003)
+				return
+			}
+			for zb0008 > 0 {
+				bts, err = z.ShortDisks[za0003].Member.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ShortDisks", za0003, "Member")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				{
+					var zb0009 uint64
+					zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ShortDisks", za0003, "LastRun")
+						return
+					}
+					z.ShortDisks[za0003].LastRun = RunID(zb0009)
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -6322,7 +6384,10 @@ func (z *RetainedState) Msgsize() (s int) {
 	for za0002 := range z.FormerDisks {
 		s += 1 + z.FormerDisks[za0002].Member.Msgsize() + msgp.Uint64Size
 	}
-	s += z.Policy.Msgsize()
+	s += z.Policy.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.ShortDisks {
+		s += 1 + z.ShortDisks[za0003].Member.Msgsize() + msgp.Uint64Size
+	}
 	return
 }
 

@@ -11,6 +11,8 @@ type RetainedState struct {
 	Decommissioned []NodeID
 	FormerDisks    []RetainedDisk
 	Policy         RetainedPolicy
+	// ShortDisks lists the former disks that must reach a known log end to resume. FormerDisks omits them, so none resumes after a rebuild.
+	ShortDisks []RetainedDisk
 }
 
 // RetainedDisk is a generation that another disk ended.

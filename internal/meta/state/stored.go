@@ -97,8 +97,9 @@ type HeardDisk struct {
 	// ForgottenThrough and Leaderships are as in wire.RecordDump.
 	ForgottenThrough model.Revision
 	Leaderships      []model.Revision
-	// FormerDisks is that of its definition, for every node.
+	// FormerDisks and ShortDisks are those of its definition, for every node.
 	FormerDisks []model.RetainedDisk
+	ShortDisks  []model.RetainedDisk
 }
 
 // HeardCopy is what a HeardDisk held of one partition.

@@ -1105,8 +1105,8 @@ func (z *HeardCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HeardDisk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o, err = z.Newest.MarshalMsg(o)
 	if err != nil {
@@ -1152,6 +1152,14 @@ func (z *HeardDisk) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.FormerDisks[za0006].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "FormerDisks", za0006)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ShortDisks)))
+	for za0007 := range z.ShortDisks {
+		o, err = z.ShortDisks[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ShortDisks", za0007)
 			return
 		}
 	}
@@ -1341,6 +1349,27 @@ func (z *HeardDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShortDisks")
+			return
+		}
+		if cap(z.ShortDisks) >= int(zb0012) {
+			z.ShortDisks = (z.ShortDisks)[:zb0012]
+		} else {
+			z.ShortDisks = make([]model.RetainedDisk, zb0012)
+		}
+		for za0007 := range z.ShortDisks {
+			bts, err = z.ShortDisks[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ShortDisks", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1366,6 +1395,10 @@ func (z *HeardDisk) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0006 := range z.FormerDisks {
 		s += z.FormerDisks[za0006].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0007 := range z.ShortDisks {
+		s += z.ShortDisks[za0007].Msgsize()
 	}
 	return
 }
