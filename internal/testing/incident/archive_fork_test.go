@@ -262,3 +262,63 @@ func TestRestoreAfterARebuildRefusesNoHeartbeat(t *testing.T) {
 		target.requireValues(write)
 	})
 }
+
+// The unacknowledged entry of a precedes the approval, but has a later wall time.
+func TestEntryWithAFastClockHidesTheArchiveFromARebuild(t *testing.T) {
+	offsets := map[string]time.Duration{"correct clocks": 0, "fast clocks": time.Hour}
+	runVariants(t, sim.Options{Nodes: 5, Configure: configureDonor}, offsets, func(s *scenario, offset time.Duration) {
+		s.writeKey()
+		require.NoError(s.t, s.SyncArchive())
+		s.LeaveFaultModel()
+		s.ShiftAllWallClocks(offset)
+		s.CutFromNodes(s.a.Address(), true, true)
+		s.sendWrite(s.a)
+		s.waitForIdleDisks()
+		s.cutPower(s.a, s.b, s.c)
+		s.ShiftAllWallClocks(-offset)
+		s.Heal()
+		s.b.Wipe()
+		s.c.Wipe()
+		s.startNodes(s.b, s.c)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		archived := s.approveAndWrite(s.diagnosePartition(0).Loss)
+		require.NoError(s.t, s.SyncArchive())
+
+		gone := s.listNodesExcept(s.a)
+		s.loseMetadata(gone...)
+		s.rebuildMetadata(gone...)
+		s.Run(time.Second)
+		lacksWrite := s.diagnosePartition(0).Loss.BestCopy.Decree < archived.Response.Decree
+		if offset == 0 {
+			require.False(s.t, lacksWrite)
+		} else {
+			knownbug.AllowSymptom(s.t, 524, lacksWrite, "the loss report gives up an archived write")
+		}
+	})
+}
+
+func TestOutdatedLoneReaderStoresNoForkMarker(t *testing.T) {
+	variants := map[string]bool{"idle": false, "with an unacknowledged entry": true}
+	runVariants(t, sim.Options{Configure: configureDonor}, variants, func(s *scenario, hasUnacknowledgedEntry bool) {
+		s.writeKeys(3)
+		s.runTask(wire.TaskCheckpoint)
+		require.NoError(s.t, s.SyncArchive())
+		s.LeaveFaultModel()
+		s.DeposeLeader(0)
+		backup := s.SnapshotMeta()
+		s.ElectLeader()
+		s.Run(time.Second)
+		if hasUnacknowledgedEntry {
+			s.CutFromNodes(s.a.Address(), true, true)
+			s.sendWrite(s.a)
+			s.waitForIdleDisks()
+		}
+		s.cutPower(s.a)
+		s.Heal()
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		s.putKey(s.newKey(0))
+		require.NoError(s.t, s.SyncArchive())
+		s.switchMetadata(backup, s.a)
+		s.requireNoForkMarker()
+	})
+}
