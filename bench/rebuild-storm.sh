@@ -16,7 +16,7 @@ disk) change='s/1667KB/3334KB/; s/.*rebuild: {bandwidth: 12.5MB/  - limit: {targ
 esac
 scenario=$(mktemp --suffix .yaml)
 trap 'rm -f "$scenario"' EXIT
-sed "$change" "$(dirname "$0")/../internal/testing/drill/scenarios/rebuild-storm.yaml" >"$scenario"
+sed "$change" "$(dirname "$0")/../internal/tools/drill/scenarios/rebuild-storm.yaml" >"$scenario"
 "${SALVOR:-./salvor}" drill "$scenario" "$@" 2>/dev/null | awk -v name="$variant $*" '
 	/^Rebuild \(throttle/ {seconds = $4}
 	/limiting node/ {spare = $(NF - 4)}

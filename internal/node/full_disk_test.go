@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
 func TestIncident67IdentityIsStoredOnAFullDiskThatLacksSpaceForTheDefinition(t *testing.T) {

@@ -36,9 +36,9 @@ var layers = [][]string{
 	{"client", "network/resp", "operator/inspect", "operator/web"},
 	{"server"},
 	// No package above this line can use the tools that test it.
-	{"testing/fault", "testing/history", "testing/knownbug"},
-	{"testing/local", "testing/load", "testing/sim"},
-	{"testing/drill"},
+	{"tools/fault", "tools/history", "testing/knownbug"},
+	{"tools/local", "tools/load", "testing/sim"},
+	{"tools/drill"},
 	{"operator/cli"},
 	{"cmd/salvor"},
 }

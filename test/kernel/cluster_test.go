@@ -18,7 +18,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
-	"github.com/pinecrest-freight/salvor/internal/testing/local"
+	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
 
 var nodeNames = []string{"n0", "n1", "n2"}

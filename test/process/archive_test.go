@@ -21,7 +21,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/cli"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive/objectstore/s3test"
-	"github.com/pinecrest-freight/salvor/internal/testing/local"
+	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
 
 const archivedKeyCount = 20

@@ -18,7 +18,7 @@ import (
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
-	"github.com/pinecrest-freight/salvor/internal/testing/local"
+	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
 
 func startSmallCluster(t *testing.T) *cluster {

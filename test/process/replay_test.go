@@ -12,8 +12,8 @@ import (
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
-	"github.com/pinecrest-freight/salvor/internal/testing/fault"
-	"github.com/pinecrest-freight/salvor/internal/testing/local"
+	"github.com/pinecrest-freight/salvor/internal/tools/fault"
+	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
 
 // waitForCommand repeats a command until it has exitCode, and isExpected accepts its document.

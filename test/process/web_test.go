@@ -17,7 +17,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/operator/web/webtest"
-	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
 // startWebServer runs `salvor web` until the test ends, and returns its URL.

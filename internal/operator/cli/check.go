@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/history"
-	"github.com/pinecrest-freight/salvor/internal/testing/load"
+	"github.com/pinecrest-freight/salvor/internal/tools/history"
+	"github.com/pinecrest-freight/salvor/internal/tools/load"
 )
 
 type checkFlags struct {

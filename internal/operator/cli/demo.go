@@ -10,7 +10,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
-	"github.com/pinecrest-freight/salvor/internal/testing/drill"
+	"github.com/pinecrest-freight/salvor/internal/tools/drill"
 )
 
 func newDemoCommand() *cobra.Command {

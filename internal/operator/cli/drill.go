@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/drill"
-	"github.com/pinecrest-freight/salvor/internal/testing/local"
+	"github.com/pinecrest-freight/salvor/internal/tools/drill"
+	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
 
 func newDrillCommand() *cobra.Command {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/drill"
+	"github.com/pinecrest-freight/salvor/internal/tools/drill"
 )
 
 func printDrillRebuild(table io.Writer, rebuild *drill.Rebuild) {

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/drill"
+	"github.com/pinecrest-freight/salvor/internal/tools/drill"
 )
 
 func printDrillReport(output io.Writer, report *drill.Report) {

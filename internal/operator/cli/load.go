@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/load"
+	"github.com/pinecrest-freight/salvor/internal/tools/load"
 )
 
 const minSeriesInterval = 10 * time.Millisecond

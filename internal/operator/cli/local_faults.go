@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/fault"
-	"github.com/pinecrest-freight/salvor/internal/testing/local"
+	"github.com/pinecrest-freight/salvor/internal/tools/fault"
+	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
 
 func newPowerCutCommand() *cobra.Command {

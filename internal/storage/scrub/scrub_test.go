@@ -8,7 +8,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/engine/enginetest"
 	"github.com/pinecrest-freight/salvor/internal/storage/scrub"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
-	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
 func TestThrottledScrubKeepsItsRate(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
 func newDisk() *fault.Disk { return fault.NewDisk(func() time.Duration { return 0 }) }

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
-	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 

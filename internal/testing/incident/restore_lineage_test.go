@@ -9,9 +9,9 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/testing/fault"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
 var imagePathVariants = map[string]imagePath{"heard": imageIsHeard, "returned": imageReturns, "peer returns": peerReturns}

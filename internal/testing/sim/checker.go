@@ -9,7 +9,7 @@ import (
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
-	"github.com/pinecrest-freight/salvor/internal/testing/history"
+	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
 
 // LossSample compares one approved report with the acknowledged writes that the approval really lost.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/history"
+	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
-	"github.com/pinecrest-freight/salvor/internal/testing/fault"
+	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
 // StartCopy starts a second process of node on a copy of its disk, on another machine that only the metadata

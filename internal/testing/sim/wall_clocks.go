@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/history"
+	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
 
 // expiryTolerance is how early a key may expire: a new leader's first readings of the wall clocks are that old.

@@ -71,8 +71,8 @@
   package: meta/state
   test: TestInheritedApprovalExcusesOnlyUncommittedEntriesOfItsBranch
 - name: own_ballots_excuse_no_later_write
-  file: testing/history/loss.go
+  file: tools/history/loss.go
   text: 'write.Call > b.ownBallotsEnd'
   replacement: 'false'
-  package: testing/history
+  package: tools/history
   test: TestOwnBallotsTolerateNoLossOfAWriteAfterTheApproval

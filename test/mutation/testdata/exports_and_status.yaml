@@ -53,10 +53,10 @@
   package: operator/replay
   test: TestLostExpiryIsNotPresentInAKeyWithTheSameValue
 - name: block_loss_excuses_no_later_write
-  file: testing/history/loss.go
+  file: tools/history/loss.go
   text: 'return !isLater && '
   replacement: 'return (isLater || true) && '
-  package: testing/history
+  package: tools/history
   test: TestLostBlockExcusesNoLaterWrite
 - name: empty_service_is_an_alarm
   file: meta/conditions.go

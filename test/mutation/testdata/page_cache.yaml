@@ -2,25 +2,25 @@
   file: storage/vfs/kernel_file.go
   text: 'return f.ReadDeviceAt(buffer, offset)'
   replacement: 'return count, err'
-  package: testing/fault
+  package: tools/fault
   test: TestIncident37BadSectorFailsBufferedReadsOfItsFolioOnly
 - name: whole_sectors_after_a_failed_write
   file: storage/vfs/kernel_file.go
   text: '!IsBadSector(readErr)'
   replacement: 'readErr == nil || true'
-  package: testing/fault
+  package: tools/fault
   test: TestIncident37PartialWriteRepairsABadSector
 - name: size_after_a_write_of_whole_sectors
   file: storage/vfs/kernel_file.go
   text: 'size < end {'
   replacement: 'size < 0 {'
-  package: testing/fault
+  package: tools/fault
   test: TestIncident37PartialWriteRepairsABadSector
 - name: second_sync_of_an_inherited_file
   file: storage/vfs/kernel_file.go
   text: 'if file.Sync() == nil {'
   replacement: 'if false {'
-  package: testing/fault
+  package: tools/fault
   test: TestIncident38SyncOfAnInheritedFileAcceptsLostWrites
 - name: raft_log_is_loaded_without_the_page_cache
   file: meta/consensus/frame_scan.go
@@ -50,13 +50,13 @@
   file: storage/vfs/mirror.go
   text: 'readRange(file.ReadDeviceAt,'
   replacement: 'readRange(file.ReadAt,'
-  package: testing/fault
+  package: tools/fault
   test: TestIncident39MirroredFileIsReadFromTheDevice
 - name: local_error_is_no_corruption
   file: storage/vfs/mirror.go
   text: 'case IsBadSector(err):'
   replacement: 'case err != nil:'
-  package: testing/fault
+  package: tools/fault
   test: TestIncident43ExhaustionIsNoCorruptionOfAMirroredFile
 - name: failed_write_back_is_a_failed_sync
   file: storage/table/blocks.go

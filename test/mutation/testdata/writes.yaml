@@ -129,10 +129,10 @@
   package: network/router
   test: TestStoppedWriteIsNotAttemptedAgain
 - name: write_checker_late_write
-  file: testing/history/check_key.go
+  file: tools/history/check_key.go
   text: 'checkWriteOrder(operations)'
   replacement: 'nil'
-  package: testing/history
+  package: tools/history
   test: TestIncident56CheckerFindsLateWritesAsASearchDoes
 - name: write_unknown_entry_kind
   file: node/replica/storage.go

@@ -1,0 +1,58 @@
+package drill
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/tools/history"
+)
+
+// Decree N is written at second N. The seal keeps 4 of 10 writes, and the next primary writes decree 2000.
+func TestLossComparisonRefusesEachWrongReport(t *testing.T) {
+	origin := time.Date(2027, 1, 15, 8, 0, 0, 0, time.UTC)
+	newWrite := func(ballot, decree uint64) history.Operation {
+		return history.Operation{
+			Key: "parcel", Kind: history.Put, Outcome: history.OK, Value: history.ValueID{Writer: 1, Sequence: decree},
+			Call: int64(decree) * int64(time.Second), Return: int64(decree)*int64(time.Second) + 1, Receipt: history.NewReceipt(0, ballot, decree),
+		}
+	}
+	for _, test := range []struct {
+		change   func(loss *admin.Loss, finalRead *history.Operation)
+		expected string
+	}{
+		{func(*admin.Loss, *history.Operation) {}, ""},
+		{func(loss *admin.Loss, _ *history.Operation) { loss.FirstDecree++ }, "omits the lost"},
+		{func(loss *admin.Loss, _ *history.Operation) { loss.LastDecree = 9 }, "omits the lost"},
+		{func(loss *admin.Loss, _ *history.Operation) { loss.FirstDecree-- }, "includes the surviving"},
+		{func(loss *admin.Loss, _ *history.Operation) { loss.LastDecree = 2000 }, "includes the surviving"},
+		{func(_ *admin.Loss, read *history.Operation) { read.Value.Sequence = 7 }, "includes the surviving"},
+		{func(loss *admin.Loss, _ *history.Operation) { loss.FromTime = origin.Add(6 * time.Second) }, "time window"},
+		{func(loss *admin.Loss, _ *history.Operation) { loss.ToTime = origin.Add(9 * time.Second) }, "time window"},
+		{func(loss *admin.Loss, _ *history.Operation) { loss.CommittedThrough = 20 }, "calls decree 20 committed"},
+		{func(loss *admin.Loss, _ *history.Operation) { loss.LastDecree = 1024 }, "too wide"},
+	} {
+		loss := &admin.Loss{
+			BestCopy: admin.Point{Ballot: 1, Decree: 4}, FirstDecree: 5, LastDecree: 74, CommittedThrough: 8, LikelyLastDecree: 9,
+			FromTime: origin.Add(4 * time.Second), ToTime: origin.Add(40 * time.Second),
+		}
+		finalRead := history.Operation{Key: "parcel", Kind: history.Get, Outcome: history.OK, Final: true, Value: newWrite(3, 2000).Value}
+		test.change(loss, &finalRead)
+		operations := []history.Operation{newWrite(3, 2000), finalRead}
+		for decree := range uint64(10) {
+			operations = append(operations, newWrite(1, decree+1))
+		}
+		comparer := lossComparer{origin: origin, isolationTimeout: 30 * time.Second, partitionCount: 1}
+		comparer.compareReports([]admin.Approval{{Event: admin.Event{Ballot: 2, RecoveryPoint: &admin.Point{Decree: 4}, Loss: loss}}}, operations)
+		require.EqualValues(t, 6, comparer.LostCount)
+		if test.expected == "" {
+			require.Empty(t, comparer.Mismatches)
+			require.Equal(t, []int64{4, 5, 70}, []int64{comparer.CertainCount, comparer.LikelyCount, comparer.BoundCount})
+		} else {
+			require.Len(t, comparer.Mismatches, 1, test.expected)
+			require.Contains(t, comparer.Mismatches[0], test.expected)
+		}
+	}
+}

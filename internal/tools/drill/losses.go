@@ -1,0 +1,68 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/tools/history"
+)
+
+const (
+	approvalOperator     = "drill"
+	approvalInterval     = 200 * time.Millisecond
+	maxParallelApprovals = 128
+)
+
+// approveLosses approves loss reports, each with its own token, until no partition is dead or damaged.
+func (d *drill) approveLosses(ctx context.Context) error {
+	reportsByToken := map[string]*admin.Loss{}
+	waitErr := d.waitUntil(ctx, approvalInterval, func(ctx context.Context) error {
+		if _, err := d.waitUntilSettled(ctx); err != nil {
+			return err
+		}
+		diagnosis, err := d.admin.Diagnose(ctx, nil)
+		if err != nil || len(diagnosis.Partitions) == 0 {
+			return err
+		}
+		var group errgroup.Group
+		group.SetLimit(maxParallelApprovals)
+		for _, partition := range diagnosis.Partitions {
+			if partition.Loss != nil && diagnosis.IsComplete() {
+				reportsByToken[partition.Loss.Token] = partition.Loss
+				group.Go(func() error {
+					_, err := d.admin.Approve(ctx, partition.ID, partition.Loss.Token, approvalOperator)
+					return err
+				})
+			}
+		}
+		return cmp.Or(group.Wait(), fmt.Errorf("%d partitions are dead or damaged", len(diagnosis.Partitions)))
+	})
+	events, err := d.admin.ListEvents(ctx, time.Time{})
+	if err != nil {
+		return errors.Join(waitErr, err)
+	}
+	for _, approval := range events.Approvals {
+		if shown, isOwn := reportsByToken[approval.Loss.Token]; isOwn {
+			approval.Loss = shown // The promise concerns what the operator saw before the approval.
+			d.approvals = append(d.approvals, approval)
+		}
+	}
+	if waitErr == nil && len(d.approvals) == 0 {
+		return errors.New("no partition had a loss report")
+	}
+	return waitErr
+}
+
+// listApprovedLosses returns the losses that the check of the history tolerates.
+func (d *drill) listApprovedLosses() (losses []history.Loss) {
+	for _, approval := range d.approvals {
+		losses = append(losses, history.Loss{Partition: approval.Partition, Report: *approval.Loss})
+	}
+	return losses
+}

@@ -1,0 +1,122 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/tools/history"
+	"github.com/pinecrest-freight/salvor/internal/tools/local"
+)
+
+// outageStep limits every node's link to Bandwidth, and takes the targets' network and power for Duration. Their peers
+// see no connection reset. The targets are still stopped at its end.
+type outageStep struct {
+	Targets   targets         `yaml:"targets"`
+	Duration  time.Duration   `yaml:"duration"`
+	Bandwidth config.ByteSize `yaml:"bandwidth"`
+}
+
+func (s *outageStep) validate() error {
+	return cmp.Or(s.Targets.validate(), checkAtLeast("duration", s.Duration, time.Second), checkAtLeast("bandwidth", s.Bandwidth, 1<<20))
+}
+
+// Outage counts the writes that began during an outage step.
+type Outage struct {
+	Seconds    float64 `json:"seconds"`
+	WriteCount int     `json:"writes"`
+	// LoneCount partitions were left with one live copy. LoneBytes is their preloaded size.
+	LoneCount int   `json:"partitions_with_one_copy"`
+	LoneBytes int64 `json:"bytes_with_one_copy"`
+	// The counts of writes that were not acknowledged, whatever the error.
+	RefusedWithoutCopy int `json:"refused_writes_without_live_copy"`
+	RefusedWithCopy    int `json:"refused_writes_with_live_copy"`
+	// MinRefusedWithCopy is modelled by computeMinRefusedWrites.
+	MinRefusedWithCopy int `json:"min_refused_writes_with_live_copy"`
+}
+
+// outagePeriod is the record of an outage step. Its times are on the clock of the history.
+type outagePeriod struct {
+	beginTime, endTime int64
+	bandwidth          float64
+	// survivors holds the replicas of each partition that kept their power.
+	survivors [][]string
+}
+
+func (d *drill) runOutage(ctx context.Context, s *outageStep) error {
+	names, err := d.resolveTargets(ctx, s.Targets)
+	if err != nil {
+		return err
+	}
+	list, err := d.admin.GetPartitions(ctx)
+	if err != nil {
+		return err
+	}
+	period := &outagePeriod{beginTime: history.GetTime(), bandwidth: float64(s.Bandwidth)}
+	for _, partition := range list.Partitions {
+		period.survivors = append(period.survivors, local.ExcludeNames(partition.Replicas, names))
+	}
+	for _, current := range []step{
+		{Limit: &limitStep{Targets: targets{local.TargetNodes}, Bandwidth: &s.Bandwidth}},
+		{Isolate: &isolateStep{Targets: names}}, {PowerCut: &powerCutStep{Targets: names, Torn: true}}, {Sleep: s.Duration}, {Heal: names},
+	} {
+		if err := d.runStep(ctx, current); err != nil {
+			return err
+		}
+	}
+	period.endTime, d.outage = history.GetTime(), period
+	return nil
+}
+
+// countWrites takes the size of each partition.
+func (p *outagePeriod) countWrites(operations []history.Operation, sizes []int64) *Outage {
+	result := &Outage{Seconds: time.Duration(p.endTime - p.beginTime).Seconds()}
+	writeCounts := make([]int, len(p.survivors))
+	for index := range operations {
+		write := &operations[index]
+		if write.Kind == history.Get || write.Call < p.beginTime || write.Call >= p.endTime {
+			continue
+		}
+		partition := model.PartitionForKey([]byte(write.Key), len(p.survivors))
+		writeCounts[partition]++
+		result.WriteCount++
+		switch {
+		case write.Outcome == history.OK:
+		case len(p.survivors[partition]) == 0:
+			result.RefusedWithoutCopy++
+		default:
+			result.RefusedWithCopy++
+		}
+	}
+	copiesBySource := map[string][]secondCopy{}
+	for partition, survivors := range p.survivors {
+		if len(survivors) == 1 {
+			result.LoneCount++
+			result.LoneBytes += sizes[partition]
+			copiesBySource[survivors[0]] = append(copiesBySource[survivors[0]],
+				secondCopy{seconds: float64(sizes[partition]) / p.bandwidth, writeRate: float64(writeCounts[partition]) / result.Seconds})
+		}
+	}
+	for _, copies := range copiesBySource {
+		result.MinRefusedWithCopy += int(computeMinRefusedWrites(copies, result.Seconds))
+	}
+	return result
+}
+
+// secondCopy occupies its source's link for seconds. Until it ends, its partition refuses writeRate writes per second.
+type secondCopy struct{ seconds, writeRate float64 }
+
+// computeMinRefusedWrites models a source that uses its whole link from the first instant, in descending order of
+// writeRate / seconds. That order is optimal (Smith's rule) if all copies end within outageSeconds. It sorts copies.
+func computeMinRefusedWrites(copies []secondCopy, outageSeconds float64) (count float64) {
+	slices.SortFunc(copies, func(a, b secondCopy) int { return cmp.Compare(b.writeRate/b.seconds, a.writeRate/a.seconds) })
+	elapsedSeconds := 0.0
+	for _, current := range copies {
+		elapsedSeconds += current.seconds
+		count += current.writeRate * min(elapsedSeconds, outageSeconds)
+	}
+	return count
+}
