@@ -5,5 +5,4 @@
 // does not know unless that is zero, so a new field stays zero until the ClusterVersion permits it.
 package model
 
-//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
-//go:generate gofmt -w -r "msgp.Skip(a) -> SkipZeroField(a)" codec_gen.go
+//go:generate go run ../../scripts/codecgen

@@ -4,5 +4,4 @@
 // cluster version permits them.
 package wire
 
-//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
-//go:generate gofmt -w -r "msgp.Skip(a) -> model.SkipZeroField(a)" codec_gen.go
+//go:generate go run ../../scripts/codecgen
