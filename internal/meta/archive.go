@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -14,21 +14,21 @@ import (
 var errNoArchive = errors.New("the cluster has no archive; give it one with `salvor settings set archive=URL`")
 
 // GetArchive returns the archive's settings, and what the live nodes last reported.
-func (l *Leader) GetArchive() (admin.Archive, error) {
+func (l *Leader) GetArchive() (api.Archive, error) {
 	settings := &l.cluster.Settings
 	if settings.Archive == "" {
-		return admin.Archive{}, errNoArchive
+		return api.Archive{}, errNoArchive
 	}
-	result := admin.Archive{
+	result := api.Archive{
 		URL: settings.Archive, Cluster: archive.FormatClusterName(l.file.ID, l.cluster.Origin), Retention: settings.ArchiveRetention,
-		Nodes: []admin.NodeArchive{},
+		Nodes: []api.NodeArchive{},
 	}
 	for _, session := range l.sessions {
 		if stats := session.stats.Archive; stats != nil && session.isLive() {
-			figures := admin.ArchiveFigures{
+			figures := api.ArchiveFigures{
 				LagSeconds: time.Duration(stats.Lag).Seconds(), Requests: stats.RequestCount, UploadedBytes: stats.UploadedBytes, WrittenBytes: stats.WrittenBytes,
 			}
-			result.Nodes = append(result.Nodes, admin.NodeArchive{Name: l.GetNodeName(session.node), ArchiveFigures: figures, Error: stats.Error})
+			result.Nodes = append(result.Nodes, api.NodeArchive{Name: l.GetNodeName(session.node), ArchiveFigures: figures, Error: stats.Error})
 			result.LagSeconds, result.Requests = max(result.LagSeconds, figures.LagSeconds), result.Requests+figures.Requests
 			result.UploadedBytes, result.WrittenBytes = result.UploadedBytes+figures.UploadedBytes, result.WrittenBytes+figures.WrittenBytes
 		}
@@ -38,9 +38,9 @@ func (l *Leader) GetArchive() (admin.Archive, error) {
 
 // PollArchiveSync starts the sync id on every live node that does not know it, and returns its state. A partition counts only
 // on the word of its recorded server. Errors of a state that is not done may yet end.
-func (l *Leader) PollArchiveSync(id uint64, done func(admin.TaskState, error)) {
+func (l *Leader) PollArchiveSync(id uint64, done func(api.TaskState, error)) {
 	if l.cluster.Settings.Archive == "" {
-		done(admin.TaskState{}, errNoArchive)
+		done(api.TaskState{}, errNoArchive)
 		return
 	}
 	archivedBy := map[wire.Progress]string{}
@@ -49,7 +49,7 @@ func (l *Leader) PollArchiveSync(id uint64, done func(admin.TaskState, error)) {
 			archivedBy[wire.Progress{Partition: archived.Partition, Ballot: archived.Ballot}] = name
 		}
 	}, func(down, silent []string, err error) {
-		state, deadCount := admin.TaskState{Done: true, Errors: []string{}, Unreachable: append(down, silent...)}, 0
+		state, deadCount := api.TaskState{Done: true, Errors: []string{}, Unreachable: append(down, silent...)}, 0
 		for partition := range model.PartitionID(len(l.partitions)) {
 			switch server := l.getActiveServer(partition); {
 			case server == nil && !l.isAdvancing(partition):

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -255,7 +255,7 @@ func (l *Leader) explainArchive(found *finding) string {
 	case answer.Error != "":
 		return "; the archive could NOT be read, and may hold more: repair the access to it before an approval (" + answer.Error + ")"
 	case l.isDirectoryEmpty(found):
-		return "; " + admin.ArchiveNotFoundWarning + ", and may hold more: no live node has a restorable position in its directory, " +
+		return "; " + api.ArchiveNotFoundWarning + ", and may hold more: no live node has a restorable position in its directory, " +
 			"so check that it is mounted before an approval"
 	case !l.needsArchive(found) || answer.PartialError != "":
 		return explainPartialRead(answer)

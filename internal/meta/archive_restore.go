@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -16,7 +16,7 @@ var errReconfiguring = fmt.Errorf("partitions are being reconfigured: %w", ErrNo
 
 // RestoreArchive is `salvor restore`. It seals each partition of an empty cluster at a position of another cluster's archive,
 // from which the partition is then assembled like any other. Repeating a request changes nothing.
-func (l *Leader) RestoreArchive(request *admin.RestoreRequest, done func(error)) {
+func (l *Leader) RestoreArchive(request *api.RestoreRequest, done func(error)) {
 	if stored := l.state.Definition.RestoreSource; stored != nil {
 		if stored.URL != request.Source.URL || stored.Cluster != request.Source.Cluster || stored.Time != request.Source.Time {
 			done(fmt.Errorf("the cluster was already restored from %s with other options; a restore needs a new cluster", stored.URL))
@@ -52,7 +52,7 @@ func (l *Leader) RestoreArchive(request *admin.RestoreRequest, done func(error))
 }
 
 // checkRestoredPositions refuses a repeated request that selects other positions than the restore has sealed.
-func (l *Leader) checkRestoredPositions(request *admin.RestoreRequest) error {
+func (l *Leader) checkRestoredPositions(request *api.RestoreRequest) error {
 	source := l.state.Definition.RestoreSource
 	for index, requested := range request.Partitions[:min(len(request.Partitions), len(l.partitions))] {
 		var restored model.Position
@@ -68,7 +68,7 @@ func (l *Leader) checkRestoredPositions(request *admin.RestoreRequest) error {
 	return nil
 }
 
-func (l *Leader) decodeRestoredRecords(request *admin.RestoreRequest) ([]model.Record, error) {
+func (l *Leader) decodeRestoredRecords(request *api.RestoreRequest) ([]model.Record, error) {
 	if _, err := request.Source.URL.Parse(); err != nil {
 		return nil, err
 	} else if !l.cluster.HasVersion(model.ArchiveVersion) {
@@ -144,7 +144,7 @@ func (l *Leader) checkCopiesEmpty(ballotLead model.Ballot, done func(error)) {
 }
 
 // proposeRestore raises the terms above every archived ballot, and seals the partitions.
-func (l *Leader) proposeRestore(request *admin.RestoreRequest, archived []model.Record) (isStored func() bool) {
+func (l *Leader) proposeRestore(request *api.RestoreRequest, archived []model.Record) (isStored func() bool) {
 	offset := l.term + l.state.TermOffset
 	for index := range archived {
 		offset = max(offset, uint64(max(archived[index].Ballot, request.Partitions[index].Position.Ballot)/model.BallotsPerTerm))

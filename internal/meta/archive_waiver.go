@@ -4,13 +4,13 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
-// A report of lost blocks that warns of an unread archive has admin.ArchiveWaiverSuffix in its token. Only such a token lets
+// A report of lost blocks that warns of an unread archive has api.ArchiveWaiverSuffix in its token. Only such a token lets
 // the primary delete the blocks without the archive's answer, whatever has happened to the store since the report.
 
 // isArchiveReadPending reports whether the archive's first answer for found, or a newer one for a served partition, is outstanding.
@@ -40,12 +40,12 @@ func (l *Leader) isDirectoryEmpty(found *finding) bool {
 // lacksDirectoryWaiver reports whether token would delete the lost blocks of found on the answer of an empty directory, although
 // its report had no such warning. The primary takes an empty listing for an answer, so Record.AwaitsArchive would not stop it.
 func (l *Leader) lacksDirectoryWaiver(found *finding, token string) bool {
-	return l.needsArchiveWaiver(found) && l.isDirectoryEmpty(found) && !strings.HasSuffix(token, admin.ArchiveWaiverSuffix)
+	return l.needsArchiveWaiver(found) && l.isDirectoryEmpty(found) && !strings.HasSuffix(token, api.ArchiveWaiverSuffix)
 }
 
 // matchesToken reports whether token, with or without a waiver, identifies loss.
 func matchesToken(loss *recovery.Loss, token string) bool {
-	return loss.Token == token || len(loss.Blocks) > 0 && loss.Token+admin.ArchiveWaiverSuffix == token
+	return loss.Token == token || len(loss.Blocks) > 0 && loss.Token+api.ArchiveWaiverSuffix == token
 }
 
 // mustAwaitArchive returns Record.AwaitsArchive for the successor of record that stores the approval of decision by token.
@@ -61,7 +61,7 @@ func (l *Leader) mustAwaitArchive(record *model.Record, decision *recovery.Decis
 	hasEarlierBlock := func(survivor recovery.Survivor) bool {
 		return slices.ContainsFunc(survivor.LostBlocks, func(block model.LostBlock) bool { return block.IsIn(undeleted) })
 	}
-	return !strings.HasSuffix(token, admin.ArchiveWaiverSuffix) || record.AwaitsArchive && slices.ContainsFunc(decision.Survivors, hasEarlierBlock)
+	return !strings.HasSuffix(token, api.ArchiveWaiverSuffix) || record.AwaitsArchive && slices.ContainsFunc(decision.Survivors, hasEarlierBlock)
 }
 
 // hasEndedApproval reports whether found has a block of the partition's last approval in its loss report again.

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/placement"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -35,13 +35,13 @@ type contentsSurvey struct {
 
 // Bootstrap calls done once the partitions exist. If the service is empty, it first stores the definition in file,
 // but only after every node of file has reported an empty data directory.
-func (l *Leader) Bootstrap(file *config.Cluster, done func(admin.Bootstrap, error)) {
+func (l *Leader) Bootstrap(file *config.Cluster, done func(api.Bootstrap, error)) {
 	if l.definition.newest != nil || l.halted {
 		l.waitForPartitions(file, done)
 		return
 	}
 	if err := compareFiles(l.file, file); err != nil {
-		done(admin.Bootstrap{}, err)
+		done(api.Bootstrap{}, err)
 		return
 	}
 	l.definition.survey = contentsSurvey{id: l.newReplyID(), answers: make(map[string]string), isAsked: make(map[uint64]bool)}
@@ -58,7 +58,7 @@ func (l *Leader) Bootstrap(file *config.Cluster, done func(admin.Bootstrap, erro
 				}
 			}
 			if err != nil {
-				done(admin.Bootstrap{}, err)
+				done(api.Bootstrap{}, err)
 			} else {
 				l.waitForPartitions(file, done)
 			}
@@ -118,7 +118,7 @@ func (s *contentsSurvey) checkEmpty(file *config.Cluster) error {
 	}
 	if silent := s.listSilent(file); len(silent) > 0 {
 		return fmt.Errorf("%w, and %d did not answer within %v, such as %s; nothing was stored",
-			admin.ErrBootstrapIncomplete, len(silent), bootstrapTimeout, silent[0])
+			api.ErrBootstrapIncomplete, len(silent), bootstrapTimeout, silent[0])
 	}
 	return nil
 }
@@ -135,8 +135,8 @@ func (l *Leader) proposeFirstDefinition(file *config.Cluster) {
 }
 
 // waitForPartitions calls done once the partitions exist. They are created when every node has registered.
-func (l *Leader) waitForPartitions(file *config.Cluster, done func(admin.Bootstrap, error)) {
-	result := admin.Bootstrap{Created: len(l.partitions) == 0, Absent: []string{}}
+func (l *Leader) waitForPartitions(file *config.Cluster, done func(api.Bootstrap, error)) {
+	result := api.Bootstrap{Created: len(l.partitions) == 0, Absent: []string{}}
 	l.startOperation(storeTimeout, &operation{
 		isComplete: func() bool { return l.state.Rollback != "" || l.CheckReady(nil) == nil },
 		finish: func(err error) {

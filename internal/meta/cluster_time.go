@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/clustertime"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -255,17 +255,17 @@ func getMachine(address string) string {
 	return address[:separator]
 }
 
-func (l *Leader) listClockConditions() (conditions []admin.Condition) {
+func (l *Leader) listClockConditions() (conditions []api.Condition) {
 	clock := &l.time.clock
 	addCondition := func(subject, format string, difference time.Duration) {
 		if difference.Abs() > maxClockError {
-			conditions = append(conditions, admin.NewCondition(admin.ConditionClockWrong, subject, fmt.Sprintf(format, difference.Round(time.Second))))
+			conditions = append(conditions, api.NewCondition(api.ConditionClockWrong, subject, fmt.Sprintf(format, difference.Round(time.Second))))
 		}
 	}
 	format := "the wall clock differs by %v from another, and no third one decides; until then, writes with a relative expiry are refused"
 	if clock.IsAgreed() {
 		format = "the wall clock differs by %v from the others, and is ignored; a second wrong one can make keys expire early"
-		addCondition(admin.SubjectCluster, "the cluster time is %v ahead of the wall clocks, so absolute expiries pass that much early", clock.GetLead(l.now))
+		addCondition(api.SubjectCluster, "the cluster time is %v ahead of the wall clocks, so absolute expiries pass that much early", clock.GetLead(l.now))
 	}
 	for _, session := range l.sessions {
 		if offset, isKnown := l.time.offsets[session.node]; isKnown && session.isLive() {

@@ -10,10 +10,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/rebuild"
 	"github.com/pinecrest-freight/salvor/internal/meta/report"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -32,37 +32,37 @@ func (s *Service) SetCertificateExpiry(name string, expiry time.Time) {
 func (s *Service) SetClientExpiries(expiries map[string]time.Time) { s.clientExpiries = expiries }
 
 // listConditions returns everything that is wrong with the nodes and the partitions. status has its other fields.
-func (l *Leader) listConditions(status *admin.Status) (conditions []admin.Condition) {
-	addConditions := func(kind admin.ConditionKind, causes ...string) {
+func (l *Leader) listConditions(status *api.Status) (conditions []api.Condition) {
+	addConditions := func(kind api.ConditionKind, causes ...string) {
 		for _, cause := range causes {
-			conditions = append(conditions, admin.NewCondition(kind, admin.SubjectCluster, cause))
+			conditions = append(conditions, api.NewCondition(kind, api.SubjectCluster, cause))
 		}
 	}
 	if err := l.CheckReady(nil); errors.Is(err, ErrRolledBack) || errors.Is(err, ErrNotBootstrapped) {
-		addConditions(admin.ConditionMetadataLost, err.Error())
+		addConditions(api.ConditionMetadataLost, err.Error())
 	}
-	addConditions(admin.ConditionNetworkSplit, l.listSplitAlarms()...)
+	addConditions(api.ConditionNetworkSplit, l.listSplitAlarms()...)
 	conditions = append(conditions, status.Partitions.ListConditions()...)
-	addConditions(admin.ConditionPartitionStopped, l.listStopAlarms()...)
+	addConditions(api.ConditionPartitionStopped, l.listStopAlarms()...)
 	for _, alarm := range l.listMarkAlarms() {
 		name, cause, _ := strings.Cut(alarm, ": ")
-		conditions = append(conditions, admin.NewCondition(admin.ConditionSyncedWritesLost, name, cause))
+		conditions = append(conditions, api.NewCondition(api.ConditionSyncedWritesLost, name, cause))
 	}
 	conditions = append(conditions, l.listClockConditions()...)
-	addConditions(admin.ConditionRelocationWaiting, l.listRelocationAlarms()...)
-	addConditions(admin.ConditionRebuildHindered, l.listRebuildAlarms()...)
+	addConditions(api.ConditionRelocationWaiting, l.listRelocationAlarms()...)
+	addConditions(api.ConditionRebuildHindered, l.listRebuildAlarms()...)
 	rebuildStatus := &status.Rebuild
 	if nodes := rebuildStatus.ConflictNodes; len(nodes) > 0 {
-		addConditions(admin.ConditionRebuildHindered, fmt.Sprintf(
+		addConditions(api.ConditionRebuildHindered, fmt.Sprintf(
 			"the rebuild exceeds the latency budget on %d nodes, such as %s, for second copies, at its lowest rate, or to keep its deadline of %v",
 			len(nodes), nodes[0], l.getRebuildDeadline()))
 	}
 	if rebuildStatus.MissingBytes > rebuildStatus.SpareBytes {
-		addConditions(admin.ConditionRebuildLacksSpace, fmt.Sprintf("the missing copies have %s, and the live nodes can take %s",
+		addConditions(api.ConditionRebuildLacksSpace, fmt.Sprintf("the missing copies have %s, and the live nodes can take %s",
 			formatBytes(rebuildStatus.MissingBytes), formatBytes(rebuildStatus.SpareBytes)))
 	}
 	if rebuildStatus.Paused {
-		addConditions(admin.ConditionRebuildPaused, "the rebuild is paused")
+		addConditions(api.ConditionRebuildPaused, "the rebuild is paused")
 	}
 	for _, session := range l.sessions {
 		if l.GetNodeName(session.node) != "" {
@@ -70,7 +70,7 @@ func (l *Leader) listConditions(status *admin.Status) (conditions []admin.Condit
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(l.clientExpiries)) {
-		conditions = append(conditions, admin.ListCertificateConditions(name, l.clientExpiries[name], report.ToTime(l.driver.GetWallTime()))...)
+		conditions = append(conditions, api.ListCertificateConditions(name, l.clientExpiries[name], report.ToTime(l.driver.GetWallTime()))...)
 	}
 	return conditions
 }
@@ -91,63 +91,63 @@ func (l *Leader) listSplitAlarms() []string {
 }
 
 // addExpiredCertificates makes check fail if one of the named running processes could not connect again after a stop.
-func (l *Leader) addExpiredCertificates(check *admin.StopCheck, names []string) {
+func (l *Leader) addExpiredCertificates(check *api.StopCheck, names []string) {
 	for _, name := range names {
-		if found := l.listCertificateConditions(name); len(found) > 0 && found[0].Kind == admin.ConditionCertificateExpired {
+		if found := l.listCertificateConditions(name); len(found) > 0 && found[0].Kind == api.ConditionCertificateExpired {
 			check.OK, check.ExpiredCertificates = false, append(check.ExpiredCertificates, name)
 		}
 	}
 }
 
-func (l *Leader) listNodeConditions(session *session) []admin.Condition {
+func (l *Leader) listNodeConditions(session *session) []api.Condition {
 	name, isDecommissioned := l.GetNodeName(session.node), l.state.GetNode(session.node).Decommissioned
 	stats := session.stats
 	stats.DiskUnusable = stats.DiskUnusable && session.isLive()
 	if !session.isLive() {
 		stats.Archive = nil
 	}
-	conditions := admin.ListNodeConditions(name, &stats)
-	addCondition := func(kind admin.ConditionKind, cause string) {
-		conditions = append(conditions, admin.NewCondition(kind, name, cause))
+	conditions := api.ListNodeConditions(name, &stats)
+	addCondition := func(kind api.ConditionKind, cause string) {
+		conditions = append(conditions, api.NewCondition(kind, name, cause))
 	}
 	if l.now < session.refusalAlarmUntil {
-		addCondition(admin.ConditionProcessRefused, session.refusalAlarm)
+		addCondition(api.ConditionProcessRefused, session.refusalAlarm)
 	}
 	if l.isEvidenceOverdue(session) {
-		addCondition(admin.ConditionEvidenceOverdue,
+		addCondition(api.ConditionEvidenceOverdue,
 			"the node sends heartbeats but no evidence, and a recovery waits for it; check its disk, or stop it")
 	}
 	if l.isReportedImpaired(session) {
-		addCondition(admin.ConditionNodeImpaired, "the node is impaired: "+l.DescribeImpairment(l.detector.GetVerdict(session.node))+
+		addCondition(api.ConditionNodeImpaired, "the node is impaired: "+l.DescribeImpairment(l.detector.GetVerdict(session.node))+
 			"; until that ends, it holds only the roles that no other node can take")
 	}
 	switch {
 	case isDecommissioned:
 		return conditions
 	case !l.isReportedAlive(session):
-		addCondition(admin.ConditionNodeDown, "the node is down")
+		addCondition(api.ConditionNodeDown, "the node is down")
 	case l.isDraining(session.node):
-		addCondition(admin.ConditionNodeDraining, "the node takes no role until it restarts")
+		addCondition(api.ConditionNodeDraining, "the node takes no role until it restarts")
 	}
 	minFreeBytes := max(stats.TableBytes/lowSpaceDivisor, min(minSpareBytes, int64(l.cluster.Settings.LogSize)))
 	switch report := session.report; {
 	case !session.isLive() || stats.DiskUnusable || report == nil:
 	case slices.Contains(l.listFullNodes(), session.node):
-		addCondition(admin.ConditionDisksFull, fmt.Sprintf("the disk is full but for a reserve of %s, so its partitions refuse new values; "+
+		addCondition(api.ConditionDisksFull, fmt.Sprintf("the disk is full but for a reserve of %s, so its partitions refuse new values; "+
 			"delete keys, or add disk space or nodes", formatBytes(report.FreeBytes)))
 	case report.FreeBytes < minFreeBytes || stats.UsesReserve:
-		addCondition(admin.ConditionDiskSpaceLow, fmt.Sprintf("the disk has %s free beside %s of tables; add disk space or nodes",
+		addCondition(api.ConditionDiskSpaceLow, fmt.Sprintf("the disk has %s free beside %s of tables; add disk space or nodes",
 			formatBytes(report.FreeBytes), formatBytes(stats.TableBytes)))
 	}
 	return append(conditions, l.listCertificateConditions(name)...)
 }
 
-func (l *Leader) listCertificateConditions(name string) []admin.Condition {
-	return admin.ListCertificateConditions(name, l.certificateExpiries[name], report.ToTime(l.driver.GetWallTime()))
+func (l *Leader) listCertificateConditions(name string) []api.Condition {
+	return api.ListCertificateConditions(name, l.certificateExpiries[name], report.ToTime(l.driver.GetWallTime()))
 }
 
 // describeSpace completes status with the bytes of the copies that are down, and with those that the live nodes can take.
-func (l *Leader) describeSpace(status *admin.RebuildStatus) {
+func (l *Leader) describeSpace(status *api.RebuildStatus) {
 	for _, session := range l.sessions {
 		if l.mayBeTarget(session.node) && session.report != nil {
 			status.SpareBytes += rebuild.GetSpareBytes(session.report.FreeBytes, session.stats.TableBytes)
@@ -172,7 +172,7 @@ func (l *Leader) describeSpace(status *admin.RebuildStatus) {
 }
 
 // listConditionsOf returns the conditions of the named processes.
-func (l *Leader) listConditionsOf(names []string) (conditions []admin.Condition) {
+func (l *Leader) listConditionsOf(names []string) (conditions []api.Condition) {
 	for _, condition := range l.GetStatus().Conditions {
 		if slices.Contains(names, condition.Subject) {
 			conditions = append(conditions, condition)

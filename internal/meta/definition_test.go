@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -53,7 +53,7 @@ func TestBootstrapRefusesAnotherPartitionCountThanTheLeadersFile(t *testing.T) {
 	service := NewService(&testDriver{}, config.NewCluster(8), slog.New(slog.DiscardHandler))
 	service.BecomeLeader(1, 5)
 	var refusal error
-	service.leader.Bootstrap(config.NewCluster(16), func(_ admin.Bootstrap, err error) { refusal = err })
+	service.leader.Bootstrap(config.NewCluster(16), func(_ api.Bootstrap, err error) { refusal = err })
 	require.ErrorContains(t, refusal, "has 8 partitions, and this one has 16")
 	require.True(t, service.leader.command.IsEmpty())
 }

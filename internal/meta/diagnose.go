@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/meta/report"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -110,12 +110,12 @@ func (l *Leader) explainUnaskedCopy(server, node model.NodeID) string {
 }
 
 // Diagnose evaluates one partition or, if partition is nil, each that is dead or has lost blocks.
-func (l *Leader) Diagnose(partition *model.PartitionID, done func(admin.Diagnosis, error)) {
+func (l *Leader) Diagnose(partition *model.PartitionID, done func(api.Diagnosis, error)) {
 	historyLimit := 0
 	if partition == nil {
 		historyLimit = listedDropHistoryLength
 	}
-	l.DiagnoseBriefly(partition, func(diagnosis admin.Diagnosis, err error) {
+	l.DiagnoseBriefly(partition, func(diagnosis api.Diagnosis, err error) {
 		for index := range diagnosis.Partitions {
 			listed := &diagnosis.Partitions[index]
 			listed.DropHistory = l.GetDropHistory(listed.ID, historyLimit)
@@ -163,15 +163,15 @@ func (l *Leader) addUnreportedPartitions(listed []model.PartitionID) []model.Par
 }
 
 // DiagnoseBriefly is Diagnose without the drop histories, which are half of its size.
-func (l *Leader) DiagnoseBriefly(partition *model.PartitionID, done func(admin.Diagnosis, error)) {
+func (l *Leader) DiagnoseBriefly(partition *model.PartitionID, done func(api.Diagnosis, error)) {
 	listed := l.listDiagnosedPartitions(partition)
 	surveyed := listed
 	if partition == nil {
 		surveyed = l.addUnreportedPartitions(listed)
 	}
 	l.surveyPartitions(surveyed, func(findings []finding, silent []model.NodeID, err error) {
-		diagnosis := admin.Diagnosis{
-			Partitions: make([]admin.PartitionDiagnosis, 0, len(findings)), LocalErrors: l.listLocalErrors(),
+		diagnosis := api.Diagnosis{
+			Partitions: make([]api.PartitionDiagnosis, 0, len(findings)), LocalErrors: l.listLocalErrors(),
 			Unresponsive: l.GetNodeNames(silent), Provenance: l.getProvenance(), Conditions: l.GetStatus().Conditions,
 		}
 		for index := range findings {
@@ -209,7 +209,7 @@ func (l *Leader) findSilentServer(found *finding) *model.Copy {
 }
 
 // describeSilentServer returns a diagnosis of found that has neither a recovery point nor a loss report.
-func (l *Leader) describeSilentServer(found *finding, server *model.Copy) admin.PartitionDiagnosis {
+func (l *Leader) describeSilentServer(found *finding, server *model.Copy) api.PartitionDiagnosis {
 	diagnosis := report.DescribeDecision(found.record, &found.decision, l.GetNodeName)
 	diagnosis.State, diagnosis.Loss = l.GetPartitionState(found.record.Partition).String(), nil
 	diagnosis.Reason = l.GetNodeName(server.Node) + " serves the partition, and sent no evidence in time: diagnose again"
@@ -217,7 +217,7 @@ func (l *Leader) describeSilentServer(found *finding, server *model.Copy) admin.
 	return diagnosis
 }
 
-func (l *Leader) describeFinding(found *finding) admin.PartitionDiagnosis {
+func (l *Leader) describeFinding(found *finding) api.PartitionDiagnosis {
 	record, decision := found.record, &found.decision
 	// A node that is decommissioned, or that last started on an empty mount point, may still have its copy.
 	waitingFor := slices.Clone(decision.WaitingFor)
@@ -245,7 +245,7 @@ func (l *Leader) describeFinding(found *finding) admin.PartitionDiagnosis {
 	l.describeMarkProofs(record, decision, &diagnosis)
 	diagnosis.Loss = l.AddOwnBallots(report.DescribeLoss(l.completeLoss(record, decision), decision.Point))
 	if l.needsArchiveWaiver(found) {
-		diagnosis.Loss.Token += admin.ArchiveWaiverSuffix
+		diagnosis.Loss.Token += api.ArchiveWaiverSuffix
 	}
 	return diagnosis
 }

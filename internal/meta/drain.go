@@ -3,9 +3,9 @@ package meta
 import (
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -26,10 +26,10 @@ func (l *Leader) listPartitionsOf(nodes []model.NodeID) (partitions []model.Part
 
 // checkNodeStop tells whether each partition with a copy on the named nodes would be writable without them. A
 // member counts only if it answers now, so "cannot tell" is no.
-func (l *Leader) checkNodeStop(names []string, done func(admin.StopCheck, error)) {
+func (l *Leader) checkNodeStop(names []string, done func(api.StopCheck, error)) {
 	nodes, err := l.findNodes(names)
 	if err != nil {
-		done(admin.StopCheck{}, err)
+		done(api.StopCheck{}, err)
 		return
 	}
 	var asked []model.NodeID
@@ -41,7 +41,7 @@ func (l *Leader) checkNodeStop(names []string, done func(admin.StopCheck, error)
 	id := l.newReplyID()
 	l.askNodes(id, asked, func(node model.NodeID) wire.Message { return &wire.Fence{Run: l.getRun(node), Survey: id} },
 		surveyTimeout, func(model.NodeID, wire.Message) {}, func(silent []model.NodeID, err error) {
-			check := admin.StopCheck{AtRisk: []model.PartitionID{}, LocalErrors: l.listLocalErrors()}
+			check := api.StopCheck{AtRisk: []model.PartitionID{}, LocalErrors: l.listLocalErrors()}
 			var waitingFor []model.NodeID
 			for _, partition := range l.listPartitionsOf(nodes) {
 				record := l.getRecord(partition)
@@ -68,9 +68,9 @@ func (l *Leader) checkNodeStop(names []string, done func(admin.StopCheck, error)
 
 // Drain marks the named node as draining if it is safe to stop, and reports whether it has handed off its
 // roles. The check and the mark are one step, so of two callers only one can take a partition's spare replica.
-func (l *Leader) Drain(name string, done func(admin.DrainState, error)) {
-	l.checkNodeStop([]string{name}, func(check admin.StopCheck, err error) {
-		result := admin.DrainState{StopCheck: check}
+func (l *Leader) Drain(name string, done func(api.DrainState, error)) {
+	l.checkNodeStop([]string{name}, func(check api.StopCheck, err error) {
+		result := api.DrainState{StopCheck: check}
 		if err != nil || !check.OK {
 			done(result, err)
 			return

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -98,7 +98,7 @@ func (l *Leader) presumeMarkVerdicts(views map[model.NodeID]*wire.NodeView) {
 }
 
 // describeMarkProofs adds to diagnosis the nodes whose return would permit a proof by remote mark.
-func (l *Leader) describeMarkProofs(record *model.Record, decision *recovery.Decision, diagnosis *admin.PartitionDiagnosis) {
+func (l *Leader) describeMarkProofs(record *model.Record, decision *recovery.Decision, diagnosis *api.PartitionDiagnosis) {
 	if decision.Problem != recovery.ProblemNoWitness && decision.Problem != recovery.ProblemLoneWitness {
 		return
 	}

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // memberSilenceTimeout is the silence after which a metadata member counts as down. A leader sends each member a request
@@ -41,7 +41,7 @@ func (l *Leader) isMemberLagging(name string) bool {
 }
 
 // getProvenance has no quorum if the leader owes its term to members that store no entries.
-func (l *Leader) getProvenance() admin.Provenance {
+func (l *Leader) getProvenance() api.Provenance {
 	var down, lagging []string
 	for _, member := range l.listMembers() {
 		if !member.Alive {
@@ -51,20 +51,20 @@ func (l *Leader) getProvenance() admin.Provenance {
 		}
 	}
 	if len(lagging) == 0 || len(l.file.Metas)-len(down)-len(lagging) >= l.file.GetQuorumSize() {
-		return admin.NewLeaderProvenance()
+		return api.NewLeaderProvenance()
 	}
 	advice := "no metadata quorum: too few members store entries; check for a full or stalled disk on " + strings.Join(lagging, " and ")
 	if len(down) > 0 {
 		advice += ", or power on " + strings.Join(down, " and ")
 	}
-	return admin.Provenance{Metadata: admin.MetadataQuorum{WaitingFor: slices.Concat(down, lagging), Advice: advice}}
+	return api.Provenance{Metadata: api.MetadataQuorum{WaitingFor: slices.Concat(down, lagging), Advice: advice}}
 }
 
-func (l *Leader) listMembers() []admin.MetaStatus {
-	members := make([]admin.MetaStatus, len(l.file.Metas))
+func (l *Leader) listMembers() []api.MetaStatus {
+	members := make([]api.MetaStatus, len(l.file.Metas))
 	for index, member := range l.file.Metas {
-		members[index] = admin.NewMetaStatus(member)
-		members[index].Software = admin.Software(l.memberSoftware[member.Name])
+		members[index] = api.NewMetaStatus(member)
+		members[index].Software = api.Software(l.memberSoftware[member.Name])
 		// A new leader needs a moment for its first requests.
 		heardAt := max(l.memberContacts[member.Name].HeardAt, l.startedAt+settleTimeout-memberSilenceTimeout)
 		members[index].Alive = l.now < heardAt+memberSilenceTimeout
@@ -73,18 +73,18 @@ func (l *Leader) listMembers() []admin.MetaStatus {
 }
 
 // listMemberConditions reports the members that are down or lag, and each zone or rack whose loss would end the quorum.
-func (l *Leader) listMemberConditions() (conditions []admin.Condition) {
+func (l *Leader) listMemberConditions() (conditions []api.Condition) {
 	if provenance := l.getProvenance(); provenance.LacksQuorum() {
-		conditions = append(conditions, admin.NewCondition(admin.ConditionNoQuorum, admin.SubjectCluster, provenance.Metadata.Advice))
+		conditions = append(conditions, api.NewCondition(api.ConditionNoQuorum, api.SubjectCluster, provenance.Metadata.Advice))
 	}
 	namesByDomain := make(map[string][]string)
 	for _, member := range l.listMembers() {
 		if !member.Alive {
-			conditions = append(conditions, admin.NewCondition(admin.ConditionMemberDown, member.Name, fmt.Sprintf(
+			conditions = append(conditions, api.NewCondition(api.ConditionMemberDown, member.Name, fmt.Sprintf(
 				"the metadata member (%s) is down or has not joined; %d of the %d members are needed",
 				member.FormatLocation(), l.file.GetQuorumSize(), len(l.file.Metas))))
 		} else if l.isMemberLagging(member.Name) {
-			condition := admin.NewCondition(admin.ConditionMemberDown, member.Name, fmt.Sprintf(
+			condition := api.NewCondition(api.ConditionMemberDown, member.Name, fmt.Sprintf(
 				"the metadata member (%s) is running, but lacks committed entries: it is catching up, or its disk is full or stalled", member.FormatLocation()))
 			condition.Next = "journalctl -u salvor-meta@" + member.Name
 			conditions = append(conditions, condition)
@@ -99,7 +99,7 @@ func (l *Leader) listMemberConditions() (conditions []admin.Condition) {
 	for _, domain := range slices.Sorted(maps.Keys(namesByDomain)) {
 		if names := namesByDomain[domain]; len(names) >= l.file.GetQuorumSize() {
 			_, subject, _ := strings.Cut(domain, " ")
-			conditions = append(conditions, admin.NewCondition(admin.ConditionQuorumColocated, subject, fmt.Sprintf(
+			conditions = append(conditions, api.NewCondition(api.ConditionQuorumColocated, subject, fmt.Sprintf(
 				"%s holds a metadata quorum (%s), so its loss stops every partition; spread the members", domain, strings.Join(names, ", "))))
 		}
 	}
@@ -108,14 +108,14 @@ func (l *Leader) listMemberConditions() (conditions []admin.Condition) {
 
 // CheckStop tells whether every partition would stay writable, and the metadata service would keep its quorum, without
 // targets: nodes, members, racks or zones. A process counts only if it answers now, so "cannot tell" is no.
-func (l *Leader) CheckStop(targets []string, answer func(admin.StopCheck, error)) {
-	done := func(check admin.StopCheck, err error) {
+func (l *Leader) CheckStop(targets []string, answer func(api.StopCheck, error)) {
+	done := func(check api.StopCheck, err error) {
 		check.Conditions = l.listConditionsOf(slices.Concat(check.WaitingFor, check.ExpiredCertificates))
 		answer(check, err)
 	}
 	nodes, stopped, err := l.expandTargets(targets)
 	if err != nil {
-		done(admin.StopCheck{}, err)
+		done(api.StopCheck{}, err)
 		return
 	} else if len(stopped) == 0 {
 		l.checkNodeStop(nodes, done)
@@ -135,10 +135,10 @@ func (l *Leader) CheckStop(targets []string, answer func(admin.StopCheck, error)
 		isComplete: func() bool { return keepsQuorum() || len(listUnconfirmed()) == 0 },
 		finish: func(err error) {
 			if err != nil {
-				done(admin.StopCheck{}, err)
+				done(api.StopCheck{}, err)
 				return
 			}
-			l.checkNodeStop(nodes, func(check admin.StopCheck, err error) {
+			l.checkNodeStop(nodes, func(check api.StopCheck, err error) {
 				if check.LosesQuorum = !keepsQuorum(); check.LosesQuorum {
 					check.OK, check.WaitingFor = false, append(listUnconfirmed(), check.WaitingFor...)
 				}

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -210,20 +210,20 @@ func mergeRecords(s *metastate.State, records []*model.Record) {
 }
 
 // GetStatus is Leader.GetStatus without the members, of which only the caller knows.
-func (p *Provisional) GetStatus() admin.Status { return p.leader.getStatusWithoutMembers() }
+func (p *Provisional) GetStatus() api.Status { return p.leader.getStatusWithoutMembers() }
 
 // ListPartitions is Leader.ListPartitions.
-func (p *Provisional) ListPartitions() admin.PartitionList { return p.leader.ListPartitions() }
+func (p *Provisional) ListPartitions() api.PartitionList { return p.leader.ListPartitions() }
 
 // GetHistory is Leader.GetHistory. It is empty unless a member's state has the history of partition.
-func (p *Provisional) GetHistory(partition model.PartitionID) admin.History {
+func (p *Provisional) GetHistory(partition model.PartitionID) api.History {
 	return p.leader.GetHistory(partition)
 }
 
 // Diagnose is Leader.Diagnose.
-func (p *Provisional) Diagnose(partition *model.PartitionID) admin.Diagnosis {
+func (p *Provisional) Diagnose(partition *model.PartitionID) api.Diagnosis {
 	l := p.leader
-	diagnosis := admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{}, LocalErrors: l.listLocalErrors(), Unresponsive: append([]string{}, p.incompleteNodes...)}
+	diagnosis := api.Diagnosis{Partitions: []api.PartitionDiagnosis{}, LocalErrors: l.listLocalErrors(), Unresponsive: append([]string{}, p.incompleteNodes...)}
 	for _, id := range l.listDiagnosedPartitions(partition) {
 		stored := &l.state.Partitions[id]
 		described := l.describeFinding(&finding{stored.Record, l.evaluateEvidence(stored.Record, stored.Committed, p.evidence[id])})

@@ -6,26 +6,26 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/report"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/quarantine"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // ListQuarantine lists the quarantine of every live node.
-func (l *Leader) ListQuarantine(done func(admin.QuarantineList, error)) {
-	l.PollQuarantineList(&admin.Request{}, done)
+func (l *Leader) ListQuarantine(done func(api.QuarantineList, error)) {
+	l.PollQuarantineList(&api.Request{}, done)
 }
 
 // PollQuarantineList is ListQuarantine for the Partition and the Nodes of request, if it has any. A node that outlasts
 // taskTimeout goes on reading, and a request with the same TaskID receives its answer.
-func (l *Leader) PollQuarantineList(request *admin.Request, done func(admin.QuarantineList, error)) {
+func (l *Leader) PollQuarantineList(request *api.Request, done func(api.QuarantineList, error)) {
 	task := l.newPolledTask(request, wire.TaskListQuarantine)
 	if request.Partition != nil {
 		task.Name = quarantine.GetNamePrefix(*request.Partition)
 	}
-	list := admin.QuarantineList{Items: []admin.QuarantineItem{}, Unreachable: []string{}, Decommissioned: []string{}, Errors: []string{}}
+	list := api.QuarantineList{Items: []api.QuarantineItem{}, Unreachable: []string{}, Decommissioned: []string{}, Errors: []string{}}
 	var live []model.NodeID
 	for _, session := range l.sessions {
 		switch name := l.GetNodeName(session.node); {
@@ -43,7 +43,7 @@ func (l *Leader) PollQuarantineList(request *admin.Request, done func(admin.Quar
 			list.Errors = append(list.Errors, name+": "+reply.Error)
 		}
 		for _, item := range reply.Items {
-			list.Items = append(list.Items, admin.QuarantineItem{
+			list.Items = append(list.Items, api.QuarantineItem{
 				Node: name, Name: item.Name, Partition: item.Partition, Time: report.ToTime(item.Time),
 				FirstDecree: item.FirstDecree, LastDecree: item.LastDecree, LastBallot: item.LastBallot, CheckpointDecree: item.CheckpointDecree,
 				Committed: item.Committed, EntryCount: item.EntryCount, TableBytes: item.TableBytes, ErasedBelow: item.ErasedBelow,
@@ -60,7 +60,7 @@ func (l *Leader) PollQuarantineList(request *admin.Request, done func(admin.Quar
 }
 
 // newPolledTask returns the task of request. The tool of an earlier release sends no TaskID, and does not poll.
-func (l *Leader) newPolledTask(request *admin.Request, kind wire.TaskKind) *wire.Task {
+func (l *Leader) newPolledTask(request *api.Request, kind wire.TaskKind) *wire.Task {
 	return &wire.Task{ID: cmp.Or(request.TaskID, l.newReplyID()), Kind: kind}
 }
 
@@ -83,41 +83,41 @@ func (l *Leader) runNodeTask(nodeName string, task *wire.Task, done func(*wire.T
 }
 
 // ExportQuarantine reads one page of the quarantine item name on the named node.
-func (l *Leader) ExportQuarantine(nodeName, name string, cursor []byte, done func(admin.QuarantinePage, error)) {
-	l.PollQuarantinePage(&admin.Request{Node: nodeName, Name: name, Cursor: cursor}, done)
+func (l *Leader) ExportQuarantine(nodeName, name string, cursor []byte, done func(api.QuarantinePage, error)) {
+	l.PollQuarantinePage(&api.Request{Node: nodeName, Name: name, Cursor: cursor}, done)
 }
 
 // PollQuarantinePage is ExportQuarantine. With a TaskID, it answers IsPending while the node is live and still reads.
-func (l *Leader) PollQuarantinePage(request *admin.Request, done func(admin.QuarantinePage, error)) {
+func (l *Leader) PollQuarantinePage(request *api.Request, done func(api.QuarantinePage, error)) {
 	task := l.newPolledTask(request, wire.TaskExportQuarantine)
 	task.Name, task.Cursor = request.Name, request.Cursor
 	l.runNodeTask(request.Node, task, func(reply *wire.TaskReply, err error) {
 		if request.TaskID != 0 && errors.Is(err, errNoAnswer) && l.findSession(request.Node).isLive() {
-			done(admin.QuarantinePage{IsPending: true}, nil)
+			done(api.QuarantinePage{IsPending: true}, nil)
 			return
 		}
-		page := admin.QuarantinePage{Writes: make([]admin.QuarantinedWrite, 0, len(reply.Entries)), Cursor: reply.Cursor}
+		page := api.QuarantinePage{Writes: make([]api.QuarantinedWrite, 0, len(reply.Entries)), Cursor: reply.Cursor}
 		for index := range reply.Entries {
-			write, writeErr := admin.DescribeWrite(&reply.Entries[index], reply.Damaged)
+			write, writeErr := api.DescribeWrite(&reply.Entries[index], reply.Damaged)
 			page.Writes, err = append(page.Writes, write), cmp.Or(err, writeErr)
 		}
 		for _, keys := range reply.Omitted {
-			page.Omitted = append(page.Omitted, admin.KeyRange{Start: keys.Start, End: keys.End})
+			page.Omitted = append(page.Omitted, api.KeyRange{Start: keys.Start, End: keys.End})
 		}
 		done(page, err)
 	})
 }
 
 // PollPurge starts the deletion id of the quarantine items names on the named node, unless it runs, and returns its state.
-func (l *Leader) PollPurge(id uint64, nodeName string, names []string, done func(admin.TaskState, error)) {
+func (l *Leader) PollPurge(id uint64, nodeName string, names []string, done func(api.TaskState, error)) {
 	if !l.state.Definition.HasVersion(3) {
-		done(admin.TaskState{}, admin.ErrQuarantineVersion)
+		done(api.TaskState{}, api.ErrQuarantineVersion)
 		return
 	}
 	l.runNodeTask(nodeName, &wire.Task{ID: id, Kind: wire.TaskPurgeQuarantine, Names: names}, func(reply *wire.TaskReply, err error) {
 		if errors.Is(err, errNoAnswer) && l.findSession(nodeName).isLive() {
 			err = nil
 		}
-		done(admin.TaskState{Done: reply.Done}, err)
+		done(api.TaskState{Done: reply.Done}, err)
 	})
 }

@@ -5,17 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/rebuild"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // SetRebuild stores a change of the rebuild's settings. A new deadline counts from now, and so does the old one
 // after a pause.
-func (l *Leader) SetRebuild(change admin.RebuildChange, done func(admin.RebuildStatus, error)) {
+func (l *Leader) SetRebuild(change api.RebuildChange, done func(api.RebuildStatus, error)) {
 	if err := change.Validate(); err != nil {
-		done(admin.RebuildStatus{}, err)
+		done(api.RebuildStatus{}, err)
 		return
 	}
 	policy := l.state.Policy
@@ -34,7 +34,7 @@ func (l *Leader) SetRebuild(change admin.RebuildChange, done func(admin.RebuildS
 	}
 	l.startOperation(storeTimeout, &operation{isComplete: isStored, finish: func(err error) {
 		if err != nil || !isStored() || l.halted {
-			done(admin.RebuildStatus{}, ErrNotLeader)
+			done(api.RebuildStatus{}, ErrNotLeader)
 		} else {
 			done(l.GetStatus().Rebuild, nil)
 		}
@@ -42,7 +42,7 @@ func (l *Leader) SetRebuild(change admin.RebuildChange, done func(admin.RebuildS
 }
 
 // describeRebuild completes status with the rebuild's settings, rates and estimate.
-func (l *Leader) describeRebuild(status *admin.Status) {
+func (l *Leader) describeRebuild(status *api.Status) {
 	result, policy := &status.Rebuild, &l.state.Policy
 	result.Paused, result.FixedRate, result.ConflictNodes = policy.Paused, policy.FixedRate, []string{}
 	result.DeadlineSeconds, result.LatencyFactor = l.getRebuildDeadline().Seconds(), l.getLatencyFactor()
@@ -71,8 +71,8 @@ func (l *Leader) describeRebuild(status *admin.Status) {
 
 // EstimateRebuild schedules, without changing anything, the copies that the loss of the named nodes and of
 // those that are down would call for.
-func (l *Leader) EstimateRebuild(names []string) (admin.RebuildEstimate, error) {
-	estimate := admin.RebuildEstimate{Dead: []model.PartitionID{}}
+func (l *Leader) EstimateRebuild(names []string) (api.RebuildEstimate, error) {
+	estimate := api.RebuildEstimate{Dead: []model.PartitionID{}}
 	lost, err := l.findNodes(names)
 	if err != nil {
 		return estimate, err

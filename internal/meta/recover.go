@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/planner"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/meta/report"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 )
 
 // Recover permits the proven recovery of partition, or of all if that is nil, for as long as the request runs.
-func (l *Leader) Recover(partition *model.PartitionID, done func(admin.Recovery, error)) {
+func (l *Leader) Recover(partition *model.PartitionID, done func(api.Recovery, error)) {
 	first, end := model.PartitionID(0), model.PartitionID(len(l.partitions))
 	if partition != nil {
 		first, end = *partition, *partition+1
@@ -55,7 +55,7 @@ func (l *Leader) Recover(partition *model.PartitionID, done func(admin.Recovery,
 			return wasViewCurrent || l.IsViewCurrent()
 		},
 		finish: func(err error) {
-			result := admin.Recovery{Recovered: []admin.Recovered{}, Unrecovered: []model.PartitionID{}}
+			result := api.Recovery{Recovered: []api.Recovered{}, Unrecovered: []model.PartitionID{}}
 			for id := first; id < end; id++ {
 				if isInProgress(id) {
 					result.InProgress++
@@ -64,7 +64,7 @@ func (l *Leader) Recover(partition *model.PartitionID, done func(admin.Recovery,
 					result.Unrecovered = append(result.Unrecovered, id)
 				} else if state.awaited {
 					state.awaited = state.Phase.IsAdvancing()
-					result.Recovered = append(result.Recovered, admin.Recovered{
+					result.Recovered = append(result.Recovered, api.Recovered{
 						ID: id, RecoveryPoint: report.ToPoint(l.getRecord(id).LastSeal().Position),
 					})
 				}
@@ -83,7 +83,7 @@ func (l *Leader) Recover(partition *model.PartitionID, done func(admin.Recovery,
 
 // checkApprovedBlocks completes result with whether a replica that serves partition may still have an approved lost
 // block. Only a primary can delete one, so a read-only partition is not in progress.
-func (l *Leader) checkApprovedBlocks(partition model.PartitionID, result admin.Recovery, done func(admin.Recovery, error)) {
+func (l *Leader) checkApprovedBlocks(partition model.PartitionID, result api.Recovery, done func(api.Recovery, error)) {
 	l.surveyPartitions([]model.PartitionID{partition}, func(findings []finding, silent []model.NodeID, err error) {
 		record, survivors := findings[0].record, findings[0].decision.Survivors
 		result.ApprovalPending = slices.ContainsFunc(record.Copies, func(holder model.Copy) bool {
@@ -115,7 +115,7 @@ type approval struct {
 
 var errStaleToken = errors.New("the token does not match the partition's present loss report")
 
-var errArchiveReadOverdue = errors.New(admin.ArchiveReadOverdueMessage + ", so the approval is not stored: check the nodes' access to the store, and repeat it")
+var errArchiveReadOverdue = errors.New(api.ArchiveReadOverdueMessage + ", so the approval is not stored: check the nodes' access to the store, and repeat it")
 
 // findApproval returns the stored approval of token, or nil.
 func (l *Leader) findApproval(partition model.PartitionID, token string) *metastate.Event {
@@ -130,8 +130,8 @@ func (l *Leader) findApproval(partition model.PartitionID, token string) *metast
 
 // Approve accepts the loss report that has token, stores that, and then recovers the partition. Repeating a
 // stored approval changes nothing, and succeeds unless the partition has a new loss.
-func (l *Leader) Approve(partition model.PartitionID, token, operator string, done func(admin.Recovery, error)) {
-	refuse := func(err error) { done(admin.Recovery{}, fmt.Errorf("partition %d: %w", partition, err)) }
+func (l *Leader) Approve(partition model.PartitionID, token, operator string, done func(api.Recovery, error)) {
+	refuse := func(err error) { done(api.Recovery{}, fmt.Errorf("partition %d: %w", partition, err)) }
 	resume := func() {
 		l.partitions[partition].awaited = true
 		l.Recover(&partition, done)
@@ -152,7 +152,7 @@ func (l *Leader) Approve(partition model.PartitionID, token, operator string, do
 		case !matchesToken(loss, token) && len(silent) > 0:
 			refuse(fmt.Errorf("the nodes %v sent no evidence: %w", l.GetNodeNames(silent), ErrNotLeader))
 		case !matchesToken(loss, token) && l.needsArchive(&findings[0]) && l.isArchiveReadPending(&findings[0]) && l.mayHaveLiveNode():
-			refuse(fmt.Errorf("%s, so the token cannot be compared with the loss report: repeat the approval", admin.ArchiveReadOverdueMessage))
+			refuse(fmt.Errorf("%s, so the token cannot be compared with the loss report: repeat the approval", api.ArchiveReadOverdueMessage))
 		case !matchesToken(loss, token):
 			refuse(errStaleToken)
 		case l.checkDeferredRegistrations() != nil:
@@ -160,7 +160,7 @@ func (l *Leader) Approve(partition model.PartitionID, token, operator string, do
 		case l.checkServerArchiveAccess(&findings[0]) != nil:
 			refuse(l.checkServerArchiveAccess(&findings[0]))
 		case l.lacksDirectoryWaiver(&findings[0], token):
-			refuse(errors.New(admin.ArchiveNotFoundWarning + ", and may hold the lost keys: check that its directory is mounted, and diagnose again"))
+			refuse(errors.New(api.ArchiveNotFoundWarning + ", and may hold the lost keys: check that its directory is mounted, and diagnose again"))
 		case len(findings[0].record.AcceptedBlocks)+len(loss.Blocks) > maxAcceptedBlockCount:
 			refuse(fmt.Errorf("a partition can have at most %d approved lost blocks", maxAcceptedBlockCount))
 		default:

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -19,15 +19,15 @@ const unknownGenerationLead = 1000
 
 // RestoreMetadata is `salvor meta rebuild`. It replaces a rolled-back state with the newest records that the nodes hold.
 // It needs every node that a cluster file or a disk names, except those in request.Gone, which are decommissioned.
-func (l *Leader) RestoreMetadata(request admin.MetaRebuildRequest, done func(admin.MetaRebuild, error)) {
+func (l *Leader) RestoreMetadata(request api.MetaRebuildRequest, done func(api.MetaRebuild, error)) {
 	if l.state.Rollback == "" && request.WasHalted {
 		done(l.describeStoredRebuild(), nil)
 		return
 	} else if l.state.Rollback == "" {
-		done(admin.MetaRebuild{}, errors.New("no node contradicts the metadata service, so there is nothing to rebuild"))
+		done(api.MetaRebuild{}, errors.New("no node contradicts the metadata service, so there is nothing to rebuild"))
 		return
 	} else if l.dumps != nil || slices.ContainsFunc(l.listPendingCommands(), hasRebuild) {
-		done(admin.MetaRebuild{}, fmt.Errorf("another rebuild is running: %w", ErrNotLeader))
+		done(api.MetaRebuild{}, fmt.Errorf("another rebuild is running: %w", ErrNotLeader))
 		return
 	}
 	dumps := make(map[string]*wire.RecordDump)
@@ -53,7 +53,7 @@ func (l *Leader) RestoreMetadata(request admin.MetaRebuildRequest, done func(adm
 		}
 		err = cmp.Or(err, checkNodeNames(definition, request.Gone, isSilent))
 		if err := cmp.Or(err, checkDumps(definition, indexed)); err != nil {
-			done(admin.MetaRebuild{}, err)
+			done(api.MetaRebuild{}, err)
 			return
 		}
 		state, result := l.mergeDumps(definition, indexed)
@@ -68,7 +68,7 @@ func (l *Leader) RestoreMetadata(request admin.MetaRebuildRequest, done func(adm
 }
 
 // describeStoredRebuild returns the present result of the last rebuild.
-func (l *Leader) describeStoredRebuild() (result admin.MetaRebuild) {
+func (l *Leader) describeStoredRebuild() (result api.MetaRebuild) {
 	for _, partition := range l.state.Partitions {
 		if needsApproval(partition.Record) {
 			result.Unproven = append(result.Unproven, partition.Record.Partition)
@@ -253,7 +253,7 @@ func mayBeReplacedBy(dumps []*wire.RecordDump, member model.Member, revision mod
 }
 
 // mergeDumps builds a state from the dumps, which are indexed by node and nil for a node that is gone.
-func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDump) (*metastate.State, admin.MetaRebuild) {
+func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDump) (*metastate.State, api.MetaRebuild) {
 	state := &metastate.State{
 		Definition: definition, Partitions: make([]metastate.Partition, definition.Partitions), TermOffset: l.state.TermOffset + l.term,
 		Time: l.state.Time,
@@ -289,7 +289,7 @@ func (l *Leader) mergeDumps(definition *model.Definition, dumps []*wire.RecordDu
 	}
 	images := l.findImages(definition, dumps, branches)
 	unheard := metastate.UnheardDisks{Quorum: getMinRelocationQuorum(definition, dumps), DefinitionRevision: definition.Revision}
-	var result admin.MetaRebuild
+	var result api.MetaRebuild
 	for index := range state.Nodes {
 		stored, isNamed := &state.Nodes[index], index < len(dumps) && definition.NodeNames[index] != ""
 		if isNamed && isWholeDisk(dumps[index], definition) && !isReplaced[model.NodeID(index)] && !images[model.NodeID(index)] {

@@ -4,19 +4,19 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/planner"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // minLease is the shortest lease that nodes, which send at most ten heartbeats a second, can keep.
 const minLease = 300 * time.Millisecond
 
 // GetSettings returns the stored settings.
-func (l *Leader) GetSettings() admin.Settings {
+func (l *Leader) GetSettings() api.Settings {
 	stored := l.state.Definition
-	result := admin.Settings{Partitions: stored.Partitions, ClusterVersion: stored.Version, Values: map[string]string{}}
+	result := api.Settings{Partitions: stored.Partitions, ClusterVersion: stored.Version, Values: map[string]string{}}
 	for _, setting := range config.ListSettings(stored.Recovery, stored.Settings) {
 		result.Values[setting.Name] = setting.Value
 	}
@@ -25,7 +25,7 @@ func (l *Leader) GetSettings() admin.Settings {
 
 // SetSettings stores assignments of the form NAME=VALUE. A period that it shortens still bounds every wait of the
 // leader, until each renewal that granted it has ended.
-func (l *Leader) SetSettings(assignments []string, done func(admin.Settings, error)) {
+func (l *Leader) SetSettings(assignments []string, done func(api.Settings, error)) {
 	next, previous := *l.definition.newest, l.definition.newest.Settings
 	err := config.AssignSettings(&next.Recovery, &next.Settings, assignments)
 	if lease := next.Settings.Lease; err == nil && lease != previous.Lease && lease < minLease {
@@ -38,7 +38,7 @@ func (l *Leader) SetSettings(assignments []string, done func(admin.Settings, err
 		err = fmt.Errorf("archive: needs cluster version %d; run `salvor upgrade finalize` first", model.ArchiveVersion)
 	}
 	if err != nil {
-		done(admin.Settings{}, err)
+		done(api.Settings{}, err)
 		return
 	}
 	if next.Settings.Lease < previous.Lease {

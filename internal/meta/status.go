@@ -3,8 +3,8 @@ package meta
 import (
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -40,7 +40,7 @@ func (l *Leader) countState(partition model.PartitionID) {
 }
 
 // GetStatus summarizes the cluster. It asks no node.
-func (l *Leader) GetStatus() admin.Status {
+func (l *Leader) GetStatus() api.Status {
 	status := l.getStatusWithoutMembers()
 	status.Provenance, status.Metas = l.getProvenance(), l.listMembers()
 	status.AddConditions(l.listMemberConditions()...)
@@ -57,8 +57,8 @@ func (l *Leader) isReportedAlive(session *session) bool {
 	return l.connections[name] != 0 && l.now < l.messageTimes[name]+l.cluster.Settings.Lease
 }
 
-func (l *Leader) getStatusWithoutMembers() admin.Status {
-	status := admin.Status{Nodes: []admin.NodeStatus{}}
+func (l *Leader) getStatusWithoutMembers() api.Status {
+	status := api.Status{Nodes: []api.NodeStatus{}}
 	status.ClusterVersion, status.Recovery = l.cluster.Version, l.cluster.Recovery
 	status.Rebuild.BytesCopied = l.retiredBytesCopied
 	for _, session := range l.sessions {
@@ -66,10 +66,10 @@ func (l *Leader) getStatusWithoutMembers() admin.Status {
 		if name == "" {
 			continue
 		}
-		status.Nodes = append(status.Nodes, admin.NodeStatus{
+		status.Nodes = append(status.Nodes, api.NodeStatus{
 			Name: name, Rack: l.getRack(session.node), Alive: l.isReportedAlive(session), ClientAddress: l.getOwnClientAddress(session.node),
 			Generation: node.Generation, Decommissioned: node.Decommissioned, TableBytes: session.stats.TableBytes,
-			Draining: l.isDraining(session.node), Zone: l.getReportedZone(session.node), Software: admin.Software(node.Software),
+			Draining: l.isDraining(session.node), Zone: l.getReportedZone(session.node), Software: api.Software(node.Software),
 			MarkHolders: l.listMarkHolderNames(session.node),
 		})
 		if report := session.report; report != nil {
@@ -98,12 +98,12 @@ func (l *Leader) getStatusWithoutMembers() admin.Status {
 }
 
 // ListPartitions describes every partition.
-func (l *Leader) ListPartitions() admin.PartitionList {
-	list := admin.PartitionList{Partitions: make([]admin.Partition, len(l.partitions))}
+func (l *Leader) ListPartitions() api.PartitionList {
+	list := api.PartitionList{Partitions: make([]api.Partition, len(l.partitions))}
 	for index := range list.Partitions {
 		id := model.PartitionID(index)
 		record, server := l.getRecord(id), l.getReportedServer(id)
-		partition := admin.Partition{ID: id, State: l.GetPartitionState(id).String(), Replicas: []string{}}
+		partition := api.Partition{ID: id, State: l.GetPartitionState(id).String(), Replicas: []string{}}
 		partition.Damaged = l.mayHaveLostBlocks(id)
 		if server != nil {
 			name := l.GetNodeName(server.Node)

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -41,8 +41,8 @@ func (l *Leader) askForTask(
 }
 
 // PollTask starts the checkpoint or scrub id on every live node that does not know it, and returns its state.
-func (l *Leader) PollTask(kind wire.TaskKind, id uint64, done func(admin.TaskState, error)) {
-	l.pollTaskOnce(kind, id, func(state admin.TaskState, err error) {
+func (l *Leader) PollTask(kind wire.TaskKind, id uint64, done func(api.TaskState, error)) {
+	l.pollTaskOnce(kind, id, func(state api.TaskState, err error) {
 		if err == nil && state.Done && state.BlocksRepaired > 0 && state.BlocksUnrepairable > 0 {
 			l.pollTaskOnce(kind, id, done) // A backup may have answered before a salvage, and its primary after it.
 		} else {
@@ -51,8 +51,8 @@ func (l *Leader) PollTask(kind wire.TaskKind, id uint64, done func(admin.TaskSta
 	})
 }
 
-func (l *Leader) pollTaskOnce(kind wire.TaskKind, id uint64, done func(admin.TaskState, error)) {
-	state := admin.TaskState{Errors: []string{}}
+func (l *Leader) pollTaskOnce(kind wire.TaskKind, id uint64, done func(api.TaskState, error)) {
+	state := api.TaskState{Errors: []string{}}
 	var unflushedCount int
 	if kind == wire.TaskCheckpoint {
 		var failoverCount int

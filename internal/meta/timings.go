@@ -3,12 +3,12 @@ package meta
 import (
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // GetTimings returns the times of the stages that this leader has seen.
-func (l *Leader) GetTimings() admin.Timings {
+func (l *Leader) GetTimings() api.Timings {
 	origin := l.driver.GetWallTime() - int64(l.driver.Now())
 	toWallTime := func(monotonic time.Duration) int64 {
 		if monotonic == 0 {
@@ -16,16 +16,16 @@ func (l *Leader) GetTimings() admin.Timings {
 		}
 		return origin + int64(monotonic)
 	}
-	timings := admin.Timings{Partitions: make([]admin.PartitionTiming, len(l.partitions))}
+	timings := api.Timings{Partitions: make([]api.PartitionTiming, len(l.partitions))}
 	for _, session := range l.sessions {
-		timings.Nodes = append(timings.Nodes, admin.NodeTiming{
+		timings.Nodes = append(timings.Nodes, api.NodeTiming{
 			Name: l.GetNodeName(session.node), Started: session.startup.Started, Replayed: session.startup.Replayed,
 			Registered: toWallTime(session.registeredAt),
 		})
 	}
 	for index := range l.partitions {
 		stages := &l.partitions[index].Stages
-		timings.Partitions[index] = admin.PartitionTiming{
+		timings.Partitions[index] = api.PartitionTiming{
 			Fenced: toWallTime(stages.FencedAt), Decided: toWallTime(stages.DecidedAt), DecideTime: int64(stages.DecideTime),
 			Sealed: toWallTime(stages.SealedAt), Assembled: toWallTime(stages.AssembledAt), Opened: toWallTime(stages.OpenedAt),
 		}

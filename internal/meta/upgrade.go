@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // SetMemberSoftware records the program that the named metadata member was last seen to run.
@@ -40,8 +40,8 @@ func (s *Service) getCommonMemberVersion() model.ClusterVersion {
 
 // FinalizeUpgrade raises the cluster version to the highest that any process supports. It refuses unless every member,
 // and every node that is not decommissioned, last ran a program that supports that version.
-func (l *Leader) FinalizeUpgrade(done func(admin.Upgrade, error)) {
-	result := admin.Upgrade{PreviousVersion: l.cluster.Version}
+func (l *Leader) FinalizeUpgrade(done func(api.Upgrade, error)) {
+	result := api.Upgrade{PreviousVersion: l.cluster.Version}
 	next, err := l.newUpgradedDefinition()
 	if err != nil {
 		done(result, err)
@@ -56,7 +56,7 @@ func (l *Leader) newUpgradedDefinition() (*model.Definition, error) {
 	processes := l.listMembers()
 	for node, name := range l.cluster.NodeNames {
 		if stored := l.state.GetNode(model.NodeID(node)); stored.Address.Run != 0 && !stored.Decommissioned {
-			processes = append(processes, admin.MetaStatus{Name: name, Software: admin.Software(stored.Software)})
+			processes = append(processes, api.MetaStatus{Name: name, Software: api.Software(stored.Software)})
 		}
 	}
 	next := *l.definition.newest

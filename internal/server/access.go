@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/platform/metrics"
@@ -15,48 +16,48 @@ const roleAnyone credentials.Role = "anyone"
 
 // requiredRoles holds the least role of each endpoint. Any other path needs an operator.
 var requiredRoles = map[string]credentials.Role{
-	metrics.PathHealth:           roleAnyone,
-	metrics.PathReadiness:        roleAnyone,
-	metrics.PathMetrics:          credentials.RoleReader,
-	admin.PathMember:             credentials.RoleReader,
-	admin.PathCredentials:        credentials.RoleReader,
-	admin.PathView:               credentials.RoleReader,
-	admin.PathStatus:             credentials.RoleReader,
-	admin.PathPartitions:         credentials.RoleReader,
-	admin.PathDiagnose:           credentials.RoleReader,
-	admin.PathHistory:            credentials.RoleReader,
-	admin.PathEvents:             credentials.RoleReader,
-	admin.PathTimings:            credentials.RoleReader,
-	admin.PathCheckStop:          credentials.RoleReader,
-	admin.PathEstimateRebuild:    credentials.RoleReader,
-	admin.PathSettings:           credentials.RoleReader,
-	admin.PathArchive:            credentials.RoleReader,
-	admin.PathSyncArchive:        credentials.RoleOperator,
-	admin.PathRestore:            credentials.RoleOperator,
-	admin.PathSetRebuild:         credentials.RoleOperator,
-	admin.PathRecover:            credentials.RoleOperator,
-	admin.PathApprove:            credentials.RoleOperator,
-	admin.PathCheckpoint:         credentials.RoleOperator,
-	admin.PathScrub:              credentials.RoleOperator,
-	admin.PathQuarantinePurge:    credentials.RoleOperator,
-	admin.PathQuarantineList:     credentials.RoleOperator,
-	admin.PathQuarantineExport:   credentials.RoleOperator,
-	admin.PathPreviewMetaRebuild: credentials.RoleOperator,
-	admin.PathRebuildMeta:        credentials.RoleOperator,
-	admin.PathSetSettings:        credentials.RoleOperator,
-	admin.PathBootstrap:          credentials.RoleOperator,
-	admin.PathRecommission:       credentials.RoleOperator,
-	admin.PathFinalizeUpgrade:    credentials.RoleOperator,
-	admin.PathCancelDrain:        credentials.RoleOperator,
-	admin.PathDrain:              credentials.RoleOperator,
-	admin.PathDecommission:       credentials.RoleOperator,
+	metrics.PathHealth:         roleAnyone,
+	metrics.PathReadiness:      roleAnyone,
+	metrics.PathMetrics:        credentials.RoleReader,
+	api.PathMember:             credentials.RoleReader,
+	admin.PathCredentials:      credentials.RoleReader,
+	api.PathView:               credentials.RoleReader,
+	api.PathStatus:             credentials.RoleReader,
+	api.PathPartitions:         credentials.RoleReader,
+	api.PathDiagnose:           credentials.RoleReader,
+	api.PathHistory:            credentials.RoleReader,
+	api.PathEvents:             credentials.RoleReader,
+	api.PathTimings:            credentials.RoleReader,
+	api.PathCheckStop:          credentials.RoleReader,
+	api.PathEstimateRebuild:    credentials.RoleReader,
+	api.PathSettings:           credentials.RoleReader,
+	api.PathArchive:            credentials.RoleReader,
+	api.PathSyncArchive:        credentials.RoleOperator,
+	api.PathRestore:            credentials.RoleOperator,
+	api.PathSetRebuild:         credentials.RoleOperator,
+	api.PathRecover:            credentials.RoleOperator,
+	api.PathApprove:            credentials.RoleOperator,
+	api.PathCheckpoint:         credentials.RoleOperator,
+	api.PathScrub:              credentials.RoleOperator,
+	api.PathQuarantinePurge:    credentials.RoleOperator,
+	api.PathQuarantineList:     credentials.RoleOperator,
+	api.PathQuarantineExport:   credentials.RoleOperator,
+	api.PathPreviewMetaRebuild: credentials.RoleOperator,
+	api.PathRebuildMeta:        credentials.RoleOperator,
+	api.PathSetSettings:        credentials.RoleOperator,
+	api.PathBootstrap:          credentials.RoleOperator,
+	api.PathRecommission:       credentials.RoleOperator,
+	api.PathFinalizeUpgrade:    credentials.RoleOperator,
+	api.PathCancelDrain:        credentials.RoleOperator,
+	api.PathDrain:              credentials.RoleOperator,
+	api.PathDecommission:       credentials.RoleOperator,
 }
 
 // checkAccess returns the HTTP status and the reason with which to refuse request, or a nil error.
 func (p *Process) checkAccess(request *http.Request) (int, error) {
 	if id := request.Header.Get(admin.ClusterHeader); id != "" && id != p.Cluster.ID {
 		return http.StatusMisdirectedRequest, fmt.Errorf("the request is for cluster %s, and %s belongs to cluster %s",
-			admin.Text(id), p.Name, p.Cluster.ID)
+			api.Text(id), p.Name, p.Cluster.ID)
 	}
 	if request.TLS != nil {
 		if err := p.Credential.GetPolicy().CheckPeer(request.TLS.VerifiedChains); err != nil {

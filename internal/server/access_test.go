@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/client"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
@@ -49,11 +50,11 @@ func TestAdminEndpointsRequireTheirRoles(t *testing.T) {
 	// The empty body is malformed, so a request that passes the role check ends with 400 and changes nothing.
 	const passed, forbidden = http.StatusBadRequest, http.StatusForbidden
 	for path, readerStatus := range map[string]int{
-		admin.PathStatus: passed, admin.PathPartitions: passed, admin.PathDiagnose: passed, admin.PathHistory: passed,
-		admin.PathTimings: passed, admin.PathCheckStop: passed, admin.PathEstimateRebuild: passed, admin.PathSetRebuild: forbidden,
-		admin.PathRecover: forbidden, admin.PathApprove: forbidden, admin.PathCheckpoint: forbidden, admin.PathScrub: forbidden,
-		admin.PathQuarantineExport: forbidden, admin.PathRebuildMeta: forbidden,
-		admin.PathDrain: forbidden, admin.PathDecommission: forbidden,
+		api.PathStatus: passed, api.PathPartitions: passed, api.PathDiagnose: passed, api.PathHistory: passed,
+		api.PathTimings: passed, api.PathCheckStop: passed, api.PathEstimateRebuild: passed, api.PathSetRebuild: forbidden,
+		api.PathRecover: forbidden, api.PathApprove: forbidden, api.PathCheckpoint: forbidden, api.PathScrub: forbidden,
+		api.PathQuarantineExport: forbidden, api.PathRebuildMeta: forbidden,
+		api.PathDrain: forbidden, api.PathDecommission: forbidden,
 	} {
 		for name, expected := range map[string]int{
 			"operator": passed, "reader": readerStatus, "client": forbidden, "n0": forbidden, "m0": forbidden, "": http.StatusUnauthorized,
@@ -65,7 +66,7 @@ func TestAdminEndpointsRequireTheirRoles(t *testing.T) {
 	status, _ := c.sendHTTP("reader", http.MethodPost, c.Metas[0].AdminAddress, "/v1/unlisted", "{}")
 	require.Equal(t, forbidden, status)
 	status, text := c.sendHTTP("operator", http.MethodPost, c.Metas[0].AdminAddress,
-		admin.PathStatus, strings.Repeat(" ", maxAdminRequestSize)+"{}")
+		api.PathStatus, strings.Repeat(" ", maxAdminRequestSize)+"{}")
 	require.Equal(t, http.StatusBadRequest, status)
 	require.Contains(t, text, "too large")
 
@@ -84,7 +85,7 @@ func TestApprovalNamesTheCertificatesOperator(t *testing.T) {
 		http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
 			request, _ := decodeAdminRequest(writer, httpRequest)
 			operators <- request.Operator
-			admin.WriteJSON(writer, http.StatusOK, admin.Recovery{})
+			admin.WriteJSON(writer, http.StatusOK, api.Recovery{})
 		}), func(error) {})
 	_, err := c.openAdminClient("ada").Approve(t.Context(), 0, "token", "bob")
 	require.NoError(t, errors.Join(err, stop()))
@@ -94,12 +95,12 @@ func TestApprovalNamesTheCertificatesOperator(t *testing.T) {
 func TestLeaderLogsChangesWithTheirOperator(t *testing.T) {
 	c := startTestCluster(t, true)
 	require.NoError(t, credentials.Issue(c.Cluster, time.Hour, credentials.Identity{Role: credentials.RoleOperator, Name: "ada"}))
-	_, err := c.openAdminClient("ada").SetRebuild(t.Context(), admin.RebuildChange{Paused: new(true)})
+	_, err := c.openAdminClient("ada").SetRebuild(t.Context(), api.RebuildChange{Paused: new(true)})
 	require.NoError(t, err)
 	log, err := os.ReadFile(c.logFile.Name())
 	require.NoError(t, err)
 	require.Equal(t, 1, strings.Count(string(log), "operator command"))
-	require.Regexp(t, `operator command.*`+admin.PathSetRebuild+`.*ada.*paused`, string(log))
+	require.Regexp(t, `operator command.*`+api.PathSetRebuild+`.*ada.*paused`, string(log))
 }
 
 func TestGoClientWritesWithTheDefaultCredentialOnly(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
@@ -20,107 +21,107 @@ var errMalformed = errors.New("the request lacks a required parameter")
 
 // auditedPaths lists the commands that the leader logs when they succeed.
 var auditedPaths = []string{
-	admin.PathApprove, admin.PathDecommission, admin.PathRecommission, admin.PathSetRebuild, admin.PathRebuildMeta,
-	admin.PathSetSettings, admin.PathFinalizeUpgrade, admin.PathQuarantinePurge, admin.PathRestore,
+	api.PathApprove, api.PathDecommission, api.PathRecommission, api.PathSetRebuild, api.PathRebuildMeta,
+	api.PathSetSettings, api.PathFinalizeUpgrade, api.PathQuarantinePurge, api.PathRestore,
 }
 
 // adminOperation starts an operation on the event loop, and calls done once, at once or later.
-type adminOperation[Result any] func(leader *meta.Leader, request *admin.Request, done func(Result, error))
+type adminOperation[Result any] func(leader *meta.Leader, request *api.Request, done func(Result, error))
 
 func (s *metaServer) newAdminHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("POST "+admin.PathMember, s.serveMemberReport)
-	mux.Handle("POST "+admin.PathView, newViewHandler(&s.loop, s.captureView))
-	handleAdmin(mux, s, admin.PathStatus, func(leader *meta.Leader, _ *admin.Request, done func(admin.Status, error)) {
+	mux.HandleFunc("POST "+api.PathMember, s.serveMemberReport)
+	mux.Handle("POST "+api.PathView, newViewHandler(&s.loop, s.captureView))
+	handleAdmin(mux, s, api.PathStatus, func(leader *meta.Leader, _ *api.Request, done func(api.Status, error)) {
 		status := leader.GetStatus()
 		status.Leader = s.name
 		done(status, nil)
 	})
-	handleAdmin(mux, s, admin.PathPartitions, func(leader *meta.Leader, _ *admin.Request, done func(admin.PartitionList, error)) {
+	handleAdmin(mux, s, api.PathPartitions, func(leader *meta.Leader, _ *api.Request, done func(api.PartitionList, error)) {
 		done(leader.ListPartitions(), nil)
 	})
 	s.addArchiveHandlers(mux)
-	handleAdmin(mux, s, admin.PathEvents, listEvents)
-	handleAdmin(mux, s, admin.PathTimings, func(leader *meta.Leader, _ *admin.Request, done func(admin.Timings, error)) {
+	handleAdmin(mux, s, api.PathEvents, listEvents)
+	handleAdmin(mux, s, api.PathTimings, func(leader *meta.Leader, _ *api.Request, done func(api.Timings, error)) {
 		done(leader.GetTimings(), nil)
 	})
-	handleAdmin(mux, s, admin.PathDiagnose, func(leader *meta.Leader, request *admin.Request, done func(admin.Diagnosis, error)) {
+	handleAdmin(mux, s, api.PathDiagnose, func(leader *meta.Leader, request *api.Request, done func(api.Diagnosis, error)) {
 		if request.Brief {
 			leader.DiagnoseBriefly(request.Partition, done)
 		} else {
 			leader.Diagnose(request.Partition, done)
 		}
 	})
-	handleAdmin(mux, s, admin.PathRecover, func(leader *meta.Leader, request *admin.Request, done func(admin.Recovery, error)) {
+	handleAdmin(mux, s, api.PathRecover, func(leader *meta.Leader, request *api.Request, done func(api.Recovery, error)) {
 		leader.Recover(request.Partition, done)
 	})
-	handleAdmin(mux, s, admin.PathApprove, func(leader *meta.Leader, request *admin.Request, done func(admin.Recovery, error)) {
+	handleAdmin(mux, s, api.PathApprove, func(leader *meta.Leader, request *api.Request, done func(api.Recovery, error)) {
 		if request.Partition == nil || request.Token == "" || request.Operator == "" {
-			done(admin.Recovery{}, errMalformed)
+			done(api.Recovery{}, errMalformed)
 			return
 		}
 		leader.Approve(*request.Partition, request.Token, request.Operator, done)
 	})
-	handleAdmin(mux, s, admin.PathHistory, func(leader *meta.Leader, request *admin.Request, done func(admin.History, error)) {
+	handleAdmin(mux, s, api.PathHistory, func(leader *meta.Leader, request *api.Request, done func(api.History, error)) {
 		if request.Partition == nil {
-			done(admin.History{}, errMalformed)
+			done(api.History{}, errMalformed)
 			return
 		}
 		done(leader.GetHistory(*request.Partition), nil)
 	})
-	for path, kind := range map[string]wire.TaskKind{admin.PathCheckpoint: wire.TaskCheckpoint, admin.PathScrub: wire.TaskScrub} {
-		handleAdmin(mux, s, path, func(leader *meta.Leader, request *admin.Request, done func(admin.TaskState, error)) {
+	for path, kind := range map[string]wire.TaskKind{api.PathCheckpoint: wire.TaskCheckpoint, api.PathScrub: wire.TaskScrub} {
+		handleAdmin(mux, s, path, func(leader *meta.Leader, request *api.Request, done func(api.TaskState, error)) {
 			leader.PollTask(kind, request.TaskID, done)
 		})
 	}
-	handleAdmin(mux, s, admin.PathQuarantineList, (*meta.Leader).PollQuarantineList)
-	handleAdmin(mux, s, admin.PathQuarantineExport, (*meta.Leader).PollQuarantinePage)
-	handleAdmin(mux, s, admin.PathQuarantinePurge, func(leader *meta.Leader, request *admin.Request, done func(admin.TaskState, error)) {
+	handleAdmin(mux, s, api.PathQuarantineList, (*meta.Leader).PollQuarantineList)
+	handleAdmin(mux, s, api.PathQuarantineExport, (*meta.Leader).PollQuarantinePage)
+	handleAdmin(mux, s, api.PathQuarantinePurge, func(leader *meta.Leader, request *api.Request, done func(api.TaskState, error)) {
 		leader.PollPurge(request.TaskID, request.Node, request.Names, done)
 	})
-	handleAdmin(mux, s, admin.PathCheckStop, func(leader *meta.Leader, request *admin.Request, done func(admin.StopCheck, error)) {
+	handleAdmin(mux, s, api.PathCheckStop, func(leader *meta.Leader, request *api.Request, done func(api.StopCheck, error)) {
 		leader.CheckStop(request.Nodes, done)
 	})
-	handleAdmin(mux, s, admin.PathDrain, func(leader *meta.Leader, request *admin.Request, done func(admin.DrainState, error)) {
+	handleAdmin(mux, s, api.PathDrain, func(leader *meta.Leader, request *api.Request, done func(api.DrainState, error)) {
 		leader.Drain(request.Node, done)
 	})
-	handleAdmin(mux, s, admin.PathCancelDrain, func(leader *meta.Leader, request *admin.Request, done func(struct{}, error)) {
+	handleAdmin(mux, s, api.PathCancelDrain, func(leader *meta.Leader, request *api.Request, done func(struct{}, error)) {
 		leader.CancelDrain(request.Node, func(err error) { done(struct{}{}, err) })
 	})
-	handleAdmin(mux, s, admin.PathDecommission, func(leader *meta.Leader, request *admin.Request, done func(struct{}, error)) {
+	handleAdmin(mux, s, api.PathDecommission, func(leader *meta.Leader, request *api.Request, done func(struct{}, error)) {
 		leader.Decommission(request.Nodes, func(err error) { done(struct{}{}, err) })
 	})
-	handleAdmin(mux, s, admin.PathRecommission, func(leader *meta.Leader, request *admin.Request, done func(struct{}, error)) {
+	handleAdmin(mux, s, api.PathRecommission, func(leader *meta.Leader, request *api.Request, done func(struct{}, error)) {
 		leader.Recommission(request.Nodes, func(err error) { done(struct{}{}, err) })
 	})
-	handleAdmin(mux, s, admin.PathBootstrap, func(leader *meta.Leader, request *admin.Request, done func(admin.Bootstrap, error)) {
+	handleAdmin(mux, s, api.PathBootstrap, func(leader *meta.Leader, request *api.Request, done func(api.Bootstrap, error)) {
 		if request.Cluster == nil {
-			done(admin.Bootstrap{}, errMalformed)
+			done(api.Bootstrap{}, errMalformed)
 		} else if err := request.Cluster.Validate(); err != nil {
-			done(admin.Bootstrap{}, err)
+			done(api.Bootstrap{}, err)
 		} else {
 			leader.Bootstrap(request.Cluster, done)
 		}
 	})
-	handleAdmin(mux, s, admin.PathSettings, func(leader *meta.Leader, _ *admin.Request, done func(admin.Settings, error)) {
+	handleAdmin(mux, s, api.PathSettings, func(leader *meta.Leader, _ *api.Request, done func(api.Settings, error)) {
 		done(leader.GetSettings(), nil)
 	})
-	handleAdmin(mux, s, admin.PathSetSettings, func(leader *meta.Leader, request *admin.Request, done func(admin.Settings, error)) {
+	handleAdmin(mux, s, api.PathSetSettings, func(leader *meta.Leader, request *api.Request, done func(api.Settings, error)) {
 		leader.SetSettings(request.Assignments, done)
 	})
-	handleAdmin(mux, s, admin.PathFinalizeUpgrade, func(leader *meta.Leader, _ *admin.Request, done func(admin.Upgrade, error)) {
+	handleAdmin(mux, s, api.PathFinalizeUpgrade, func(leader *meta.Leader, _ *api.Request, done func(api.Upgrade, error)) {
 		leader.FinalizeUpgrade(done)
 	})
-	handleAdmin(mux, s, admin.PathSetRebuild, func(leader *meta.Leader, request *admin.Request, done func(admin.RebuildStatus, error)) {
+	handleAdmin(mux, s, api.PathSetRebuild, func(leader *meta.Leader, request *api.Request, done func(api.RebuildStatus, error)) {
 		leader.SetRebuild(request.Rebuild, done)
 	})
-	handleAdmin(mux, s, admin.PathEstimateRebuild,
-		func(leader *meta.Leader, request *admin.Request, done func(admin.RebuildEstimate, error)) {
+	handleAdmin(mux, s, api.PathEstimateRebuild,
+		func(leader *meta.Leader, request *api.Request, done func(api.RebuildEstimate, error)) {
 			done(leader.EstimateRebuild(request.Nodes))
 		})
-	for path, isDryRun := range map[string]bool{admin.PathRebuildMeta: false, admin.PathPreviewMetaRebuild: true} {
-		handleAdmin(mux, s, path, func(leader *meta.Leader, request *admin.Request, done func(admin.MetaRebuild, error)) {
-			leader.RestoreMetadata(admin.MetaRebuildRequest{
+	for path, isDryRun := range map[string]bool{api.PathRebuildMeta: false, api.PathPreviewMetaRebuild: true} {
+		handleAdmin(mux, s, path, func(leader *meta.Leader, request *api.Request, done func(api.MetaRebuild, error)) {
+			leader.RestoreMetadata(api.MetaRebuildRequest{
 				Gone: request.Nodes, Listed: request.ListedNodes, DryRun: isDryRun, WasHalted: request.WasHalted,
 			}, done)
 		})
@@ -130,22 +131,22 @@ func (s *metaServer) newAdminHandler() http.Handler {
 }
 
 // checkLeader returns why leader, which is nil on a follower, cannot serve path now.
-func checkLeader(leader *meta.Leader, path string, request *admin.Request) error {
+func checkLeader(leader *meta.Leader, path string, request *api.Request) error {
 	if leader == nil {
 		return meta.ErrNotLeader
 	}
-	if path == admin.PathBootstrap {
+	if path == api.PathBootstrap {
 		return nil
 	}
 	err := leader.CheckReady(request.Partition)
-	isReport := path == admin.PathStatus || path == admin.PathPartitions || path == admin.PathDiagnose
+	isReport := path == api.PathStatus || path == api.PathPartitions || path == api.PathDiagnose
 	if isReport && !leader.IsViewCurrent() && !errors.Is(err, meta.ErrNodesUnheard) {
 		return meta.ErrNotLeader
 	}
 	if err == nil && request.PartitionCount != 0 {
 		return leader.CheckPartitionCount(request.PartitionCount)
 	}
-	worksAfterRollback := path == admin.PathStatus || path == admin.PathRebuildMeta || path == admin.PathPreviewMetaRebuild
+	worksAfterRollback := path == api.PathStatus || path == api.PathRebuildMeta || path == api.PathPreviewMetaRebuild
 	if worksAfterRollback && errors.Is(err, meta.ErrRolledBack) {
 		return nil
 	}
@@ -171,7 +172,7 @@ func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, ope
 	mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, httpRequest *http.Request) {
 		request, err := decodeAdminRequest(writer, httpRequest)
 		if err != nil {
-			admin.WriteJSON(writer, http.StatusBadRequest, admin.Error{Message: "malformed request: " + err.Error()})
+			admin.WriteJSON(writer, http.StatusBadRequest, api.Error{Message: "malformed request: " + err.Error()})
 			return
 		}
 		var result Result
@@ -198,22 +199,22 @@ func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, ope
 			case err == nil:
 				admin.WriteJSON(writer, http.StatusOK, result)
 			case errors.Is(err, meta.ErrNotLeader):
-				admin.WriteJSON(writer, http.StatusServiceUnavailable, admin.Error{
+				admin.WriteJSON(writer, http.StatusServiceUnavailable, api.Error{
 					Message: err.Error(), Leader: s.getOtherLeader(), AwaitsNodes: errors.Is(err, meta.ErrNodesUnheard),
 				})
 			case errors.Is(err, errMalformed):
-				admin.WriteJSON(writer, http.StatusBadRequest, admin.Error{Message: err.Error()})
+				admin.WriteJSON(writer, http.StatusBadRequest, api.Error{Message: err.Error()})
 			default:
-				admin.WriteJSON(writer, http.StatusConflict, admin.Error{Message: err.Error()})
+				admin.WriteJSON(writer, http.StatusConflict, api.Error{Message: err.Error()})
 			}
 		}
 	})
 }
 
 // decodeAdminRequest takes the operator from the certificate, if the cluster has credentials.
-func decodeAdminRequest(writer http.ResponseWriter, httpRequest *http.Request) (request admin.Request, err error) {
+func decodeAdminRequest(writer http.ResponseWriter, httpRequest *http.Request) (request api.Request, err error) {
 	maxSize := int64(maxAdminRequestSize)
-	if httpRequest.URL.Path == admin.PathRestore {
+	if httpRequest.URL.Path == api.PathRestore {
 		maxSize = maxRestoreRequestSize
 	}
 	err = json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxSize)).Decode(&request)

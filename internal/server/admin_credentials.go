@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -29,7 +30,7 @@ func (m *monitor) serveCredentialReport(writer http.ResponseWriter, _ *http.Requ
 func (m *monitor) serveRevoke(writer http.ResponseWriter, httpRequest *http.Request) {
 	request, err := decodeAdminRequest(writer, httpRequest)
 	if err != nil || request.Revocation.Subject == "" {
-		admin.WriteJSON(writer, http.StatusBadRequest, admin.Error{Message: "malformed request: expected a revocation with a subject"})
+		admin.WriteJSON(writer, http.StatusBadRequest, api.Error{Message: "malformed request: expected a revocation with a subject"})
 		return
 	}
 	if err = m.checkRevocation(request.Revocation); err == nil {
@@ -38,7 +39,7 @@ func (m *monitor) serveRevoke(writer http.ResponseWriter, httpRequest *http.Requ
 		err = m.keeper.storeRevocations()
 	}
 	if err != nil {
-		admin.WriteJSON(writer, http.StatusConflict, admin.Error{Message: err.Error()})
+		admin.WriteJSON(writer, http.StatusConflict, api.Error{Message: err.Error()})
 		return
 	}
 	m.serveCredentialReport(writer, httpRequest)

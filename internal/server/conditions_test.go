@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/observer"
 	"github.com/pinecrest-freight/salvor/internal/platform/metrics"
 )
@@ -44,7 +44,7 @@ func TestExpiringCertificateIsAConditionEverywhere(t *testing.T) {
 func TestViewOfANodeNeedsAReader(t *testing.T) {
 	c := startTestCluster(t, true)
 	for name, expected := range map[string]int{"": http.StatusUnauthorized, "client": http.StatusForbidden, "reader": http.StatusOK} {
-		code, _ := c.sendHTTP(name, http.MethodPost, c.Nodes[0].Address, admin.PathView, "{}")
+		code, _ := c.sendHTTP(name, http.MethodPost, c.Nodes[0].Address, api.PathView, "{}")
 		require.Equal(t, expected, code, name)
 	}
 }
@@ -67,7 +67,7 @@ func TestFailedReloadIsAConditionUntilTheFileIsRepaired(t *testing.T) {
 			}
 			var subjects []string
 			for _, condition := range observation.Status.Conditions {
-				if condition.Kind == admin.ConditionCredentialFiles {
+				if condition.Kind == api.ConditionCredentialFiles {
 					subjects = append(subjects, condition.Subject)
 				}
 			}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
@@ -50,12 +51,12 @@ func (p *Process) serveAdmittedHTTP(listener net.Listener, handler http.Handler,
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if status, err := p.checkAccess(request); err != nil {
 				writer.Header().Set("Connection", "close") // The caller may have a newer certificate for its next handshake.
-				admin.WriteJSON(writer, status, admin.Error{Message: err.Error()})
+				admin.WriteJSON(writer, status, api.Error{Message: err.Error()})
 				return
 			}
 			if !running.TryAcquire(1) {
 				message := fmt.Sprintf("%s is at its limit of %d concurrent HTTP requests", p.Name, requestLimit)
-				admin.WriteJSON(writer, http.StatusTooManyRequests, admin.Error{Message: message})
+				admin.WriteJSON(writer, http.StatusTooManyRequests, api.Error{Message: message})
 				return
 			}
 			defer running.Release(1)

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/platform/metrics"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -58,15 +58,15 @@ func (s *metaServer) collectMetrics(snapshot *metrics.Snapshot) {
 	addConditionMetrics(snapshot, status.Conditions)
 }
 
-func addConditionMetrics(snapshot *metrics.Snapshot, conditions []admin.Condition) {
-	kindCounts, alarmCounts := map[admin.ConditionKind]int{}, map[admin.Severity]int{admin.SeverityCritical: 0, admin.SeverityWarning: 0}
+func addConditionMetrics(snapshot *metrics.Snapshot, conditions []api.Condition) {
+	kindCounts, alarmCounts := map[api.ConditionKind]int{}, map[api.Severity]int{api.SeverityCritical: 0, api.SeverityWarning: 0}
 	for _, condition := range conditions {
 		kindCounts[condition.Kind]++
 		if condition.IsAlarm() {
 			alarmCounts[condition.Severity]++
 		}
 	}
-	for _, rule := range admin.ConditionRules {
+	for _, rule := range api.ConditionRules {
 		snapshot.Add(metrics.Conditions, float64(kindCounts[rule.Kind]), string(rule.Kind))
 	}
 	for severity, count := range alarmCounts {
@@ -74,10 +74,10 @@ func addConditionMetrics(snapshot *metrics.Snapshot, conditions []admin.Conditio
 	}
 }
 
-func (s *metaServer) listConditions() []admin.Condition {
+func (s *metaServer) listConditions() []api.Condition {
 	if s.member.GetLeader() != "" {
 		return nil
 	}
 	cause := fmt.Sprintf("the member knows no metadata leader, and its data directory is %s", s.member.GetDisk())
-	return []admin.Condition{admin.NewCondition(admin.ConditionNoQuorum, s.name, cause)}
+	return []api.Condition{api.NewCondition(api.ConditionNoQuorum, s.name, cause)}
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
@@ -19,7 +20,7 @@ type monitoredServer interface {
 	getState() metrics.State
 	collectMetrics(snapshot *metrics.Snapshot)
 	// listConditions returns those that the process knows of itself.
-	listConditions() []admin.Condition
+	listConditions() []api.Condition
 	captureView(partition *model.PartitionID) viewEncoder
 	getDefinition() *model.Definition
 }
@@ -44,7 +45,7 @@ func (p *Process) startMonitor(server monitoredServer, loop *eventLoop, exitOnEr
 	m := &monitor{server: server, loop: loop, credential: p.Credential}
 	mux := http.NewServeMux()
 	mux.Handle("/", metrics.NewHandler(m))
-	mux.Handle("POST "+admin.PathView, newViewHandler(loop, server.captureView))
+	mux.Handle("POST "+api.PathView, newViewHandler(loop, server.captureView))
 	ctx, stopKeeper := context.WithCancel(context.Background())
 	if p.Credential != nil {
 		m.keeper = newCredentialKeeper(p)
@@ -79,11 +80,11 @@ func (m *monitor) CollectMetrics(snapshot *metrics.Snapshot) {
 }
 
 func (m *monitor) DescribeConditions() (lines []string) {
-	var conditions []admin.Condition
+	var conditions []api.Condition
 	if m.credential != nil {
-		conditions = admin.ListCertificateConditions(m.credential.Name, m.credential.GetExpiryTime(), time.Now())
+		conditions = api.ListCertificateConditions(m.credential.Name, m.credential.GetExpiryTime(), time.Now())
 		if failure := m.credential.GetFailure(); failure != "" {
-			conditions = append(conditions, admin.NewCondition(admin.ConditionCredentialFiles, m.credential.Name, failure))
+			conditions = append(conditions, api.NewCondition(api.ConditionCredentialFiles, m.credential.Name, failure))
 		}
 	}
 	if m.replayed.Load() {

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/platform/metrics"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -72,11 +72,11 @@ func (s *nodeServer) collectMetrics(snapshot *metrics.Snapshot) {
 	}
 }
 
-func (s *nodeServer) listConditions() []admin.Condition {
+func (s *nodeServer) listConditions() []api.Condition {
 	summary := s.node.GetSummary()
-	conditions := admin.ListNodeConditions(s.endpoint.Name, &summary.NodeStats)
+	conditions := api.ListNodeConditions(s.endpoint.Name, &summary.NodeStats)
 	if !s.metas.hasLeader.Load() {
-		conditions = append(conditions, admin.NewCondition(admin.ConditionNoQuorum, s.endpoint.Name, "the node reaches no metadata leader"))
+		conditions = append(conditions, api.NewCondition(api.ConditionNoQuorum, s.endpoint.Name, "the node reaches no metadata leader"))
 	}
 	return conditions
 }

@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/client"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -106,7 +106,7 @@ func TestRenewalEndsTheExpiryConditionWithoutARestart(t *testing.T) {
 			status, err := c.openAdminClient("reader").GetStatus(t.Context())
 			count := 0
 			for index := 0; err == nil && index < len(status.Conditions); index++ {
-				if status.Conditions[index].Kind == admin.ConditionCertificateExpires {
+				if status.Conditions[index].Kind == api.ConditionCertificateExpires {
 					count++
 				}
 			}

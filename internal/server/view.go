@@ -5,20 +5,21 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
-// viewEncoder encodes what a process captured on its event loop for admin.PathView.
+// viewEncoder encodes what a process captured on its event loop for api.PathView.
 type viewEncoder func() ([]byte, error)
 
-// newViewHandler serves admin.PathView. It sends the header first, so a caller can tell a busy process from a silent one.
+// newViewHandler serves api.PathView. It sends the header first, so a caller can tell a busy process from a silent one.
 func newViewHandler(loop *eventLoop, captureView func(*model.PartitionID) viewEncoder) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		request, err := decodeAdminRequest(writer, httpRequest)
 		if err != nil {
-			admin.WriteJSON(writer, http.StatusBadRequest, admin.Error{Message: "malformed request: " + err.Error()})
+			admin.WriteJSON(writer, http.StatusBadRequest, api.Error{Message: "malformed request: " + err.Error()})
 			return
 		}
 		_ = http.NewResponseController(writer).Flush() // A failure means that the caller has gone.
@@ -42,9 +43,9 @@ func (s *metaServer) captureView(partition *model.PartitionID) viewEncoder {
 }
 
 func (s *metaServer) serveMemberReport(writer http.ResponseWriter, _ *http.Request) {
-	admin.WriteJSON(writer, http.StatusOK, admin.MemberReport{
+	admin.WriteJSON(writer, http.StatusOK, api.MemberReport{
 		Leader: s.member.GetLeader(), LeaderlessSeconds: (s.Now() - time.Duration(s.leaderlessSince.Load())).Seconds(),
-		Disk: string(s.member.GetDisk()), Software: admin.Software(model.GetSoftware()),
+		Disk: string(s.member.GetDisk()), Software: api.Software(model.GetSoftware()),
 	})
 }
 

@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"model", "storage/vfs", "platform/sleep", "platform/bufferpool", "platform/clock"},
 	{"wire"},
 	{"model/config", "meta/detector", "meta/clustertime", "meta/recovery", "meta/placement", "storage/wal", "storage/table", "storage/quarantine", "meta/consensus"},
-	{"storage/archive"},
+	{"storage/archive", "api"},
 	{"storage/transfer", "storage/archive/objectstore", "network/credentials", "meta/rebuild", "meta/state"},
 	{"storage/scrub"},
 	{"storage/engine"},
@@ -50,13 +50,12 @@ var protocolPackages = []string{"node", "meta"}
 // ioFunctions names the packages that have both types that the protocol needs and functions that start I/O. The protocol may
 // import them, and must not refer to those functions.
 var ioFunctions = map[string]string{
-	"storage/vfs":    `vfs\.(NewOS|OpenOSReadOnly|LockDirectory|CheckDeviceReads)\b`,
-	"model/config":   `config\.(Load|ReadFile|GetSharedMemoryDirectory)\b`,
-	"operator/admin": `admin\.(Client|NewClient|OpenClient|WriteJSON)\b`,
+	"storage/vfs":  `vfs\.(NewOS|OpenOSReadOnly|LockDirectory|CheckDeviceReads)\b`,
+	"model/config": `config\.(Load|ReadFile|GetSharedMemoryDirectory)\b`,
 }
 
 var ioPackages = []string{
-	"net", "net/http", "os", "network/transport", "meta/consensus", "network/router", "platform/sleep", "platform/clock",
+	"net", "net/http", "os", "network/transport", "meta/consensus", "network/router", "platform/sleep", "platform/clock", "operator/admin",
 }
 
 func findLayer(name string) int {

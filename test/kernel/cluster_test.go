@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinecrest-freight/salvor/client"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
 
@@ -94,7 +94,7 @@ func (c *cluster) runCommand(result any, arguments ...string) {
 // countRepairedBlocks scrubs the cluster, which must leave nothing unrepaired.
 func (c *cluster) countRepairedBlocks() int {
 	c.t.Helper()
-	var state admin.TaskState
+	var state api.TaskState
 	c.runCommand(&state, "scrub")
 	require.Zero(c.t, state.BlocksUnrepairable)
 	return int(state.BlocksRepaired)

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/client"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
@@ -93,7 +94,7 @@ func TestArchiveInS3OutlastsAnOutageAndRestoresANewCluster(t *testing.T) {
 	restoreTime := time.Now().Format(time.RFC3339Nano)
 	source.writeAllKeys("latest")
 	target := startArchivedCluster(t, 4, server.URL)
-	require.NoError(t, admin.NewClient(source.Config).WaitForStatus(source.newContext(), func(status *admin.Status) bool {
+	require.NoError(t, admin.NewClient(source.Config).WaitForStatus(source.newContext(), func(status *api.Status) bool {
 		return slices.ContainsFunc(status.Alarms, func(alarm string) bool { return strings.Contains(alarm, "archive") })
 	}))
 	reports := source.requireExitCode(0, "status", "--json") + source.requireExitCode(0, "settings")

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
@@ -24,7 +25,7 @@ func (c *cluster) findKey(partition model.PartitionID, prefix string) string {
 }
 
 // findIndependentPartitions returns two partitions of which the second has at most one copy on the nodes of the first.
-func (c *cluster) findIndependentPartitions() (first, second admin.Partition) {
+func (c *cluster) findIndependentPartitions() (first, second api.Partition) {
 	list, err := admin.NewClient(c.Config).GetPartitions(c.newContext())
 	require.NoError(c.t, err)
 	first = list.Partitions[0]

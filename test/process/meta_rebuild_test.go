@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
@@ -28,15 +28,15 @@ func TestIncident59RebuildWithoutTheNodesOfAnApprovedRestartProvesNothing(t *tes
 	var ignored any
 	// sendCommand returns the replicas, and a connection to the first that awaits the reply to line.
 	sendCommand := func(line string) ([]string, *lineConn) {
-		c.waitForStatus(func(status *admin.Status) bool { return status.Partitions.Healthy == 1 })
-		var list admin.PartitionList
+		c.waitForStatus(func(status *api.Status) bool { return status.Partitions.Healthy == 1 })
+		var list api.PartitionList
 		c.requireSuccess(&list, "partitions")
 		primary, _ := c.Config.FindNode(*list.Partitions[0].Primary)
 		return list.Partitions[0].Replicas, c.dialAddress(c.Config.Nodes[primary].ClientAddress).sendLine("%s", line)
 	}
-	getLoss := func() *admin.Loss {
-		c.waitForStatus(func(status *admin.Status) bool { return !status.Provisional && status.Partitions.Dead == 1 })
-		var diagnosis admin.Diagnosis
+	getLoss := func() *api.Loss {
+		c.waitForStatus(func(status *api.Status) bool { return !status.Provisional && status.Partitions.Dead == 1 })
+		var diagnosis api.Diagnosis
 		require.Equal(t, 3, c.runCommand(&diagnosis, "diagnose"))
 		require.NotNil(t, diagnosis.Partitions[0].Loss)
 		return diagnosis.Partitions[0].Loss
@@ -56,7 +56,7 @@ func TestIncident59RebuildWithoutTheNodesOfAnApprovedRestartProvesNothing(t *tes
 	require.NoError(t, c.Wipe("metas"))
 	require.NoError(t, c.Start(append(first, "metas")...))
 	for _, dryRun := range []string{"--dry-run=true", "--dry-run=false"} {
-		var result admin.MetaRebuild
+		var result api.MetaRebuild
 		c.requireSuccess(&result, "meta", "rebuild", dryRun, "--gone", strings.Join(second, ","))
 		require.Equal(t, 1, result.Incomplete)
 	}
@@ -79,21 +79,21 @@ func TestRebuildsOfDisjointNodesIssueDifferentReceipts(t *testing.T) {
 		names = append(names, node.Name)
 	}
 	// rebuildAndWrite returns the report of a rebuild that hears only the nodes in heard, and a receipt from after its approval.
-	rebuildAndWrite := func(heard, gone []string) (loss *admin.Loss, receipt admin.Point) {
+	rebuildAndWrite := func(heard, gone []string) (loss *api.Loss, receipt api.Point) {
 		require.NoError(t, c.Stop("all")) // After a power cut, a spare may have no revision with which to halt the service.
 		require.NoError(t, c.Wipe("metas"))
 		require.NoError(t, c.Start(slices.Concat(heard, []string{"metas"})...))
 		c.requireSuccess(&ignored, "meta", "rebuild", "--gone", strings.Join(gone, ","))
 		require.Eventually(t, func() bool {
-			var diagnosis admin.Diagnosis
+			var diagnosis api.Diagnosis
 			if c.runCommand(&diagnosis, "diagnose") != 3 || len(diagnosis.Partitions) == 0 || diagnosis.Provisional {
 				return false
 			}
 			loss = diagnosis.Partitions[0].Loss
 			return loss != nil && c.runCommand(&ignored, "recover", "--partition", "0", "--accept-loss", loss.Token) != 1
 		}, testTimeout, 50*time.Millisecond)
-		c.waitForStatus(func(status *admin.Status) bool { return status.Partitions.Healthy == 1 })
-		var list admin.PartitionList
+		c.waitForStatus(func(status *api.Status) bool { return status.Partitions.Healthy == 1 })
+		var list api.PartitionList
 		c.requireSuccess(&list, "partitions")
 		primary, _ := c.Config.FindNode(*list.Partitions[0].Primary)
 		conn := c.dialAddress(c.Config.Nodes[primary].ClientAddress).sendLine("PUT key %s", heard[0])
@@ -103,7 +103,7 @@ func TestRebuildsOfDisjointNodesIssueDifferentReceipts(t *testing.T) {
 		return loss, receipt
 	}
 
-	c.waitForStatus(func(status *admin.Status) bool { return status.Partitions.Healthy == 1 })
+	c.waitForStatus(func(status *api.Status) bool { return status.Partitions.Healthy == 1 })
 	_, lost := rebuildAndWrite(names[:3], names[3:])
 	loss, later := rebuildAndWrite(names[3:], names[:3])
 	require.NotEqual(t, lost.Ballot, later.Ballot)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
@@ -21,7 +22,7 @@ func startThreeMembers(t *testing.T) *cluster {
 	return c
 }
 
-func hasHealthyPartition(status *admin.Status) bool {
+func hasHealthyPartition(status *api.Status) bool {
 	return !status.Provisional && status.Partitions.Healthy == 1
 }
 
@@ -29,7 +30,7 @@ func TestLeaderThatHearsNoNodeHandsOver(t *testing.T) {
 	c := startThreeMembers(t)
 	leader := c.waitForStatus(hasHealthyPartition).Leader
 	require.NoError(t, c.Isolate([]string{leader}, []string{"nodes"}, false))
-	c.waitForStatus(func(status *admin.Status) bool { return status.Leader != leader && hasHealthyPartition(status) })
+	c.waitForStatus(func(status *api.Status) bool { return status.Leader != leader && hasHealthyPartition(status) })
 }
 
 func TestLeaderWithoutAQuorumAnswersNoCommand(t *testing.T) {
@@ -57,7 +58,7 @@ func TestRebuildFollowsARestoreOfEveryMember(t *testing.T) {
 	require.NoError(t, c.Kill("metas"))
 	require.NoError(t, c.Wipe("metas"))
 	require.NoError(t, c.StartRestored("metas")) // The flag is still in their command lines.
-	var result admin.MetaRebuild
+	var result api.MetaRebuild
 	c.requireSuccess(&result, "meta", "rebuild", "--dry-run")
 	require.Equal(t, 1, result.Complete)
 }
@@ -74,7 +75,7 @@ func TestLeaderThatMostNodesDoNotHearHandsOver(t *testing.T) {
 			c := startThreeMembers(t)
 			leader := c.waitForStatus(hasHealthyPartition).Leader
 			require.NoError(t, c.Isolate([]string{leader}, cut.nodes, cut.isOneWay))
-			c.waitForStatus(func(status *admin.Status) bool { return status.Leader != leader && hasHealthyPartition(status) })
+			c.waitForStatus(func(status *api.Status) bool { return status.Leader != leader && hasHealthyPartition(status) })
 		})
 	}
 }

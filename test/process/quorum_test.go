@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
 
@@ -30,16 +30,16 @@ func (c *cluster) runCommand(result any, arguments ...string) int {
 	return command.ProcessState.ExitCode()
 }
 
-func (c *cluster) waitForStatus(isExpected func(*admin.Status) bool) (status *admin.Status) {
+func (c *cluster) waitForStatus(isExpected func(*api.Status) bool) (status *api.Status) {
 	c.t.Helper()
 	require.Eventually(c.t, func() bool {
-		status = &admin.Status{}
+		status = &api.Status{}
 		return c.runCommand(status, "status") == 0 && isExpected(status)
 	}, testTimeout, 50*time.Millisecond)
 	return status
 }
 
-func (c *cluster) checkStop(targets ...string) (check admin.StopCheck) {
+func (c *cluster) checkStop(targets ...string) (check api.StopCheck) {
 	exitCode := c.runCommand(&check, append([]string{"ok-to-stop"}, targets...)...)
 	require.Equal(c.t, map[bool]int{true: 0, false: 3}[check.OK], exitCode)
 	return check
@@ -47,7 +47,7 @@ func (c *cluster) checkStop(targets ...string) (check admin.StopCheck) {
 
 func TestStatusAndStopCheckCoverTheMembers(t *testing.T) {
 	c := startZonedCluster(t, 3)
-	c.waitForStatus(func(status *admin.Status) bool { return len(status.Alarms) == 0 })
+	c.waitForStatus(func(status *api.Status) bool { return len(status.Alarms) == 0 })
 	for _, target := range []string{"m0", "r1", "z2"} {
 		require.Eventually(t, func() bool { return c.checkStop(target).OK }, testTimeout, 50*time.Millisecond, target)
 	}
@@ -58,7 +58,7 @@ func TestStatusAndStopCheckCoverTheMembers(t *testing.T) {
 	check := c.checkStop("m0")
 	require.True(t, check.LosesQuorum)
 	require.Contains(t, check.WaitingFor, "m2")
-	status := c.waitForStatus(func(status *admin.Status) bool {
+	status := c.waitForStatus(func(status *api.Status) bool {
 		return !status.Provisional && status.Metas[0].Alive && status.Metas[1].Alive && !status.Metas[2].Alive
 	})
 	require.Regexp(t, `m2: the metadata member \(zone z2, `, status.Alarms)
@@ -66,9 +66,9 @@ func TestStatusAndStopCheckCoverTheMembers(t *testing.T) {
 
 func TestDiagnosisWithoutAQuorum(t *testing.T) {
 	c := startZonedCluster(t, 2)
-	require.Regexp(t, `zone z0 holds a metadata quorum \(m0, m2\)`, c.waitForStatus(func(*admin.Status) bool { return true }).Alarms)
+	require.Regexp(t, `zone z0 holds a metadata quorum \(m0, m2\)`, c.waitForStatus(func(*api.Status) bool { return true }).Alarms)
 	requireDiagnosis := func(waitingFor ...string) (dead []model.PartitionID) {
-		var diagnosis admin.Diagnosis
+		var diagnosis api.Diagnosis
 		require.Equal(t, 3, c.runCommand(&diagnosis, "diagnose"))
 		require.True(t, diagnosis.Provisional)
 		require.False(t, diagnosis.Metadata.Quorum)
@@ -99,10 +99,10 @@ func TestDiagnosisWithoutAQuorum(t *testing.T) {
 
 	require.NoError(t, c.Kill("all"))
 	require.NoError(t, c.Start("z1"))
-	c.waitForStatus(func(status *admin.Status) bool { return status.Metas[1].Alive && status.Nodes[1].Alive })
+	c.waitForStatus(func(status *api.Status) bool { return status.Metas[1].Alive && status.Nodes[1].Alive })
 	require.Len(t, requireDiagnosis("m0", "m2"), c.Config.Partitions)
 	requireUnavailable(0)
-	var diagnosis admin.Diagnosis
+	var diagnosis api.Diagnosis
 	require.Equal(t, 3, c.runCommand(&diagnosis, "diagnose", "--partition", "0"))
 	require.NotEmpty(t, diagnosis.Partitions[0].DropHistory, "the restarted member replays its log")
 
@@ -111,9 +111,9 @@ func TestDiagnosisWithoutAQuorum(t *testing.T) {
 
 	require.NoError(t, c.Start("all"))
 	c.waitUntilHealthy()
-	diagnosis = admin.Diagnosis{}
+	diagnosis = api.Diagnosis{}
 	require.Zero(t, c.runCommand(&diagnosis, "diagnose"))
-	require.Equal(t, admin.NewLeaderProvenance(), diagnosis.Provenance)
+	require.Equal(t, api.NewLeaderProvenance(), diagnosis.Provenance)
 }
 
 func TestMemberThatCannotAppendDoesNotCountTowardTheQuorum(t *testing.T) {
@@ -127,16 +127,16 @@ func verifyQuorumWithFullMember(t *testing.T, isLeaderKilled bool) {
 	followers := local.ExcludeNames([]string{"m0", "m1", "m2"}, []string{leader})
 	require.NoError(t, c.Limit(local.Limits{DiskFreeBytes: new(int64(0))}, followers[0]))
 	c.requireSuccess(new(any), "settings", "set", "replace_after=11m")
-	c.waitForStatus(func(status *admin.Status) bool {
-		return slices.ContainsFunc(status.Conditions, func(condition admin.Condition) bool { return condition.Subject == followers[0] })
+	c.waitForStatus(func(status *api.Status) bool {
+		return slices.ContainsFunc(status.Conditions, func(condition api.Condition) bool { return condition.Subject == followers[0] })
 	})
 
 	require.NoError(t, c.Kill(map[bool]string{true: leader, false: followers[1]}[isLeaderKilled]))
-	c.waitForStatus(func(status *admin.Status) bool { return !status.Metadata.Quorum })
-	var diagnosis admin.Diagnosis
+	c.waitForStatus(func(status *api.Status) bool { return !status.Metadata.Quorum })
+	var diagnosis api.Diagnosis
 	require.Equal(t, 3, c.runCommand(&diagnosis, "diagnose"))
 	require.Contains(t, diagnosis.Metadata.Advice, followers[0])
 
 	require.NoError(t, c.Limit(local.Limits{}, followers[0]))
-	c.waitForStatus(func(status *admin.Status) bool { return status.Metadata.Quorum })
+	c.waitForStatus(func(status *api.Status) bool { return status.Metadata.Quorum })
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/client"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
@@ -60,21 +60,21 @@ func TestLostWritesAreNamedReplayedAndPurged(t *testing.T) {
 	require.NoError(t, c.Kill("n2"))
 	writeKeys("lost", "replaced", "in a table", "written since", "deleted since")
 	writeKeys("", "deleted in a table")
-	waitForCommand[admin.TaskState](c, 0, nil, "checkpoint")
+	waitForCommand[api.TaskState](c, 0, nil, "checkpoint")
 	writeKeys("", "deleted in the log")
 	keyFile := writeKeys("lost", "in the log")
 	require.NoError(t, c.CutPower(fault.PowerCut{}, "n0", "n1"))
 	require.NoError(t, c.Start("n2"))
 
-	diagnosis := waitForCommand(c, 3, func(diagnosis *admin.Diagnosis) bool {
+	diagnosis := waitForCommand(c, 3, func(diagnosis *api.Diagnosis) bool {
 		return len(diagnosis.Partitions) == 1 && len(diagnosis.Partitions[0].Survivors) == 1 && diagnosis.IsComplete()
 	}, "diagnose")
 	c.runCommand(new(any), "recover", "--partition", "0", "--accept-loss", diagnosis.Partitions[0].Loss.Token)
 	require.NoError(t, c.Start("n0", "n1"))
-	c.waitForStatus(func(status *admin.Status) bool { return status.Partitions.Healthy == 1 })
+	c.waitForStatus(func(status *api.Status) bool { return status.Partitions.Healthy == 1 })
 	keyFile += writeKeys("new", "written since") + "kept\r\n"
 	writeKeys("", "deleted since")
-	waitForCommand[admin.TaskState](c, 0, nil, "checkpoint")
+	waitForCommand[api.TaskState](c, 0, nil, "checkpoint")
 
 	keyPath := filepath.Join(t.TempDir(), "keys.txt")
 	require.NoError(t, os.WriteFile(keyPath, []byte(keyFile), 0o600))
@@ -94,5 +94,5 @@ func TestLostWritesAreNamedReplayedAndPurged(t *testing.T) {
 		require.Equal(t, expected, string(c.executeRequest(store, client.Request{Operation: client.OperationGet, Key: []byte(key)}).Value), key)
 	}
 	waitForCommand[any](c, 0, nil, "quarantine", "purge")
-	require.Empty(t, waitForCommand[admin.QuarantineList](c, 0, nil, "quarantine", "list").Items)
+	require.Empty(t, waitForCommand[api.QuarantineList](c, 0, nil, "quarantine", "list").Items)
 }

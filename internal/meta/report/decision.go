@@ -6,15 +6,15 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // DescribeDecision returns the fields of a diagnosis that need neither a leader nor the partition's history.
-func DescribeDecision(record *model.Record, decision *recovery.Decision, getNodeName func(model.NodeID) string) admin.PartitionDiagnosis {
-	diagnosis := admin.PartitionDiagnosis{
+func DescribeDecision(record *model.Record, decision *recovery.Decision, getNodeName func(model.NodeID) string) api.PartitionDiagnosis {
+	diagnosis := api.PartitionDiagnosis{
 		ID: record.Partition, Verdict: decision.GetVerdict(), Rule: string(decision.Rule), Sealed: record.Sealed,
 		Survivors: describeSurvivors(metastate.SummarizeSurvivors(decision.Survivors), getNodeName),
 		Loss:      DescribeLoss((*metastate.StoredLoss)(decision.Loss), decision.Point),
@@ -145,15 +145,15 @@ func (r Reporter) ExplainContradictions(record *model.Record) string {
 }
 
 // DescribeLoss returns the report of loss, or nil. kept is the end of the best copy.
-func DescribeLoss(loss *metastate.StoredLoss, kept model.Position) *admin.Loss {
+func DescribeLoss(loss *metastate.StoredLoss, kept model.Position) *api.Loss {
 	if loss == nil {
 		return nil
 	}
-	described := &admin.Loss{
+	described := &api.Loss{
 		BestCopy: ToPoint(kept), FirstDecree: loss.First, LastDecree: loss.Last,
 		LastDecreeSource: loss.Source, CommittedThrough: loss.CommittedThrough,
 		FromTime: ToTime(loss.FromTime), ToTime: ToTime(loss.ToTime),
-		Keys: []admin.Text{}, KeyRanges: []admin.KeyRange{}, Token: loss.Token, LastBallot: loss.LastBallot,
+		Keys: []api.Text{}, KeyRanges: []api.KeyRange{}, Token: loss.Token, LastBallot: loss.LastBallot,
 		DamagedDecrees: loss.Entries, HasAllKeys: loss.HasAllKeys, Ballot: loss.Ballot,
 		LikelyLastDecree: loss.LikelyLast, LikelyToTime: ToTime(cmp.Or(loss.LikelyToTime, loss.ToTime)),
 	}
@@ -162,7 +162,7 @@ func DescribeLoss(loss *metastate.StoredLoss, kept model.Position) *admin.Loss {
 		described.Keys = append(described.Keys, key)
 	}
 	for _, block := range loss.Blocks {
-		described.KeyRanges = append(described.KeyRanges, admin.KeyRange{
+		described.KeyRanges = append(described.KeyRanges, api.KeyRange{
 			Start: block.Keys.Start, End: block.Keys.End,
 			File: block.File.FormatName(), Block: block.Block,
 		})
@@ -170,10 +170,10 @@ func DescribeLoss(loss *metastate.StoredLoss, kept model.Position) *admin.Loss {
 	return described
 }
 
-func describeSurvivors(summaries []metastate.SurvivorSummary, getNodeName func(model.NodeID) string) []admin.Survivor {
-	survivors := make([]admin.Survivor, len(summaries))
+func describeSurvivors(summaries []metastate.SurvivorSummary, getNodeName func(model.NodeID) string) []api.Survivor {
+	survivors := make([]api.Survivor, len(summaries))
 	for index, summary := range summaries {
-		survivors[index] = admin.Survivor{
+		survivors[index] = api.Survivor{
 			Node: getNodeName(summary.Node), Ballot: summary.Ballot, Committed: summary.Committed, Prepared: summary.Prepared,
 			Witness: summary.Witness, TailVerified: summary.TailVerified, DamagedEntries: summary.DamagedEntries,
 		}

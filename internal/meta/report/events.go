@@ -3,22 +3,22 @@ package report
 import (
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // eventsPerPage is the number of events after which a page ends. It bounds one request's time on the event loop.
 const eventsPerPage = 50_000
 
 // ListEvents condenses the histories from query.FirstPartition on into one group for each second, kind and rule.
-func (r Reporter) ListEvents(query admin.EventQuery) admin.EventPage {
+func (r Reporter) ListEvents(query api.EventQuery) api.EventPage {
 	type groupKey struct {
 		second int64
 		kind   metastate.EventKind
 		rule   string
 	}
-	page := admin.EventPage{Groups: []admin.EventGroup{}, Approvals: []admin.Approval{}}
+	page := api.EventPage{Groups: []api.EventGroup{}, Approvals: []api.Approval{}}
 	groupIndexes, eventCount := map[groupKey]int{}, 0
 	for partition := query.FirstPartition; partition < model.PartitionID(len(r.source.GetState().Partitions)); partition++ {
 		if eventCount >= eventsPerPage {
@@ -45,13 +45,13 @@ func (r Reporter) ListEvents(query admin.EventQuery) admin.EventPage {
 				continue
 			}
 			if event.Kind == metastate.EventApproval {
-				page.Approvals = append(page.Approvals, admin.Approval{Partition: partition, Event: r.describeEvent(event)})
+				page.Approvals = append(page.Approvals, api.Approval{Partition: partition, Event: r.describeEvent(event)})
 			}
 			key := groupKey{event.Time / int64(time.Second), event.Kind, event.Rule}
 			if _, exists := groupIndexes[key]; !exists {
-				groupIndexes[key], page.Groups = len(page.Groups), append(page.Groups, admin.EventGroup{})
+				groupIndexes[key], page.Groups = len(page.Groups), append(page.Groups, api.EventGroup{})
 			}
-			page.Groups[groupIndexes[key]].Add(admin.EventGroup{
+			page.Groups[groupIndexes[key]].Add(api.EventGroup{
 				Kind: event.Kind.String(), Rule: event.Rule, Count: 1, First: eventTime, Last: eventTime,
 				Dropped: r.GetNodeNames(event.Dropped), Partition: partition, Reason: event.Reason,
 			})

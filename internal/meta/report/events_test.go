@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 type testSource metastate.State
@@ -24,7 +24,7 @@ func TestEventPagesCountEachRecentEventOnce(t *testing.T) {
 	partition.AppendEvent(&metastate.Event{Kind: metastate.EventSeal, Rule: "seal", Time: int64(time.Hour)})
 	reporter := NewReporter(&testSource{Partitions: slices.Repeat([]metastate.Partition{partition}, partitionCount)})
 
-	query, counts := admin.EventQuery{Since: time.Unix(1, 0)}, []int{}
+	query, counts := api.EventQuery{Since: time.Unix(1, 0)}, []int{}
 	for {
 		page := reporter.ListEvents(query)
 		require.Len(t, page.Groups, 1)

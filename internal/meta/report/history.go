@@ -1,16 +1,16 @@
 package report
 
 import (
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // GetHistory returns a partition's stored events.
-func (r Reporter) GetHistory(partition model.PartitionID) admin.History {
-	history := admin.History{
-		Partition: partition, Events: []admin.Event{}, Seals: []admin.Event{},
-		Approvals: []admin.Event{}, DropHistory: r.GetDropHistory(partition, 0), Donations: []admin.Donation{},
+func (r Reporter) GetHistory(partition model.PartitionID) api.History {
+	history := api.History{
+		Partition: partition, Events: []api.Event{}, Seals: []api.Event{},
+		Approvals: []api.Event{}, DropHistory: r.GetDropHistory(partition, 0), Donations: []api.Donation{},
 	}
 	events := r.source.GetState().Partitions[partition].GetEvents()
 	history.MissingReports = findMissingReports(r.source.GetState(), partition, events)
@@ -25,7 +25,7 @@ func (r Reporter) GetHistory(partition model.PartitionID) admin.History {
 		}
 	}
 	for _, stored := range r.source.GetState().Partitions[partition].Donations {
-		history.Donations = append(history.Donations, admin.Donation{
+		history.Donations = append(history.Donations, api.Donation{
 			Time: ToTime(stored.Time), Data: stored.DescribeData(),
 			Donor: r.source.GetNodeName(stored.Donor), Receiver: r.source.GetNodeName(stored.Receiver),
 		})
@@ -34,7 +34,7 @@ func (r Reporter) GetHistory(partition model.PartitionID) admin.History {
 }
 
 // GetDropHistory returns the changes of a partition's write set: the newest limit, or all if that is 0.
-func (r Reporter) GetDropHistory(partition model.PartitionID, limit int) []admin.Event {
+func (r Reporter) GetDropHistory(partition model.PartitionID, limit int) []api.Event {
 	var changes []*metastate.Event
 	history := r.source.GetState().Partitions[partition].GetEvents()
 	for index := range history {
@@ -45,15 +45,15 @@ func (r Reporter) GetDropHistory(partition model.PartitionID, limit int) []admin
 	if limit > 0 {
 		changes = changes[max(0, len(changes)-limit):]
 	}
-	events := make([]admin.Event, len(changes))
+	events := make([]api.Event, len(changes))
 	for index, change := range changes {
 		events[index] = r.describeEvent(change)
 	}
 	return events
 }
 
-func (r Reporter) describeEvent(stored *metastate.Event) admin.Event {
-	event := admin.Event{
+func (r Reporter) describeEvent(stored *metastate.Event) api.Event {
+	event := api.Event{
 		Epoch: stored.Epoch, Ballot: stored.Ballot, Time: ToTime(stored.Time), Kind: stored.Kind.String(), Reason: stored.Reason,
 		Dropped: r.GetNodeNames(stored.Dropped), WriteSet: r.GetNodeNames(stored.WriteSet), Operator: stored.Operator,
 	}

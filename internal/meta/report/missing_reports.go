@@ -4,14 +4,14 @@ import (
 	"math"
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // findMissingReports bounds the approved losses that partition's record shows and its events lack. It returns nil if there are none.
-func findMissingReports(state *metastate.State, partition model.PartitionID, events []metastate.Event) *admin.MissingReports {
+func findMissingReports(state *metastate.State, partition model.PartitionID, events []metastate.Event) *api.MissingReports {
 	record := state.Partitions[partition].Record
 	if record == nil {
 		return nil
@@ -35,7 +35,7 @@ func findMissingReports(state *metastate.State, partition model.PartitionID, eve
 	// An approval that has ended stays in events and leaves AcceptedBlocks, so their counts are not comparable.
 	slices.SortFunc(reportedBlocks, model.LostBlock.Compare)
 	isUnreported := func(block model.LostBlock) bool { return !block.IsIn(reportedBlocks) }
-	missing := admin.MissingReports{Partition: partition, HasBlocks: slices.ContainsFunc(record.AcceptedBlocks, isUnreported)}
+	missing := api.MissingReports{Partition: partition, HasBlocks: slices.ContainsFunc(record.AcceptedBlocks, isUnreported)}
 	for _, seal := range record.Seals {
 		if seal.Approved && seal.Position.Decree < firstPoint && !isRestoreSeal(state.Definition, seal) {
 			missing.LastDecree = min(firstPoint, record.LostThrough)

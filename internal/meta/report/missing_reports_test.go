@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 func TestRecordBoundsTheApprovalsThatItsHistoryLacks(t *testing.T) {
@@ -23,18 +23,18 @@ func TestRecordBoundsTheApprovalsThatItsHistoryLacks(t *testing.T) {
 	for name, test := range map[string]struct {
 		record   model.Record
 		losses   []metastate.StoredLoss
-		expected *admin.MissingReports
+		expected *api.MissingReports
 	}{
 		"whole history after a restore":   {twoLosses, []metastate.StoredLoss{first, second}, nil},
-		"no history":                      {twoLosses, nil, &admin.MissingReports{LastDecree: 300}},
-		"only the later approval":         {twoLosses, []metastate.StoredLoss{second}, &admin.MissingReports{LastDecree: 200, Before: ToTime(9)}},
+		"no history":                      {twoLosses, nil, &api.MissingReports{LastDecree: 300}},
+		"only the later approval":         {twoLosses, []metastate.StoredLoss{second}, &api.MissingReports{LastDecree: 200, Before: ToTime(9)}},
 		"stored block":                    {oneBlock, []metastate.StoredLoss{{Blocks: oneBlock.AcceptedBlocks}}, nil},
-		"missing block":                   {oneBlock, nil, &admin.MissingReports{HasBlocks: true}},
-		"ended approval of another block": {oneBlock, []metastate.StoredLoss{otherBlock}, &admin.MissingReports{HasBlocks: true, Before: ToTime(9)}},
-		"two approvals of another block":  {twoBlocks, []metastate.StoredLoss{otherBlock, otherBlock}, &admin.MissingReports{HasBlocks: true, Before: ToTime(9)}},
+		"missing block":                   {oneBlock, nil, &api.MissingReports{HasBlocks: true}},
+		"ended approval of another block": {oneBlock, []metastate.StoredLoss{otherBlock}, &api.MissingReports{HasBlocks: true, Before: ToTime(9)}},
+		"two approvals of another block":  {twoBlocks, []metastate.StoredLoss{otherBlock, otherBlock}, &api.MissingReports{HasBlocks: true, Before: ToTime(9)}},
 		"stored blocks in reverse order":  {twoBlocks, []metastate.StoredLoss{otherBlock, {Blocks: oneBlock.AcceptedBlocks}}, nil},
 		"stored contradiction":            {contradicted, []metastate.StoredLoss{{First: 5, Last: 7, LastBallot: 1}}, nil},
-		"missing contradiction":           {contradicted, nil, &admin.MissingReports{LastDecree: 7}},
+		"missing contradiction":           {contradicted, nil, &api.MissingReports{LastDecree: 7}},
 	} {
 		state := &metastate.State{
 			Definition: &model.Definition{RestoreSource: &model.RestoreSource{Fence: 5}},

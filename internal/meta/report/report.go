@@ -5,9 +5,9 @@ package report
 import (
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // Source supplies the replicated state, and the name that owns each node ID.
@@ -35,6 +35,6 @@ func (r Reporter) GetNodeNames(nodes []model.NodeID) []string {
 func ToTime(unixNanoseconds int64) time.Time { return time.Unix(0, unixNanoseconds).UTC() }
 
 // ToPoint converts position to its JSON structure.
-func ToPoint(position model.Position) admin.Point {
-	return admin.Point{Ballot: position.Ballot, Decree: position.Decree}
+func ToPoint(position model.Position) api.Point {
+	return api.Point{Ballot: position.Ballot, Decree: position.Decree}
 }

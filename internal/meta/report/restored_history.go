@@ -3,26 +3,26 @@ package report
 import (
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // describeRestoredHistory returns the writes of the source cluster that partition keeps, or nil if the cluster was not restored.
-func describeRestoredHistory(state *metastate.State, partition model.PartitionID, events []metastate.Event) *admin.RestoredHistory {
+func describeRestoredHistory(state *metastate.State, partition model.PartitionID, events []metastate.Event) *api.RestoredHistory {
 	source, record := state.Definition.GetRestoreSource(), state.Partitions[partition].Record
 	if source == nil || record == nil {
 		return nil
 	}
-	history := &admin.RestoredHistory{Partition: partition, Time: ToTime(record.LastSeal().Time), FirstBallot: source.Fence, LastBallot: record.Ballot}
+	history := &api.RestoredHistory{Partition: partition, Time: ToTime(record.LastSeal().Time), FirstBallot: source.Fence, LastBallot: record.Ballot}
 	history.SkippedTerms = source.SkippedTerms
 	if index := slices.IndexFunc(events, func(event metastate.Event) bool { return event.Ballot >= source.Fence }); index >= 0 {
 		history.Time = ToTime(events[index].Time)
 	}
 	var end model.Decree
 	for _, seal := range record.Seals {
-		history.Seals = append(history.Seals, admin.RestoredSeal{
+		history.Seals = append(history.Seals, api.RestoredSeal{
 			Point: ToPoint(seal.Position), Fence: seal.Fence, HasPrunedApprovals: seal.Pruned == model.PrunedApproved,
 		})
 		if end = seal.Position.Decree; seal.Fence >= source.Fence {

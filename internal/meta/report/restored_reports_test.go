@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
 
@@ -25,18 +25,18 @@ func TestRestoredRecordBoundsLossesOfItsSource(t *testing.T) {
 	index.AddRestoredHistory(*describeRestoredHistory(state, 0, nil))
 	require.Equal(t, triage.MatchPartition, index.AssessKey(triage.KeyQuery{}).Match)
 	for name, test := range map[string]struct {
-		receipt  admin.Point
+		receipt  api.Point
 		expected triage.Match
 	}{
-		"before a pruned approval":     {admin.Point{Ballot: 1, Decree: 5}, triage.MatchPartition},
-		"kept by the approval":         {admin.Point{Ballot: 3, Decree: 10}, triage.MatchNone},
-		"lost by the approval":         {admin.Point{Ballot: 3, Decree: 11}, triage.MatchReceipt},
-		"reused decree":                {admin.Point{Ballot: 4, Decree: 9}, triage.MatchReceipt},
-		"damaged entry":                {admin.Point{Ballot: 6, Decree: 110}, triage.MatchReceipt},
-		"last restored write":          {admin.Point{Ballot: 6, Decree: 120}, triage.MatchNone},
-		"first omitted write":          {admin.Point{Ballot: 6, Decree: 121}, triage.MatchReceipt},
-		"write of the new cluster":     {admin.Point{Ballot: 22, Decree: 121}, triage.MatchNone},
-		"source after a later rebuild": {admin.Point{Ballot: 90, Decree: 121}, triage.MatchReceipt},
+		"before a pruned approval":     {api.Point{Ballot: 1, Decree: 5}, triage.MatchPartition},
+		"kept by the approval":         {api.Point{Ballot: 3, Decree: 10}, triage.MatchNone},
+		"lost by the approval":         {api.Point{Ballot: 3, Decree: 11}, triage.MatchReceipt},
+		"reused decree":                {api.Point{Ballot: 4, Decree: 9}, triage.MatchReceipt},
+		"damaged entry":                {api.Point{Ballot: 6, Decree: 110}, triage.MatchReceipt},
+		"last restored write":          {api.Point{Ballot: 6, Decree: 120}, triage.MatchNone},
+		"first omitted write":          {api.Point{Ballot: 6, Decree: 121}, triage.MatchReceipt},
+		"write of the new cluster":     {api.Point{Ballot: 22, Decree: 121}, triage.MatchNone},
+		"source after a later rebuild": {api.Point{Ballot: 90, Decree: 121}, triage.MatchReceipt},
 	} {
 		risk := index.AssessKey(triage.KeyQuery{Receipt: &test.receipt})
 		require.Equal(t, test.expected, risk.Match, name)
@@ -54,6 +54,6 @@ func TestRestoredRecordBoundsContradictionsOfItsSource(t *testing.T) {
 	require.Nil(t, findMissingReports(state, 0, nil))
 	index := triage.LossIndex{}
 	index.AddRestoredHistory(*describeRestoredHistory(state, 0, nil))
-	require.True(t, index.AssessKey(triage.KeyQuery{Receipt: &admin.Point{Ballot: 3, Decree: 7}}).AtRisk)
-	require.False(t, index.AssessKey(triage.KeyQuery{Receipt: &admin.Point{Ballot: 6, Decree: 8}}).AtRisk)
+	require.True(t, index.AssessKey(triage.KeyQuery{Receipt: &api.Point{Ballot: 3, Decree: 7}}).AtRisk)
+	require.False(t, index.AssessKey(triage.KeyQuery{Receipt: &api.Point{Ballot: 6, Decree: 8}}).AtRisk)
 }

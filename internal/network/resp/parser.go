@@ -8,7 +8,7 @@ import (
 	"io"
 	"strconv"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 const (
@@ -143,4 +143,4 @@ func parseLength(line []byte, prefix byte) (int, error) {
 }
 
 // quoteInput returns the start of a client's input, for an error message.
-func quoteInput(input []byte) admin.Text { return input[:min(len(input), maxQuotedSize)] }
+func quoteInput(input []byte) api.Text { return input[:min(len(input), maxQuotedSize)] }

@@ -1,3 +1,4 @@
+// Package admin is the client of the operator API, and the JSON encoding of its responses.
 package admin
 
 import (
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
@@ -112,7 +114,7 @@ func NewClient(cluster *config.Cluster) *Client {
 
 // callLeader sends the request to all members at once, and decodes the leader's answer. Requests are
 // repeatable and the other members do nothing but decline, so no member's failure can delay the call.
-func callLeader[Response any](ctx context.Context, c *Client, path string, request Request) (*Response, error) {
+func callLeader[Response any](ctx context.Context, c *Client, path string, request api.Request) (*Response, error) {
 	for {
 		response, err := callMembers[Response](ctx, c, path, request)
 		if !errors.Is(err, errAwaitsNodes) {
@@ -125,7 +127,7 @@ func callLeader[Response any](ctx context.Context, c *Client, path string, reque
 }
 
 // callMembers is one attempt of callLeader, with its own timeouts.
-func callMembers[Response any](ctx context.Context, c *Client, path string, request Request) (*Response, error) {
+func callMembers[Response any](ctx context.Context, c *Client, path string, request api.Request) (*Response, error) {
 	request.PartitionCount = c.cluster.Partitions
 	body, err := json.Marshal(request)
 	if err != nil {
@@ -221,9 +223,9 @@ func (c *Client) postRequest(ctx context.Context, member config.Meta, path strin
 	if response.StatusCode == http.StatusOK {
 		return io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
 	}
-	if response.StatusCode == http.StatusNotFound && path != PathStatus {
+	if response.StatusCode == http.StatusNotFound && path != api.PathStatus {
 		// A follower answers 404 too, and only the leader's answer is final.
-		if _, err := c.postRequest(ctx, member, PathStatus, []byte("{}")); err != nil && !isRefusal(err) {
+		if _, err := c.postRequest(ctx, member, api.PathStatus, []byte("{}")); err != nil && !isRefusal(err) {
 			return nil, err
 		}
 		return nil, &RefusalError{StatusCode: http.StatusConflict, Message: fmt.Sprintf(
@@ -234,7 +236,7 @@ func (c *Client) postRequest(ctx context.Context, member config.Meta, path strin
 
 // decodeFailure returns the error in a response whose status is not 200.
 func decodeFailure(response *http.Response, path string) error {
-	var failure Error
+	var failure api.Error
 	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&failure) != nil || failure.Message == "" {
 		return fmt.Errorf("unexpected HTTP status %d for %s", response.StatusCode, path)
 	}

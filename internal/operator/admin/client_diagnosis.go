@@ -12,6 +12,8 @@ import (
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 const streamBufferSize = 256 << 10
@@ -20,10 +22,10 @@ const streamBufferSize = 256 << 10
 // leader is Status.Leader.
 func (c *Client) CopyDiagnosis(ctx context.Context, leader string, output io.Writer) (isAllWell bool, err error) {
 	const emptyPrefix = `{"partitions":[]`
-	err = c.streamDiagnosis(ctx, leader, Request{}, func(document *bufio.Reader) error {
+	err = c.streamDiagnosis(ctx, leader, api.Request{}, func(document *bufio.Reader) error {
 		prefix, err := document.Peek(len(emptyPrefix))
 		if string(prefix) == emptyPrefix { // Only then is the document small.
-			var diagnosis Diagnosis
+			var diagnosis api.Diagnosis
 			err = json.NewDecoder(io.TeeReader(document, output)).Decode(&diagnosis)
 			isAllWell = diagnosis.IsAllWell()
 		}
@@ -37,17 +39,17 @@ func (c *Client) CopyDiagnosis(ctx context.Context, leader string, output io.Wri
 
 // DiagnoseBriefly is Diagnose of all partitions without their drop histories, at a fraction of the cost
 // (journal/triage.md). leader is Status.Leader.
-func (c *Client) DiagnoseBriefly(ctx context.Context, leader string) (*Diagnosis, error) {
-	diagnosis := Diagnosis{Partitions: make([]PartitionDiagnosis, 0, c.cluster.Partitions)}
-	return &diagnosis, c.streamDiagnosis(ctx, leader, Request{Brief: true}, func(document *bufio.Reader) error {
-		defer diagnosis.completeEstimates()
+func (c *Client) DiagnoseBriefly(ctx context.Context, leader string) (*api.Diagnosis, error) {
+	diagnosis := api.Diagnosis{Partitions: make([]api.PartitionDiagnosis, 0, c.cluster.Partitions)}
+	return &diagnosis, c.streamDiagnosis(ctx, leader, api.Request{Brief: true}, func(document *bufio.Reader) error {
+		defer diagnosis.CompleteEstimates()
 		return jsonv2.UnmarshalRead(document, &diagnosis, jsontext.AllowDuplicateNames(true))
 	})
 }
 
 // streamDiagnosis calls read once with the document, which may have tens of megabytes. Only if leader no longer
 // answers as the leader does it ask all members, and hold the whole document in memory.
-func (c *Client) streamDiagnosis(ctx context.Context, leader string, request Request, read func(document *bufio.Reader) error) error {
+func (c *Client) streamDiagnosis(ctx context.Context, leader string, request api.Request, read func(document *bufio.Reader) error) error {
 	streamContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The timeout ends with the response's header, because a pager may read the document slowly.
@@ -60,25 +62,25 @@ func (c *Client) streamDiagnosis(ctx context.Context, leader string, request Req
 		document = response.Body
 	}
 	if err != nil || response.StatusCode != http.StatusOK {
-		body, err := callLeader[json.RawMessage](ctx, c, PathDiagnose, request)
+		body, err := callLeader[json.RawMessage](ctx, c, api.PathDiagnose, request)
 		if err != nil {
 			return err
 		}
 		document = bytes.NewReader(append(*body, '\n'))
 	}
 	if err := read(bufio.NewReaderSize(document, streamBufferSize)); err != nil {
-		return fmt.Errorf("read the answer to %s: %w", PathDiagnose, err)
+		return fmt.Errorf("read the answer to %s: %w", api.PathDiagnose, err)
 	}
 	return nil
 }
 
-func (c *Client) requestDiagnosis(ctx context.Context, member string, parameters Request) (*http.Response, error) {
+func (c *Client) requestDiagnosis(ctx context.Context, member string, parameters api.Request) (*http.Response, error) {
 	index, _ := c.cluster.FindMeta(member) // An unknown name selects the first member, which declines unless it leads.
 	body, err := json.Marshal(parameters)
 	if err != nil {
 		return nil, err
 	}
-	request, err := c.newRequest(ctx, c.cluster.Metas[index].AdminAddress, PathDiagnose, body)
+	request, err := c.newRequest(ctx, c.cluster.Metas[index].AdminAddress, api.PathDiagnose, body)
 	if err != nil {
 		return nil, err
 	}

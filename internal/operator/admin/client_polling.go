@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
 
@@ -15,12 +16,12 @@ const pollInterval = 50 * time.Millisecond
 // WaitUntilHealthy polls the status, through any outage of the metadata service, until every partition is
 // healthy or ctx ends.
 func (c *Client) WaitUntilHealthy(ctx context.Context) error {
-	return c.WaitForStatus(ctx, func(status *Status) bool { return status.Partitions.Healthy == c.cluster.Partitions })
+	return c.WaitForStatus(ctx, func(status *api.Status) bool { return status.Partitions.Healthy == c.cluster.Partitions })
 }
 
 // WaitForStatus polls the status, through any outage of the metadata service, until isExpected accepts it
 // or ctx ends. The error then describes the last answer.
-func (c *Client) WaitForStatus(ctx context.Context, isExpected func(*Status) bool) error {
+func (c *Client) WaitForStatus(ctx context.Context, isExpected func(*api.Status) bool) error {
 	lastAnswer := ErrNoLeader.Error()
 	for {
 		switch status, err := c.GetStatus(ctx); {
@@ -39,31 +40,22 @@ func (c *Client) WaitForStatus(ctx context.Context, isExpected func(*Status) boo
 	}
 }
 
-// String lists the counts.
-func (c PartitionCounts) String() string {
-	text := fmt.Sprintf("%d healthy, %d degraded, %d read-only, %d dead", c.Healthy, c.Degraded, c.ReadOnly, c.Dead)
-	if c.Damaged > 0 {
-		text += fmt.Sprintf("; %d of them DAMAGED", c.Damaged)
-	}
-	return text
-}
-
 // Checkpoint flushes every partition to tables, and polls until they are installed or ctx ends. It returns
 // the last state even with an error. The caller checks the state's Errors. progress may be nil.
-func (c *Client) Checkpoint(ctx context.Context, progress func(*TaskState)) (*TaskState, error) {
+func (c *Client) Checkpoint(ctx context.Context, progress func(*api.TaskState)) (*api.TaskState, error) {
 	return runTask(ctx, c.PollCheckpoint, progress)
 }
 
 // Scrub verifies and repairs every block, and polls until that is done or ctx ends. It returns the last
 // state even with an error. The caller checks the state's Errors. progress may be nil.
-func (c *Client) Scrub(ctx context.Context, progress func(*TaskState)) (*TaskState, error) {
+func (c *Client) Scrub(ctx context.Context, progress func(*api.TaskState)) (*api.TaskState, error) {
 	return runTask(ctx, c.PollScrub, progress)
 }
 
 func runTask(
-	ctx context.Context, pollTask func(context.Context, uint64) (*TaskState, error), progress func(*TaskState),
-) (*TaskState, error) {
-	taskID, lastState := rand.Uint64()|1, &TaskState{}
+	ctx context.Context, pollTask func(context.Context, uint64) (*api.TaskState, error), progress func(*api.TaskState),
+) (*api.TaskState, error) {
+	taskID, lastState := rand.Uint64()|1, &api.TaskState{}
 	// Each poll reaches every node, so the interval grows.
 	for interval := pollInterval; ; interval = min(interval*3/2, time.Second) {
 		state, err := pollTask(ctx, taskID)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
@@ -21,29 +22,26 @@ import (
 //
 // The result merges all answers, and is valid even with an error. progress, which may be nil, receives it
 // after each answer.
-func (c *Client) RecoverAll(ctx context.Context, wait time.Duration, progress func(*Recovery)) (*Recovery, error) {
-	return c.followRecovery(ctx, nil, &Recovery{}, wait, progress)
+func (c *Client) RecoverAll(ctx context.Context, wait time.Duration, progress func(*api.Recovery)) (*api.Recovery, error) {
+	return c.followRecovery(ctx, nil, &api.Recovery{}, wait, progress)
 }
 
 // RecoverPartition is RecoverAll for one partition.
 func (c *Client) RecoverPartition(
-	ctx context.Context, partition model.PartitionID, wait time.Duration, progress func(*Recovery),
-) (*Recovery, error) {
-	return c.followRecovery(ctx, &partition, &Recovery{}, wait, progress)
+	ctx context.Context, partition model.PartitionID, wait time.Duration, progress func(*api.Recovery),
+) (*api.Recovery, error) {
+	return c.followRecovery(ctx, &partition, &api.Recovery{}, wait, progress)
 }
-
-// ArchiveReadOverdueMessage is part of the refusal of an approval that awaits a read of the archive.
-const ArchiveReadOverdueMessage = "a read of the archive has had no answer yet"
 
 // ApproveAfterArchiveRead repeats Approve until timeout while the leader awaits a read of the archive, and calls onRetry before
 // each repetition. The leader accepts only an answer of the last second, so a pause between requests can miss each one.
 func (c *Client) ApproveAfterArchiveRead(
 	ctx context.Context, partition model.PartitionID, token, operator string, timeout time.Duration, onRetry func(),
-) (*Recovery, error) {
+) (*api.Recovery, error) {
 	deadline := time.Now().Add(timeout)
 	for {
 		answer, err := c.Approve(ctx, partition, token, operator)
-		if !isRefusal(err) || !strings.Contains(err.Error(), ArchiveReadOverdueMessage) || !time.Now().Before(deadline) {
+		if !isRefusal(err) || !strings.Contains(err.Error(), api.ArchiveReadOverdueMessage) || !time.Now().Before(deadline) {
 			return answer, err
 		}
 		onRetry()
@@ -52,14 +50,14 @@ func (c *Client) ApproveAfterArchiveRead(
 
 // FollowApproval continues from the answer of Approve as RecoverPartition does.
 func (c *Client) FollowApproval(
-	ctx context.Context, partition model.PartitionID, answer *Recovery, wait time.Duration, progress func(*Recovery),
-) (*Recovery, error) {
+	ctx context.Context, partition model.PartitionID, answer *api.Recovery, wait time.Duration, progress func(*api.Recovery),
+) (*api.Recovery, error) {
 	return c.followRecovery(ctx, &partition, answer, wait, progress)
 }
 
 func (c *Client) followRecovery(
-	ctx context.Context, partition *model.PartitionID, total *Recovery, wait time.Duration, progress func(*Recovery),
-) (*Recovery, error) {
+	ctx context.Context, partition *model.PartitionID, total *api.Recovery, wait time.Duration, progress func(*api.Recovery),
+) (*api.Recovery, error) {
 	waitDeadline := time.Now().Add(wait)
 	lastAdvance := waitDeadline
 	var completeSince time.Time
@@ -100,11 +98,6 @@ func (c *Client) followRecovery(
 	}
 }
 
-// IsComplete reports whether no partition is dead, and no approval is pending or has ended without effect.
-func (r *Recovery) IsComplete() bool {
-	return len(r.Unrecovered) == 0 && !r.ApprovalPending && !r.ApprovalEnded
-}
-
 // getIsolationTimeout returns the stored setting, or 0 if the leader does not tell it.
 func (c *Client) getIsolationTimeout(ctx context.Context) (timeout time.Duration) {
 	if settings, err := c.GetSettings(ctx); err == nil {
@@ -114,8 +107,8 @@ func (c *Client) getIsolationTimeout(ctx context.Context) (timeout time.Duration
 }
 
 // mergeRecoveries returns the state of answer, with the earlier recoveries of partitions that still serve.
-func mergeRecoveries(earlier, answer *Recovery) *Recovery {
-	recovered := map[model.PartitionID]Recovered{}
+func mergeRecoveries(earlier, answer *api.Recovery) *api.Recovery {
+	recovered := map[model.PartitionID]api.Recovered{}
 	for _, partition := range slices.Concat(earlier.Recovered, answer.Recovered) {
 		recovered[partition.ID] = partition
 	}
@@ -123,6 +116,6 @@ func mergeRecoveries(earlier, answer *Recovery) *Recovery {
 		delete(recovered, id)
 	}
 	merged := *answer
-	merged.Recovered = slices.SortedFunc(maps.Values(recovered), func(a, b Recovered) int { return cmp.Compare(a.ID, b.ID) })
+	merged.Recovered = slices.SortedFunc(maps.Values(recovered), func(a, b api.Recovered) int { return cmp.Compare(a.ID, b.ID) })
 	return &merged
 }

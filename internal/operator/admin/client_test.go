@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 )
@@ -34,7 +35,7 @@ func newScriptedMember(responses ...any) http.HandlerFunc {
 	var requestCount atomic.Int64
 	return func(writer http.ResponseWriter, _ *http.Request) {
 		response := responses[min(int(requestCount.Add(1)), len(responses))-1]
-		if _, isError := response.(Error); isError {
+		if _, isError := response.(api.Error); isError {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
 		_ = json.NewEncoder(writer).Encode(response)
@@ -48,10 +49,10 @@ func serveFrozenMember(_ http.ResponseWriter, request *http.Request) {
 
 func serveCrashedMember(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 
-var notLeader = Error{Message: "not the leader"}
+var notLeader = api.Error{Message: "not the leader"}
 
 func TestFrozenAndCrashedMembersDoNotBlockAnElectedLeader(t *testing.T) {
-	client := newTestClient(t, serveFrozenMember, serveCrashedMember, newScriptedMember(notLeader, notLeader, Status{Leader: "m2"}))
+	client := newTestClient(t, serveFrozenMember, serveCrashedMember, newScriptedMember(notLeader, notLeader, api.Status{Leader: "m2"}))
 	client.RequestTimeout = time.Hour
 	status, err := client.GetStatus(t.Context())
 	require.NoError(t, err)
@@ -59,7 +60,7 @@ func TestFrozenAndCrashedMembersDoNotBlockAnElectedLeader(t *testing.T) {
 }
 
 func TestNoLeaderErrorDescribesEachMember(t *testing.T) {
-	client := newTestClient(t, serveFrozenMember, newScriptedMember(Error{Message: "not the leader", Leader: "m0"}), http.NotFound)
+	client := newTestClient(t, serveFrozenMember, newScriptedMember(api.Error{Message: "not the leader", Leader: "m0"}), http.NotFound)
 	client.ElectionTimeout, client.RequestTimeout = 0, time.Second
 	_, err := client.GetPartitions(t.Context())
 	require.ErrorIs(t, err, ErrNoLeader)
@@ -71,60 +72,60 @@ func TestNoLeaderErrorDescribesEachMember(t *testing.T) {
 func TestOnlyAnOlderLeaderRefusesACommandThatItLacks(t *testing.T) {
 	newOlderMember := func(status any) http.HandlerFunc {
 		mux := http.NewServeMux()
-		mux.Handle(PathStatus, newScriptedMember(status))
+		mux.Handle(api.PathStatus, newScriptedMember(status))
 		return mux.ServeHTTP
 	}
-	_, err := newTestClient(t, newScriptedMember(notLeader), newOlderMember(Status{})).GetPartitions(t.Context())
+	_, err := newTestClient(t, newScriptedMember(notLeader), newOlderMember(api.Status{})).GetPartitions(t.Context())
 	require.ErrorContains(t, err, "leader m1 runs an older program")
-	_, err = newTestClient(t, newScriptedMember(notLeader, notLeader, PartitionList{}), newOlderMember(notLeader)).GetPartitions(t.Context())
+	_, err = newTestClient(t, newScriptedMember(notLeader, notLeader, api.PartitionList{}), newOlderMember(notLeader)).GetPartitions(t.Context())
 	require.NoError(t, err)
 }
 
 func TestRefusalIsFinal(t *testing.T) {
-	requests := make(chan Request, 2)
+	requests := make(chan api.Request, 2)
 	client := newTestClient(t, serveFrozenMember, func(writer http.ResponseWriter, request *http.Request) {
-		var decoded Request
+		var decoded api.Request
 		_ = json.NewDecoder(request.Body).Decode(&decoded)
 		requests <- decoded
 		writer.WriteHeader(http.StatusConflict)
-		_ = json.NewEncoder(writer).Encode(Error{Message: "the report has changed"})
+		_ = json.NewEncoder(writer).Encode(api.Error{Message: "the report has changed"})
 	})
 	_, err := client.Approve(t.Context(), 0, "token", "ada@host")
 	require.Equal(t, &RefusalError{StatusCode: http.StatusConflict, Message: "the report has changed"}, err)
-	require.Equal(t, Request{Partition: new(model.PartitionID(0)), Token: "token", Operator: "ada@host", PartitionCount: 4}, <-requests)
+	require.Equal(t, api.Request{Partition: new(model.PartitionID(0)), Token: "token", Operator: "ada@host", PartitionCount: 4}, <-requests)
 	require.Empty(t, requests)
 }
 
 func TestRecoverAllMergesAnswersAcrossALeaderOutage(t *testing.T) {
 	client := newTestClient(t, newScriptedMember(
-		Recovery{Recovered: []Recovered{{ID: 3}, {ID: 1, RecoveryPoint: Point{Decree: 5}}}, Unrecovered: []model.PartitionID{2}},
+		api.Recovery{Recovered: []api.Recovered{{ID: 3}, {ID: 1, RecoveryPoint: api.Point{Decree: 5}}}, Unrecovered: []model.PartitionID{2}},
 		notLeader,
-		Recovery{Unrecovered: []model.PartitionID{1, 2}},
-		Recovery{Recovered: []Recovered{{ID: 2}}, Unrecovered: []model.PartitionID{1}},
-		Recovery{Recovered: []Recovered{{ID: 1, RecoveryPoint: Point{Decree: 9}}}},
+		api.Recovery{Unrecovered: []model.PartitionID{1, 2}},
+		api.Recovery{Recovered: []api.Recovered{{ID: 2}}, Unrecovered: []model.PartitionID{1}},
+		api.Recovery{Recovered: []api.Recovered{{ID: 1, RecoveryPoint: api.Point{Decree: 9}}}},
 	))
 	client.ElectionTimeout = 0
 	var recoveredCounts []int
-	recovery, err := client.RecoverAll(t.Context(), time.Hour, func(r *Recovery) {
+	recovery, err := client.RecoverAll(t.Context(), time.Hour, func(r *api.Recovery) {
 		recoveredCounts = append(recoveredCounts, len(r.Recovered))
 	})
 	require.NoError(t, err)
 	require.Equal(t, []int{2, 1, 2, 3}, recoveredCounts)
-	require.Equal(t, &Recovery{Recovered: []Recovered{{ID: 1, RecoveryPoint: Point{Decree: 9}}, {ID: 2}, {ID: 3}}}, recovery)
+	require.Equal(t, &api.Recovery{Recovered: []api.Recovered{{ID: 1, RecoveryPoint: api.Point{Decree: 9}}, {ID: 2}, {ID: 3}}}, recovery)
 }
 
 func TestRecoverAllFinishesWorkInProgressAfterTheWait(t *testing.T) {
 	client := newTestClient(t, newScriptedMember(
-		Recovery{Unrecovered: []model.PartitionID{1, 2}, InProgress: 1},
-		Recovery{Recovered: []Recovered{{ID: 1}}, Unrecovered: []model.PartitionID{2}},
+		api.Recovery{Unrecovered: []model.PartitionID{1, 2}, InProgress: 1},
+		api.Recovery{Recovered: []api.Recovered{{ID: 1}}, Unrecovered: []model.PartitionID{2}},
 	))
 	recovery, err := client.RecoverAll(t.Context(), 0, nil)
 	require.NoError(t, err)
-	require.Equal(t, &Recovery{Recovered: []Recovered{{ID: 1}}, Unrecovered: []model.PartitionID{2}}, recovery)
+	require.Equal(t, &api.Recovery{Recovered: []api.Recovered{{ID: 1}}, Unrecovered: []model.PartitionID{2}}, recovery)
 }
 
 func TestRecoverAllReturnsWhenNothingAdvances(t *testing.T) {
-	client := newTestClient(t, newScriptedMember(Recovery{Unrecovered: []model.PartitionID{1}, InProgress: 1}))
+	client := newTestClient(t, newScriptedMember(api.Recovery{Unrecovered: []model.PartitionID{1}, InProgress: 1}))
 	client.StallTimeout = 100 * time.Millisecond
 	recovery, err := client.RecoverAll(t.Context(), 0, nil)
 	require.NoError(t, err)
@@ -133,9 +134,9 @@ func TestRecoverAllReturnsWhenNothingAdvances(t *testing.T) {
 
 func TestTaskKeepsItsIDUntilDone(t *testing.T) {
 	taskIDs := make(chan uint64, 3)
-	answer := newScriptedMember(TaskState{}, notLeader, TaskState{Done: true, BlocksChecked: 7})
+	answer := newScriptedMember(api.TaskState{}, notLeader, api.TaskState{Done: true, BlocksChecked: 7})
 	client := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
-		var decoded Request
+		var decoded api.Request
 		_ = json.NewDecoder(request.Body).Decode(&decoded)
 		taskIDs <- decoded.TaskID
 		answer(writer, request)
@@ -150,15 +151,15 @@ func TestTaskKeepsItsIDUntilDone(t *testing.T) {
 
 func TestWaitUntilHealthyOutlastsALeaderOutage(t *testing.T) {
 	client := newTestClient(t, newScriptedMember(notLeader,
-		Status{Partitions: PartitionCounts{Healthy: 3, Degraded: 1}}, Status{Partitions: PartitionCounts{Healthy: 4}}))
+		api.Status{Partitions: api.PartitionCounts{Healthy: 3, Degraded: 1}}, api.Status{Partitions: api.PartitionCounts{Healthy: 4}}))
 	client.ElectionTimeout = 0
 	require.NoError(t, client.WaitUntilHealthy(t.Context()))
 }
 
 func TestWaitForStatusReportsTheLastAnswer(t *testing.T) {
-	client := newTestClient(t, newScriptedMember(Status{Partitions: PartitionCounts{Healthy: 3, Dead: 1}}))
+	client := newTestClient(t, newScriptedMember(api.Status{Partitions: api.PartitionCounts{Healthy: 3, Dead: 1}}))
 	ctx, cancel := context.WithCancel(t.Context())
-	err := client.WaitForStatus(ctx, func(*Status) bool { cancel(); return false })
+	err := client.WaitForStatus(ctx, func(*api.Status) bool { cancel(); return false })
 	require.ErrorIs(t, err, context.Canceled)
 	require.ErrorContains(t, err, "3 healthy, 0 degraded, 0 read-only, 1 dead")
 }

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 func TestCallOutlastsALeaderThatAwaitsNodes(t *testing.T) {
-	awaiting := Error{Message: "not ready", AwaitsNodes: true}
-	client := newTestClient(t, newScriptedMember(notLeader), newScriptedMember(awaiting, awaiting, Status{Leader: "m1"}))
+	awaiting := api.Error{Message: "not ready", AwaitsNodes: true}
+	client := newTestClient(t, newScriptedMember(notLeader), newScriptedMember(awaiting, awaiting, api.Status{Leader: "m1"}))
 	client.ElectionTimeout = 0
 	status, err := client.GetStatus(t.Context())
 	require.NoError(t, err)
@@ -18,7 +20,7 @@ func TestCallOutlastsALeaderThatAwaitsNodes(t *testing.T) {
 }
 
 func TestRecoverAllDoesNotAwaitTheSecondCopyOfAReadOnlyPartition(t *testing.T) {
-	client := newTestClient(t, newScriptedMember(Recovery{Recovered: []Recovered{{ID: 1}}, InProgress: 1}))
+	client := newTestClient(t, newScriptedMember(api.Recovery{Recovered: []api.Recovered{{ID: 1}}, InProgress: 1}))
 	client.ReadOnlyTimeout = 0
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

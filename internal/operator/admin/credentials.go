@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -41,35 +42,35 @@ type CredentialReport struct {
 
 // ListCredentialReports asks every member and node of the cluster file, once.
 func (c *Client) ListCredentialReports(ctx context.Context) []CredentialReport {
-	return c.collectCredentialReports(ctx, c.cluster.Metas, c.cluster.Nodes, PathCredentials, Request{})
+	return c.collectCredentialReports(ctx, c.cluster.Metas, c.cluster.Nodes, PathCredentials, api.Request{})
 }
 
 // Revoke sends revocation to every member and node of the cluster file, once. Those without an Error have stored it.
 func (c *Client) Revoke(ctx context.Context, revocation wire.Revocation) []CredentialReport {
-	return c.collectCredentialReports(ctx, c.cluster.Metas, c.cluster.Nodes, PathRevoke, Request{Revocation: revocation})
+	return c.collectCredentialReports(ctx, c.cluster.Metas, c.cluster.Nodes, PathRevoke, api.Request{Revocation: revocation})
 }
 
 // ListOwnConditions returns the condition, if any, of the client's own certificate.
-func (c *Client) ListOwnConditions() []Condition {
+func (c *Client) ListOwnConditions() []api.Condition {
 	if c.credential == nil {
 		return nil
 	}
-	return ListCertificateConditions(c.CredentialName, c.credential.GetExpiryTime(), time.Now())
+	return api.ListCertificateConditions(c.CredentialName, c.credential.GetExpiryTime(), time.Now())
 }
 
 // ListMemberCredentialConditions asks the live members of status for their credential failures, which the leader does not learn.
-func (c *Client) ListMemberCredentialConditions(ctx context.Context, status *Status) (conditions []Condition) {
+func (c *Client) ListMemberCredentialConditions(ctx context.Context, status *api.Status) (conditions []api.Condition) {
 	if c.credential == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, memberReportTimeout)
 	defer cancel()
 	live := slices.DeleteFunc(slices.Clone(c.cluster.Metas), func(member config.Meta) bool {
-		return !slices.ContainsFunc(status.Metas, func(other MetaStatus) bool { return other.Name == member.Name && other.Alive })
+		return !slices.ContainsFunc(status.Metas, func(other api.MetaStatus) bool { return other.Name == member.Name && other.Alive })
 	})
-	for _, report := range c.collectCredentialReports(ctx, live, nil, PathCredentials, Request{}) {
+	for _, report := range c.collectCredentialReports(ctx, live, nil, PathCredentials, api.Request{}) {
 		if report.Failure != "" {
-			conditions = append(conditions, NewCondition(ConditionCredentialFiles, report.Name, report.Failure))
+			conditions = append(conditions, api.NewCondition(api.ConditionCredentialFiles, report.Name, report.Failure))
 		}
 	}
 	return conditions
@@ -81,7 +82,7 @@ func (c *Client) IsRefusedBy(revocation wire.Revocation) bool {
 }
 
 func (c *Client) collectCredentialReports(
-	ctx context.Context, members []config.Meta, nodes []config.Node, path string, request Request,
+	ctx context.Context, members []config.Meta, nodes []config.Node, path string, request api.Request,
 ) []CredentialReport {
 	reports := make([]CredentialReport, len(members)+len(nodes))
 	var group sync.WaitGroup

@@ -6,20 +6,22 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 func TestMetaRebuildTellsWhetherTheServiceWasHalted(t *testing.T) {
-	for isHalted, status := range map[bool]Status{false: {}, true: {Conditions: []Condition{{Kind: ConditionMetadataLost}}}} {
-		requests := make(chan Request, 1)
+	for isHalted, status := range map[bool]api.Status{false: {}, true: {Conditions: []api.Condition{{Kind: api.ConditionMetadataLost}}}} {
+		requests := make(chan api.Request, 1)
 		client := newTestClient(t, func(writer http.ResponseWriter, httpRequest *http.Request) {
-			if httpRequest.URL.Path != PathRebuildMeta {
+			if httpRequest.URL.Path != api.PathRebuildMeta {
 				WriteJSON(writer, http.StatusOK, status)
 				return
 			}
-			var request Request
+			var request api.Request
 			_ = json.NewDecoder(httpRequest.Body).Decode(&request)
 			requests <- request
-			WriteJSON(writer, http.StatusOK, MetaRebuild{})
+			WriteJSON(writer, http.StatusOK, api.MetaRebuild{})
 		})
 		_, err := client.RebuildMeta(t.Context(), nil, false)
 		require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 )
 
@@ -17,6 +18,6 @@ func TestForbiddenRevocationNamesRequiredRole(t *testing.T) {
 	}))
 	defer server.Close()
 	client := &Client{cluster: &config.Cluster{}, RequestTimeout: time.Minute}
-	_, err := client.askProcess(t.Context(), &http.Transport{}, server.Listener.Addr().String(), PathRevoke, Request{}, time.Minute)
+	_, err := client.askProcess(t.Context(), &http.Transport{}, server.Listener.Addr().String(), PathRevoke, api.Request{}, time.Minute)
 	require.ErrorContains(t, err, "requires the role operator")
 }

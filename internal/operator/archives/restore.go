@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 )
 
@@ -16,9 +16,9 @@ const (
 
 // PlanRestore selects each partition's newest position that has no entry after maxTime, which may be archive.Latest. It also returns
 // the gaps that contain that time. Their partitions get the position before the gap, or the empty history.
-func (s *Source) PlanRestore(maxTime int64) (*admin.RestoreRequest, []Gap, error) {
-	request := &admin.RestoreRequest{
-		Source: model.RestoreSource{URL: s.URL, Cluster: s.Cluster, Time: maxTime}, Partitions: make([]admin.RestoredPartition, s.PartitionCount),
+func (s *Source) PlanRestore(maxTime int64) (*api.RestoreRequest, []Gap, error) {
+	request := &api.RestoreRequest{
+		Source: model.RestoreSource{URL: s.URL, Cluster: s.Cluster, Time: maxTime}, Partitions: make([]api.RestoredPartition, s.PartitionCount),
 	}
 	gaps, completeTimes := make([][]Gap, s.PartitionCount), make([]int64, s.PartitionCount)
 	lastUploadAt, err := s.archive.ReadLastUploadTime(s.NodeCount)

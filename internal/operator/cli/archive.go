@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/archives"
@@ -51,7 +52,7 @@ func openSource(command *cobra.Command, url model.ArchiveURL, selection archives
 
 // newSourceCommand completes command to read the archive of --archive, or else that of the cluster. run receives the leader's
 // report in the second case, and nil in the first.
-func newSourceCommand(command *cobra.Command, run func(report *admin.Archive, open func() (*archives.Source, error)) error) *cobra.Command {
+func newSourceCommand(command *cobra.Command, run func(report *api.Archive, open func() (*archives.Source, error)) error) *cobra.Command {
 	addSourceFlags(command, "read the store at `URL`, without a cluster")
 	runOnCluster := newOperatorCommand(command, func(o operation) error {
 		report, err := o.client.GetArchive(o.Context())
@@ -108,7 +109,7 @@ func checkRemovalIsSafe(o operation) error {
 
 // archiveStatus has no Archive without a cluster, and no Survey with a StoreError.
 type archiveStatus struct {
-	*admin.Archive
+	*api.Archive
 	*archives.Survey
 	StoreError string `json:"store_error,omitempty"`
 }
@@ -116,7 +117,7 @@ type archiveStatus struct {
 func newArchiveStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status [--brief | --archive URL]", Short: "Show the archive's lag, the restorable times and their gaps"}
 	isBrief := command.Flags().Bool("brief", false, "show only what the nodes report, and do not read the store")
-	newSourceCommand(command, func(report *admin.Archive, open func() (*archives.Source, error)) error {
+	newSourceCommand(command, func(report *api.Archive, open func() (*archives.Source, error)) error {
 		status := archiveStatus{Archive: report}
 		if !*isBrief {
 			source, err := open()
@@ -190,7 +191,7 @@ func newArchiveSyncCommand() *cobra.Command {
 		ctx, cancel := newTaskContext()
 		defer cancel()
 		printProgress := newProgressPrinter(o.ErrOrStderr())
-		state, err := o.client.SyncArchive(ctx, func(state *admin.TaskState) {
+		state, err := o.client.SyncArchive(ctx, func(state *api.TaskState) {
 			if !state.Done && len(state.Errors) > 0 {
 				printProgress("Waiting: %s", state.Errors[0])
 			}
@@ -212,7 +213,7 @@ func newArchiveVerifyCommand() *cobra.Command {
 The exit code is 3 if an object is corrupt or missing, or a partition's newest archived writes cannot be restored.`,
 	}
 	removesDamaged := command.Flags().Bool(removeDamagedFlag, false, "delete the damaged objects, so that the running cluster replaces them")
-	newSourceCommand(command, func(_ *admin.Archive, open func() (*archives.Source, error)) error {
+	newSourceCommand(command, func(_ *api.Archive, open func() (*archives.Source, error)) error {
 		source, err := open()
 		if err != nil {
 			return err

@@ -7,16 +7,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive/objectstore"
 )
 
 // createDamagedArchive returns the leader's report of a new archive, and the path of its only corrupt object.
-func createDamagedArchive(t *testing.T) (report admin.Archive, corruptPath string) {
+func createDamagedArchive(t *testing.T) (report api.Archive, corruptPath string) {
 	directory := t.TempDir()
-	report = admin.Archive{URL: model.ArchiveURL("file://" + directory), Cluster: "1-1"}
+	report = api.Archive{URL: model.ArchiveURL("file://" + directory), Cluster: "1-1"}
 	created := archive.New(objectstore.Open(t.Context(), report.URL), report.Cluster, 1)
 	require.NoError(t, created.PutDescriptor(1, 1))
 	require.NoError(t, created.PutRecord(archive.Writer{Ballot: 1}, &model.Record{Ballot: 1, Seals: []model.Seal{{}}}))
@@ -27,28 +27,28 @@ func createDamagedArchive(t *testing.T) (report admin.Archive, corruptPath strin
 }
 
 func TestRemovalOfDamagedObjectsChecksThePartitionsAfterTheScan(t *testing.T) {
-	healthy, dead := admin.PartitionCounts{Healthy: 1}, admin.PartitionCounts{Dead: 1}
+	healthy, dead := api.PartitionCounts{Healthy: 1}, api.PartitionCounts{Dead: 1}
 	variants := map[string]struct {
-		countsBefore, countsAfter admin.PartitionCounts
-		diagnosed                 []admin.PartitionDiagnosis
+		countsBefore, countsAfter api.PartitionCounts
+		diagnosed                 []api.PartitionDiagnosis
 		isRemovalExpected         bool
 	}{
 		"healthy":               {countsBefore: healthy, countsAfter: healthy, isRemovalExpected: true},
 		"dead":                  {countsBefore: dead, countsAfter: dead},
 		"dead after the scan":   {countsBefore: healthy, countsAfter: dead},
-		"unreported lost block": {countsBefore: healthy, countsAfter: healthy, diagnosed: []admin.PartitionDiagnosis{{State: "healthy"}}},
+		"unreported lost block": {countsBefore: healthy, countsAfter: healthy, diagnosed: []api.PartitionDiagnosis{{State: "healthy"}}},
 	}
 	for name, variant := range variants {
 		t.Run(name, func(t *testing.T) {
 			report, corruptPath := createDamagedArchive(t)
 			counts := variant.countsBefore
-			getStatus := func(admin.Request) any {
-				status := admin.Status{Partitions: counts}
+			getStatus := func(api.Request) any {
+				status := api.Status{Partitions: counts}
 				counts = variant.countsAfter
 				return status
 			}
 			startFakeLeader(t, map[string]any{
-				admin.PathArchive: report, admin.PathStatus: getStatus, admin.PathDiagnose: admin.Diagnosis{Partitions: variant.diagnosed},
+				api.PathArchive: report, api.PathStatus: getStatus, api.PathDiagnose: api.Diagnosis{Partitions: variant.diagnosed},
 			})
 			result := runCommandLine(t, "archive", "verify", "--remove-damaged")
 			if variant.isRemovalExpected {

@@ -6,19 +6,19 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 // printConditions prints the conditions of each kind, and the next command of its first.
-func printConditions(output io.Writer, conditions []admin.Condition, suggest suggester) {
+func printConditions(output io.Writer, conditions []api.Condition, suggest suggester) {
 	for len(conditions) > 0 {
 		first := conditions[0]
-		count := slices.IndexFunc(conditions, func(other admin.Condition) bool { return other.Kind != first.Kind })
+		count := slices.IndexFunc(conditions, func(other api.Condition) bool { return other.Kind != first.Kind })
 		if count < 0 {
 			count = len(conditions)
 		}
 		if first.IsAlarm() {
-			printRows(output, conditions[:count], maxListedRows, func(alarm admin.Condition) string { return "ALARM: " + alarm.String() })
+			printRows(output, conditions[:count], maxListedRows, func(alarm api.Condition) string { return "ALARM: " + alarm.String() })
 		} else {
 			summary := first
 			if count > 1 {
@@ -35,9 +35,9 @@ func printConditions(output io.Writer, conditions []admin.Condition, suggest sug
 }
 
 // printAlarmSummary prints at most one line about the alarms among conditions.
-func printAlarmSummary(output io.Writer, conditions []admin.Condition, suggest suggester) {
-	alarms := slices.DeleteFunc(slices.Clone(conditions), func(condition admin.Condition) bool {
-		return !condition.IsAlarm() || condition.Kind == admin.ConditionNoQuorum
+func printAlarmSummary(output io.Writer, conditions []api.Condition, suggest suggester) {
+	alarms := slices.DeleteFunc(slices.Clone(conditions), func(condition api.Condition) bool {
+		return !condition.IsAlarm() || condition.Kind == api.ConditionNoQuorum
 	})
 	if len(alarms) > 0 {
 		fmt.Fprintf(output, "ALARM: %s (1 of %d; see %s)\n", alarms[0], len(alarms), suggest.formatCommand("status"))

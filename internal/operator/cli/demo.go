@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/tools/drill"
 )
@@ -31,7 +31,7 @@ refused, recover, and verify every acknowledged write. No process or file remain
 			return drill.RunDemo(ctx, drill.DemoOptions{
 				Output: output, Pause: pause.getOrDefault(5 * time.Second),
 				PrintTriage:    func(summary *triage.Summary) { printTriage(output, summary, suggester{}) },
-				PrintPartition: func(partition admin.PartitionDiagnosis) { printPartitionDiagnosis(output, partition, suggester{}) },
+				PrintPartition: func(partition api.PartitionDiagnosis) { printPartitionDiagnosis(output, partition, suggester{}) },
 			})
 		})
 	}

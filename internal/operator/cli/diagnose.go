@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -68,7 +68,7 @@ func checkDiagnoseFlags(command *cobra.Command, _ []string) error {
 	return nil
 }
 
-func parseKey(text string) (key admin.Text, err error) {
+func parseKey(text string) (key api.Text, err error) {
 	if err = key.UnmarshalText([]byte(text)); len(key) > model.MaxKeySize {
 		err = fmt.Errorf("the key has %d bytes, expected at most %d", len(key), model.MaxKeySize)
 	}
@@ -98,7 +98,7 @@ func diagnosePartition(o operation, partition model.PartitionID) error {
 	})
 }
 
-func needsAttention(partition admin.PartitionDiagnosis) bool {
+func needsAttention(partition api.PartitionDiagnosis) bool {
 	return partition.State == stateDead || partition.Loss != nil
 }
 

@@ -8,7 +8,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
 
@@ -18,7 +18,7 @@ var reportColumns = []string{
 }
 
 // diagnoseAll returns the diagnosis of the whole cluster, and prints on standard error what limits it.
-func diagnoseAll(o operation) (*admin.Diagnosis, error) {
+func diagnoseAll(o operation) (*api.Diagnosis, error) {
 	observation, err := o.observeCluster(nil)
 	if err != nil {
 		return nil, err
@@ -48,7 +48,7 @@ func printReportTable(o operation) error {
 	return errNotAllWell
 }
 
-func formatReportRow(partition *admin.PartitionDiagnosis, suggest suggester) []string {
+func formatReportRow(partition *api.PartitionDiagnosis, suggest suggester) []string {
 	loss := partition.Loss
 	var seconds, command string
 	if duration, isKnown := triage.GetLikelyDuration(loss); isKnown {
@@ -62,8 +62,8 @@ func formatReportRow(partition *admin.PartitionDiagnosis, suggest suggester) []s
 		fmt.Sprint(loss.CountDecrees(loss.LikelyLastDecree)), fmt.Sprint(loss.CountDecrees(loss.LastDecree)), seconds,
 		fmt.Sprint(len(loss.KeyRanges)), fmt.Sprint(loss.FirstDecree), fmt.Sprint(loss.LastDecree),
 		formatTimeCell(loss.FromTime), formatTimeCell(loss.LikelyToTime), formatTimeCell(loss.ToTime),
-		formatTextCell(admin.Text(strings.Join(partition.WaitingFor, " "))), partition.Verdict,
-		formatTextCell(admin.Text(strings.ReplaceAll(partition.Reason, ";", ","))), loss.Token, command,
+		formatTextCell(api.Text(strings.Join(partition.WaitingFor, " "))), partition.Verdict,
+		formatTextCell(api.Text(strings.ReplaceAll(partition.Reason, ";", ","))), loss.Token, command,
 	}
 }
 
@@ -76,7 +76,7 @@ func formatTimeCell(moment time.Time) string {
 
 // formatTextCell escapes text so that no spreadsheet takes it, or a part after a semicolon, for a formula. The result
 // is still the escaped form of text.
-func formatTextCell(text admin.Text) string {
+func formatTextCell(text api.Text) string {
 	var prefix string
 	if first, size := utf8.DecodeRune(text); !unicode.IsLetter(first) && !unicode.IsDigit(first) {
 		for _, code := range text[:size] {

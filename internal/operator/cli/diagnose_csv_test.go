@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 func parseCSV(t *testing.T, result commandResult) [][]string {
@@ -22,7 +22,7 @@ func parseCSV(t *testing.T, result commandResult) [][]string {
 }
 
 func TestReportTableHasTheWorstFirstWithOneApprovalEach(t *testing.T) {
-	partitions := []admin.PartitionDiagnosis{{ID: 9, State: "dead", Verdict: "proven"}}
+	partitions := []api.PartitionDiagnosis{{ID: 9, State: "dead", Verdict: "proven"}}
 	for id, likelyLast := range []model.Decree{1234, 1300, 1400, 1300} {
 		partition := newUnprovenPartition(id)
 		loss := partition.Loss
@@ -30,8 +30,8 @@ func TestReportTableHasTheWorstFirstWithOneApprovalEach(t *testing.T) {
 		partitions = append(partitions, partition)
 	}
 	partitions[1].Loss.CommittedThrough, partitions[1].Survivors[0].Witness = 1234, true
-	partitions[4].Loss.BestCopy, partitions[4].Loss.FirstDecree = admin.Point{}, 1
-	startFakeLeader(t, map[string]any{admin.PathDiagnose: admin.Diagnosis{Partitions: partitions}})
+	partitions[4].Loss.BestCopy, partitions[4].Loss.FirstDecree = api.Point{}, 1
+	startFakeLeader(t, map[string]any{api.PathDiagnose: api.Diagnosis{Partitions: partitions}})
 	var actual []string
 	for _, row := range parseCSV(t, runCommandLine(t, "diagnose", "--csv"))[1:] {
 		require.Equal(t, "salvor recover --partition "+row[0]+" --accept-loss 17-abc", row[len(row)-1])
@@ -45,11 +45,11 @@ func TestReportTableHasTheWorstFirstWithOneApprovalEach(t *testing.T) {
 }
 
 func TestKeysStayInertInEveryOutput(t *testing.T) {
-	var diagnosis admin.Diagnosis
+	var diagnosis api.Diagnosis
 	for id := range 64 {
 		diagnosis.Partitions = append(diagnosis.Partitions, newUnprovenPartition(id))
 	}
-	startFakeLeader(t, map[string]any{admin.PathDiagnose: diagnosis})
+	startFakeLeader(t, map[string]any{api.PathDiagnose: diagnosis})
 	keys := []string{"=1+1", "+1", "-1", "@A1", "＝1", `"=1`, "a;=1", "a,=1", "a\x1b[2J", "a\u202eb", "a\u009b\xff", `\x3d`}
 	path := filepath.Join(t.TempDir(), "keys.txt")
 	require.NoError(t, os.WriteFile(path, []byte(strings.Join(keys, "\n")), 0o600))
@@ -60,7 +60,7 @@ func TestKeysStayInertInEveryOutput(t *testing.T) {
 	}
 	for index, row := range parseCSV(t, runCommandLine(t, "diagnose", "--keys", path, "--csv"))[1:] {
 		require.Regexp(t, `^[a\\][^;]*$`, row[0])
-		var key admin.Text
+		var key api.Text
 		require.NoError(t, key.UnmarshalText([]byte(row[0])))
 		require.Equal(t, keys[index], string(key))
 	}

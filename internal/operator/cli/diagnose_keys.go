@@ -10,7 +10,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
 
@@ -26,7 +26,7 @@ type keyLookup struct {
 type keySummary struct {
 	AtRiskCount  int      `json:"at_risk_count"`
 	Unresponsive []string `json:"unresponsive"`
-	admin.Provenance
+	api.Provenance
 }
 
 func parseTime(text string) (time.Time, error) {
@@ -64,13 +64,13 @@ func diagnoseKeys(o operation, lookup *keyLookup) error {
 	if err != nil {
 		return err
 	}
-	list := &admin.PartitionList{}
+	list := &api.PartitionList{}
 	if !diagnosis.Provisional && len(diagnosis.Unresponsive) > 0 {
 		if list, err = o.client.GetPartitions(o.Context()); err != nil {
 			return err
 		}
 	}
-	events := &admin.EventPage{}
+	events := &api.EventPage{}
 	if diagnosis.Provisional {
 		o.PrintErrln("Losses that are already approved are not included.")
 	} else if events, err = o.client.ListEvents(o.Context(), lookup.since); err != nil {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 // Exit codes.
@@ -81,7 +81,7 @@ func reportError(command *cobra.Command, err error, needsDocument bool) int {
 		return code
 	}
 	if needsDocument {
-		_ = writeJSON(command.OutOrStdout(), admin.Error{Message: err.Error()}) // The message also goes to standard error.
+		_ = writeJSON(command.OutOrStdout(), api.Error{Message: err.Error()}) // The message also goes to standard error.
 	}
 	command.PrintErrf("%s: %v\n", command.CommandPath(), err)
 	if code == exitUsage {

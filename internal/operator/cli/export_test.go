@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
@@ -22,42 +22,42 @@ import (
 func TestQuarantineExportWaitsForASlowNode(t *testing.T) {
 	pollCount := 0
 	leader := startFakeLeader(t, map[string]any{
-		admin.PathQuarantineList: func(request admin.Request) any {
+		api.PathQuarantineList: func(request api.Request) any {
 			if len(request.Nodes) == 0 {
-				return admin.QuarantineList{Items: []admin.QuarantineItem{{Node: "n0"}}, Unreachable: []string{"n1"}, Pending: []string{"n1"}}
+				return api.QuarantineList{Items: []api.QuarantineItem{{Node: "n0"}}, Unreachable: []string{"n1"}, Pending: []string{"n1"}}
 			}
-			return admin.QuarantineList{Items: []admin.QuarantineItem{{Node: request.Nodes[0]}}}
+			return api.QuarantineList{Items: []api.QuarantineItem{{Node: request.Nodes[0]}}}
 		},
-		admin.PathQuarantineExport: func(admin.Request) any {
+		api.PathQuarantineExport: func(api.Request) any {
 			if pollCount++; pollCount%2 == 1 {
-				return admin.QuarantinePage{IsPending: true}
+				return api.QuarantinePage{IsPending: true}
 			}
-			return admin.QuarantinePage{Writes: []admin.QuarantinedWrite{{Key: admin.Text("k")}}}
+			return api.QuarantinePage{Writes: []api.QuarantinedWrite{{Key: api.Text("k")}}}
 		},
 	})
 	requireOutput(t, runCommandLine(t, "quarantine", "export", "--partition", "0"), exitDone, `"node":"n0"`, `"node":"n1"`)
-	require.NotNil(t, leader.getRequests(admin.PathQuarantineList)[0].Partition)
-	for _, path := range []string{admin.PathQuarantineList, admin.PathQuarantineExport} {
+	require.NotNil(t, leader.getRequests(api.PathQuarantineList)[0].Partition)
+	for _, path := range []string{api.PathQuarantineList, api.PathQuarantineExport} {
 		require.Equal(t, leader.getRequests(path)[0].TaskID, leader.getRequests(path)[1].TaskID)
 	}
 }
 
 func TestQuarantineExportFailsIfAnItemLacksWrites(t *testing.T) {
-	history := admin.History{Approvals: []admin.Event{{Loss: &admin.Loss{BestCopy: admin.Point{Decree: 10}, FirstDecree: 11, LastDecree: 100}}}}
+	history := api.History{Approvals: []api.Event{{Loss: &api.Loss{BestCopy: api.Point{Decree: 10}, FirstDecree: 11, LastDecree: 100}}}}
 	for expected, item := range map[string]struct {
-		page        admin.QuarantinePage
+		page        api.QuarantinePage
 		erasedBelow model.Decree
 		exitCode    int
 	}{
-		"1 item in quarantine":                    {admin.QuarantinePage{}, 11, exitDone},
-		"may lack lost deletes through decree 11": {admin.QuarantinePage{}, 12, exitFailed},
-		"lacks the keys from":                     {admin.QuarantinePage{Omitted: []admin.KeyRange{{Start: admin.Text("a")}}}, 1, exitFailed},
+		"1 item in quarantine":                    {api.QuarantinePage{}, 11, exitDone},
+		"may lack lost deletes through decree 11": {api.QuarantinePage{}, 12, exitFailed},
+		"lacks the keys from":                     {api.QuarantinePage{Omitted: []api.KeyRange{{Start: api.Text("a")}}}, 1, exitFailed},
 		"lacks the values of decrees 31": {
-			admin.QuarantinePage{Writes: []admin.QuarantinedWrite{{Operation: admin.OperationDamaged, Decree: 31}}}, 1, exitFailed,
+			api.QuarantinePage{Writes: []api.QuarantinedWrite{{Operation: api.OperationDamaged, Decree: 31}}}, 1, exitFailed,
 		},
 	} {
-		list := admin.QuarantineList{Items: []admin.QuarantineItem{{Name: "p0-1-1-tables", CheckpointDecree: 30, ErasedBelow: item.erasedBelow}}}
-		startFakeLeader(t, map[string]any{admin.PathQuarantineList: list, admin.PathQuarantineExport: item.page, admin.PathHistory: history})
+		list := api.QuarantineList{Items: []api.QuarantineItem{{Name: "p0-1-1-tables", CheckpointDecree: 30, ErasedBelow: item.erasedBelow}}}
+		startFakeLeader(t, map[string]any{api.PathQuarantineList: list, api.PathQuarantineExport: item.page, api.PathHistory: history})
 		result := runCommandLine(t, "quarantine", "export")
 		requireOutput(t, result, item.exitCode)
 		require.Contains(t, result.stderr, expected)
@@ -115,12 +115,12 @@ func TestInspectExportFailsOnAnUnreadableValue(t *testing.T) {
 
 func TestPurgeNeedsACompleteDiagnosis(t *testing.T) {
 	leader := startFakeLeader(t, map[string]any{
-		admin.PathStatus: admin.Status{ClusterVersion: model.MaxClusterVersion}, admin.PathDiagnose: admin.Diagnosis{Unresponsive: []string{"n1"}},
-		admin.PathQuarantineList:  admin.QuarantineList{Items: []admin.QuarantineItem{{Node: "n0"}}},
-		admin.PathQuarantinePurge: admin.TaskState{Done: true},
+		api.PathStatus: api.Status{ClusterVersion: model.MaxClusterVersion}, api.PathDiagnose: api.Diagnosis{Unresponsive: []string{"n1"}},
+		api.PathQuarantineList:  api.QuarantineList{Items: []api.QuarantineItem{{Node: "n0"}}},
+		api.PathQuarantinePurge: api.TaskState{Done: true},
 	})
 	result := runCommandLine(t, "quarantine", "purge")
 	requireOutput(t, result, exitFailed)
 	require.Contains(t, result.stderr, "no complete evidence: n1")
-	require.Empty(t, leader.getRequests(admin.PathQuarantinePurge))
+	require.Empty(t, leader.getRequests(api.PathQuarantinePurge))
 }

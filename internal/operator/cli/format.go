@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 // Limits on the lists in a summary, which fits one screen at any cluster size. --json has the full lists.
@@ -74,7 +74,7 @@ func formatCount[Count int | int64](count Count, noun string) string {
 
 func formatBytes(count int64) string { return humanize.Bytes(uint64(max(count, 0))) }
 
-func formatKey(key admin.Text) string { return `"` + key.String() + `"` }
+func formatKey(key api.Text) string { return `"` + key.String() + `"` }
 
 func formatBool(value bool) string {
 	if value {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
 
@@ -27,9 +27,9 @@ func newHistoryCommand() *cobra.Command {
 	})
 }
 
-func printHistory(output io.Writer, history *admin.History) {
+func printHistory(output io.Writer, history *api.History) {
 	fmt.Fprintf(output, "Partition %d, oldest change first:\n", history.Partition)
-	printTable(output, "EPOCH\tBALLOT\tTIME\tCHANGE\tDROPPED\tWRITE SET\tPRIMARY\tREASON", history.Events, func(event admin.Event) string {
+	printTable(output, "EPOCH\tBALLOT\tTIME\tCHANGE\tDROPPED\tWRITE SET\tPRIMARY\tREASON", history.Events, func(event api.Event) string {
 		return fmt.Sprintf("%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s", event.Epoch, event.Ballot, triage.FormatTime(event.Time), event.Kind,
 			formatFullList(event.Dropped), formatFullList(event.WriteSet), cmp.Or(event.Primary, "-"), event.Reason)
 	})
@@ -39,7 +39,7 @@ func printHistory(output io.Writer, history *admin.History) {
 		}
 		fmt.Fprintf(output, "\nEpoch %d: sealed at %s", event.Epoch, triage.FormatPoint(*event.RecoveryPoint))
 		if event.Operator != "" {
-			fmt.Fprintf(output, ", approved by %s at %s", admin.Text(event.Operator), triage.FormatTime(event.Time))
+			fmt.Fprintf(output, ", approved by %s at %s", api.Text(event.Operator), triage.FormatTime(event.Time))
 		}
 		fmt.Fprintln(output)
 		if len(event.Evidence) > 0 {

@@ -7,16 +7,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestIncident66QuarantineFailsWithAnUnreachableNode(t *testing.T) {
 	startFakeLeader(t, map[string]any{
-		admin.PathQuarantineList:   admin.QuarantineList{Items: []admin.QuarantineItem{{Node: "n0", Name: "p0"}}, Unreachable: []string{"n1"}},
-		admin.PathQuarantineExport: admin.QuarantinePage{Writes: []admin.QuarantinedWrite{{Key: admin.Text("k")}}},
+		api.PathQuarantineList:   api.QuarantineList{Items: []api.QuarantineItem{{Node: "n0", Name: "p0"}}, Unreachable: []string{"n1"}},
+		api.PathQuarantineExport: api.QuarantinePage{Writes: []api.QuarantinedWrite{{Key: api.Text("k")}}},
 	})
 	for _, arguments := range []string{"list", "list --json", "export", "export --json"} {
 		result := runCommandLine(t, strings.Fields("quarantine "+arguments)...)
@@ -27,21 +27,21 @@ func TestIncident66QuarantineFailsWithAnUnreachableNode(t *testing.T) {
 
 func TestIncident66FinalizeFailsBelowTheVersionOfTheCommand(t *testing.T) {
 	for version, exitCode := range map[model.ClusterVersion]int{model.MaxClusterVersion - 1: exitFailed, model.MaxClusterVersion: exitDone} {
-		startFakeLeader(t, map[string]any{admin.PathFinalizeUpgrade: admin.Upgrade{PreviousVersion: version, ClusterVersion: version}})
+		startFakeLeader(t, map[string]any{api.PathFinalizeUpgrade: api.Upgrade{PreviousVersion: version, ClusterVersion: version}})
 		requireOutput(t, runCommandLine(t, "upgrade", "finalize"), exitCode)
 	}
 }
 
 func TestIncident66ApprovalThatIsNotInEffectIsNoSuccess(t *testing.T) {
-	pending := admin.Recovery{ApprovalPending: true}
-	startFakeLeader(t, map[string]any{admin.PathApprove: pending, admin.PathRecover: pending})
+	pending := api.Recovery{ApprovalPending: true}
+	startFakeLeader(t, map[string]any{api.PathApprove: pending, api.PathRecover: pending})
 	requireOutput(t, runCommandLine(t, "recover", "--partition", "1", "--accept-loss", "t"), exitNotAllWell, "not in effect yet")
 }
 
 func TestIncident66DiagnosisWithoutEvidenceIsNoSuccess(t *testing.T) {
 	startFakeLeader(t, map[string]any{
-		admin.PathStatus:   admin.Status{Partitions: admin.PartitionCounts{Healthy: 64, Damaged: 2}},
-		admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{}, Unresponsive: []string{"n1"}},
+		api.PathStatus:   api.Status{Partitions: api.PartitionCounts{Healthy: 64, Damaged: 2}},
+		api.PathDiagnose: api.Diagnosis{Partitions: []api.PartitionDiagnosis{}, Unresponsive: []string{"n1"}},
 	})
 	for _, arguments := range []string{"diagnose", "diagnose --json", "diagnose --partition 0"} {
 		result := runCommandLine(t, strings.Fields(arguments)...)

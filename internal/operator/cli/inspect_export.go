@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/inspect"
 )
 
@@ -17,7 +17,7 @@ type exportedWrite struct {
 	Partition model.PartitionID `json:"partition"`
 	Node      string            `json:"node"`
 	Item      string            `json:"item"`
-	admin.QuarantinedWrite
+	api.QuarantinedWrite
 	// Source and Committed are known only to an offline export.
 	Source    string `json:"source,omitempty"`
 	Committed *bool  `json:"committed,omitempty"`
@@ -58,7 +58,7 @@ func exportDirectories(command *cobra.Command, paths, markDirectories []string, 
 	stream, damagedCount := newListStream(command, "writes"), 0
 	exporter := &node.Exporter{Partition: partition, Visit: func(page *node.ExportPage) error {
 		for index := range page.Entries {
-			write, err := admin.DescribeWrite(&page.Entries[index], page.Damaged)
+			write, err := api.DescribeWrite(&page.Entries[index], page.Damaged)
 			if err == nil {
 				isCommitted := write.Decree <= page.Committed
 				err = stream.printElement(exportedWrite{page.Partition, page.Node, page.Item, write, page.Source, &isCommitted})
@@ -66,7 +66,7 @@ func exportDirectories(command *cobra.Command, paths, markDirectories []string, 
 			if err != nil {
 				return err
 			}
-			if write.Operation == admin.OperationDamaged {
+			if write.Operation == api.OperationDamaged {
 				damagedCount++
 			}
 		}

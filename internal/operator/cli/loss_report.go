@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
 
-func printLoss(output io.Writer, loss *admin.Loss) {
+func printLoss(output io.Writer, loss *api.Loss) {
 	printFacts(output, triage.ExplainLoss(loss))
-	printRows(output, loss.KeyRanges, maxListedKeys, func(keys admin.KeyRange) string {
+	printRows(output, loss.KeyRanges, maxListedKeys, func(keys api.KeyRange) string {
 		end := "the last key"
 		if len(keys.End) > 0 {
 			end = formatKey(keys.End)
@@ -23,7 +23,7 @@ func printLoss(output io.Writer, loss *admin.Loss) {
 		} else {
 			fmt.Fprintln(output, "  Keys known to be affected (there may be others):")
 		}
-		printRows(output, loss.Keys, maxListedKeys, func(key admin.Text) string { return "    " + formatKey(key) })
+		printRows(output, loss.Keys, maxListedKeys, func(key api.Text) string { return "    " + formatKey(key) })
 	}
 }
 

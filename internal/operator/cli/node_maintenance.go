@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 func newOKToStopCommand() *cobra.Command {
@@ -35,7 +35,7 @@ func newOKToStopCommand() *cobra.Command {
 	})
 }
 
-func describeStopRisk(check *admin.StopCheck) string {
+func describeStopRisk(check *api.StopCheck) string {
 	var risks []string
 	if check.LosesQuorum {
 		risks = append(risks, "the metadata service would lose its quorum, which stops every partition at the isolation timeout")
@@ -73,8 +73,8 @@ func newDrainCommand() *cobra.Command {
 		}
 		ctx, cancel := newWaitContext()
 		defer cancel()
-		var last *admin.DrainState
-		state, err := o.client.Drain(ctx, o.arguments[0], func(state *admin.DrainState) {
+		var last *api.DrainState
+		state, err := o.client.Drain(ctx, o.arguments[0], func(state *api.DrainState) {
 			if !state.OK && (last == nil || last.OK) {
 				fmt.Fprintf(o.ErrOrStderr(), "Waiting: %s.\n", describeStopRisk(&state.StopCheck))
 			}

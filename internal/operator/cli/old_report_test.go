@@ -3,15 +3,15 @@ package cli
 import (
 	"testing"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 func TestLossReportOfAnEarlierReleaseHasItsBoundAsTheEstimate(t *testing.T) {
-	found := admin.PartitionDiagnosis{State: stateDead, Loss: &admin.Loss{FirstDecree: 1, LastDecree: 900}}
+	found := api.PartitionDiagnosis{State: stateDead, Loss: &api.Loss{FirstDecree: 1, LastDecree: 900}}
 	startFakeLeader(t, map[string]any{
-		admin.PathStatus:   admin.Status{Leader: "m0"},
-		admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{found}},
-		admin.PathHistory:  admin.History{Approvals: []admin.Event{{Loss: found.Loss}}},
+		api.PathStatus:   api.Status{Leader: "m0"},
+		api.PathDiagnose: api.Diagnosis{Partitions: []api.PartitionDiagnosis{found}},
+		api.PathHistory:  api.History{Approvals: []api.Event{{Loss: found.Loss}}},
 	})
 	requireOutput(t, runCommandLine(t, "diagnose", "--partition", "0"), exitNotAllWell, "decree 900, which loses 900")
 	requireOutput(t, runCommandLine(t, "diagnose", "--csv"), exitNotAllWell, ",0,900,900,")

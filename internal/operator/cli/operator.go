@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
@@ -58,7 +59,7 @@ func (o operation) observeCluster(partition *model.PartitionID) (*observer.Obser
 }
 
 // printProvenance prints, ahead of a provisional report, what the metadata service needs.
-func printProvenance(output io.Writer, provenance admin.Provenance) {
+func printProvenance(output io.Writer, provenance api.Provenance) {
 	if provenance.Provisional {
 		fmt.Fprintf(output, "FIRST: %s.\nThe rest is PROVISIONAL. Without a quorum nothing fails over, recovers or can be approved, "+
 			"and every partition stops at the isolation timeout.\n\n", provenance.Metadata.Advice)

@@ -13,21 +13,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
-// fakeLeader answers each path with a fixed response or a func(admin.Request) any. An admin.Error is a 409.
+// fakeLeader answers each path with a fixed response or a func(api.Request) any. An api.Error is a 409.
 type fakeLeader struct {
 	responses map[string]any
 	mutex     sync.Mutex
-	requests  map[string][]admin.Request
+	requests  map[string][]api.Request
 }
 
 // startFakeLeader points SALVOR_CLUSTER at a cluster whose one member is the fake.
 func startFakeLeader(t *testing.T, responses map[string]any) *fakeLeader {
-	leader := &fakeLeader{responses: responses, requests: map[string][]admin.Request{}}
+	leader := &fakeLeader{responses: responses, requests: map[string][]api.Request{}}
 	server := httptest.NewServer(leader)
 	t.Cleanup(server.Close)
 	cluster := config.NewCluster(64)
@@ -40,22 +40,22 @@ func startFakeLeader(t *testing.T, responses map[string]any) *fakeLeader {
 }
 
 func (l *fakeLeader) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
-	var request admin.Request
+	var request api.Request
 	_ = json.NewDecoder(httpRequest.Body).Decode(&request)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.requests[httpRequest.URL.Path] = append(l.requests[httpRequest.URL.Path], request)
 	response := l.responses[httpRequest.URL.Path]
-	if compute, isFunction := response.(func(admin.Request) any); isFunction {
+	if compute, isFunction := response.(func(api.Request) any); isFunction {
 		response = compute(request)
 	}
-	if _, isError := response.(admin.Error); isError {
+	if _, isError := response.(api.Error); isError {
 		writer.WriteHeader(http.StatusConflict)
 	}
 	_ = json.NewEncoder(writer).Encode(response)
 }
 
-func (l *fakeLeader) getRequests(path string) []admin.Request {
+func (l *fakeLeader) getRequests(path string) []api.Request {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.requests[path]
@@ -70,19 +70,19 @@ func requireOutput(t *testing.T, result commandResult, exitCode int, fragments .
 	}
 }
 
-func newUnprovenPartition(id int) admin.PartitionDiagnosis {
+func newUnprovenPartition(id int) api.PartitionDiagnosis {
 	dropTime := time.Date(2026, 3, 1, 4, 5, 6, 0, time.UTC)
-	return admin.PartitionDiagnosis{
+	return api.PartitionDiagnosis{
 		ID: model.PartitionID(id), State: "dead", Verdict: "unproven", Rule: "none",
 		Reason:     "n4 left the write set at ballot 7; the remaining members acknowledged writes after that",
 		WaitingFor: []string{fmt.Sprintf("n%d", id%200), "n399"},
-		DropHistory: []admin.Event{
+		DropHistory: []api.Event{
 			{Epoch: 3, Ballot: 7, Time: dropTime, Kind: "drop", Dropped: []string{"n4"}, WriteSet: []string{"n17", "n399"}},
 		},
-		Survivors: []admin.Survivor{{Node: "n4", Ballot: 6, Committed: 1230, Prepared: 1234}},
-		Loss: &admin.Loss{
-			BestCopy: admin.Point{Ballot: 6, Decree: 1234}, FirstDecree: 1235, LastDecree: 3400, LastDecreeSource: "decree_limit",
-			CommittedThrough: 1290, FromTime: dropTime, ToTime: dropTime.Add(time.Minute), Keys: []admin.Text{admin.Text("a\x1b[2J")},
+		Survivors: []api.Survivor{{Node: "n4", Ballot: 6, Committed: 1230, Prepared: 1234}},
+		Loss: &api.Loss{
+			BestCopy: api.Point{Ballot: 6, Decree: 1234}, FirstDecree: 1235, LastDecree: 3400, LastDecreeSource: "decree_limit",
+			CommittedThrough: 1290, FromTime: dropTime, ToTime: dropTime.Add(time.Minute), Keys: []api.Text{api.Text("a\x1b[2J")},
 			Token: "17-abc",
 		},
 	}
@@ -90,7 +90,7 @@ func newUnprovenPartition(id int) admin.PartitionDiagnosis {
 
 func TestDiagnosisOfOnePartitionEndsWithTheApprovalCommand(t *testing.T) {
 	startFakeLeader(t, map[string]any{
-		admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{newUnprovenPartition(17)}},
+		api.PathDiagnose: api.Diagnosis{Partitions: []api.PartitionDiagnosis{newUnprovenPartition(17)}},
 	})
 	result := runCommandLine(t, "diagnose", "--partition", "17")
 	requireOutput(t, result, exitNotAllWell,
@@ -102,13 +102,13 @@ func TestDiagnosisOfOnePartitionEndsWithTheApprovalCommand(t *testing.T) {
 
 func TestLossReportStatesEmptyRestartAndLostBlocks(t *testing.T) {
 	empty, damaged := newUnprovenPartition(1), newUnprovenPartition(2)
-	empty.Loss.BestCopy = admin.Point{}
+	empty.Loss.BestCopy = api.Point{}
 	damaged.State, damaged.Verdict = "healthy", "damaged"
-	damaged.Loss = &admin.Loss{
-		LastDecreeSource: "block", KeyRanges: []admin.KeyRange{{Start: admin.Text("k"), File: "7.table", Block: 3}}, Token: "t",
+	damaged.Loss = &api.Loss{
+		LastDecreeSource: "block", KeyRanges: []api.KeyRange{{Start: api.Text("k"), File: "7.table", Block: 3}}, Token: "t",
 	}
-	startFakeLeader(t, map[string]any{admin.PathDiagnose: func(request admin.Request) any {
-		return admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{empty, damaged}[*request.Partition-1:][:1]}
+	startFakeLeader(t, map[string]any{api.PathDiagnose: func(request api.Request) any {
+		return api.Diagnosis{Partitions: []api.PartitionDiagnosis{empty, damaged}[*request.Partition-1:][:1]}
 	}})
 	requireOutput(t, runCommandLine(t, "diagnose", "--partition", "1"), exitNotAllWell, "restarts the partition EMPTY")
 	result := runCommandLine(t, "diagnose", "--partition", "2")
@@ -118,13 +118,13 @@ func TestLossReportStatesEmptyRestartAndLostBlocks(t *testing.T) {
 
 func TestHealthyClusterExitsWithZero(t *testing.T) {
 	startFakeLeader(t, map[string]any{
-		admin.PathDiagnose: func(request admin.Request) any {
+		api.PathDiagnose: func(request api.Request) any {
 			if request.Partition == nil {
-				return admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{}}
+				return api.Diagnosis{Partitions: []api.PartitionDiagnosis{}}
 			}
-			return admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{{State: "healthy", Verdict: "proven"}}}
+			return api.Diagnosis{Partitions: []api.PartitionDiagnosis{{State: "healthy", Verdict: "proven"}}}
 		},
-		admin.PathRecover: admin.Recovery{},
+		api.PathRecover: api.Recovery{},
 	})
 	requireOutput(t, runCommandLine(t, "diagnose", "--json"), exitDone, `"partitions":[]`)
 	requireOutput(t, runCommandLine(t, "diagnose", "--partition", "0"), exitDone, "Partition 0 is healthy")
@@ -132,8 +132,8 @@ func TestHealthyClusterExitsWithZero(t *testing.T) {
 }
 
 func TestRecoverReportsDeadPartitions(t *testing.T) {
-	startFakeLeader(t, map[string]any{admin.PathRecover: admin.Recovery{
-		Recovered: []admin.Recovered{{ID: 1, RecoveryPoint: admin.Point{Ballot: 7, Decree: 9}}}, Unrecovered: []model.PartitionID{17},
+	startFakeLeader(t, map[string]any{api.PathRecover: api.Recovery{
+		Recovered: []api.Recovered{{ID: 1, RecoveryPoint: api.Point{Ballot: 7, Decree: 9}}}, Unrecovered: []model.PartitionID{17},
 	}})
 	requireOutput(t, runCommandLine(t, "recover"), exitNotAllWell, "partition 1 at decree 9 (ballot 7)", "Still dead: 1 partition (17)")
 	result := runCommandLine(t, "recover", "--json")
@@ -150,46 +150,46 @@ func TestBulkApprovalSendsNoRequest(t *testing.T) {
 	} {
 		require.Equal(t, exitUsage, runCommandLine(t, strings.Fields("recover "+arguments)...).exitCode, arguments)
 	}
-	require.Empty(t, leader.getRequests(admin.PathApprove))
-	require.Empty(t, leader.getRequests(admin.PathRecover))
+	require.Empty(t, leader.getRequests(api.PathApprove))
+	require.Empty(t, leader.getRequests(api.PathRecover))
 }
 
 func TestApprovalNamesTheOperatorAndFollowsThePartition(t *testing.T) {
 	leader := startFakeLeader(t, map[string]any{
-		admin.PathApprove: func(request admin.Request) any {
+		api.PathApprove: func(request api.Request) any {
 			if request.Token != "current" {
-				return admin.Error{Message: "the report has changed"}
+				return api.Error{Message: "the report has changed"}
 			}
-			return admin.Recovery{Recovered: []admin.Recovered{{ID: 17}}}
+			return api.Recovery{Recovered: []api.Recovered{{ID: 17}}}
 		},
-		admin.PathRecover: admin.Recovery{},
+		api.PathRecover: api.Recovery{},
 	})
 	result := runCommandLine(t, "recover", "--partition", "17", "--accept-loss", "stale", "--json")
 	require.Equal(t, exitFailed, result.exitCode)
 	require.Contains(t, result.decodeDocument(t)["error"], "the report has changed")
-	require.Empty(t, leader.getRequests(admin.PathRecover))
+	require.Empty(t, leader.getRequests(api.PathRecover))
 
 	requireOutput(t, runCommandLine(t, "recover", "--partition", "17", "--accept-loss", "current\r"), exitDone, "Recovered 1 partition in")
-	require.Regexp(t, `^.+@.+$`, leader.getRequests(admin.PathApprove)[1].Operator)
-	require.EqualValues(t, 17, *leader.getRequests(admin.PathRecover)[0].Partition)
+	require.Regexp(t, `^.+@.+$`, leader.getRequests(api.PathApprove)[1].Operator)
+	require.EqualValues(t, 17, *leader.getRequests(api.PathRecover)[0].Partition)
 }
 
 func TestStatusPartitionsAndHistoryPrintTheirFacts(t *testing.T) {
-	status := admin.Status{Leader: "m0", Partitions: admin.PartitionCounts{Healthy: 60, Dead: 4}, Alarms: []string{"n3 contradicts a seal"}}
+	status := api.Status{Leader: "m0", Partitions: api.PartitionCounts{Healthy: 60, Dead: 4}, Alarms: []string{"n3 contradicts a seal"}}
 	for index := range 400 {
-		status.Nodes = append(status.Nodes, admin.NodeStatus{
+		status.Nodes = append(status.Nodes, api.NodeStatus{
 			Name: fmt.Sprintf("n%d", index), Rack: fmt.Sprintf("r%d", index%4), Alive: index%4 > 1, Decommissioned: index == 0,
 			Draining: index == 2,
 		})
 	}
 	startFakeLeader(t, map[string]any{
-		admin.PathStatus:       status,
-		admin.PathDecommission: struct{}{},
-		admin.PathPartitions: admin.PartitionList{Partitions: []admin.Partition{
+		api.PathStatus:       status,
+		api.PathDecommission: struct{}{},
+		api.PathPartitions: api.PartitionList{Partitions: []api.Partition{
 			{ID: 0, State: "degraded", Primary: new("n1"), Replicas: []string{"n1", "n2"}}, {ID: 1, State: "dead"},
 		}},
-		admin.PathHistory: admin.History{Partition: 17, Events: []admin.Event{{
-			Epoch: 4, Kind: "approval", Operator: "ada@host", RecoveryPoint: &admin.Point{Ballot: 6, Decree: 1234},
+		api.PathHistory: api.History{Partition: 17, Events: []api.Event{{
+			Epoch: 4, Kind: "approval", Operator: "ada@host", RecoveryPoint: &api.Point{Ballot: 6, Decree: 1234},
 			Loss: newUnprovenPartition(17).Loss,
 		}}},
 	})
@@ -205,36 +205,36 @@ func TestStatusPartitionsAndHistoryPrintTheirFacts(t *testing.T) {
 func TestTaskStateSelectsTheExitCode(t *testing.T) {
 	for _, test := range []struct {
 		arguments string
-		state     admin.TaskState
+		state     api.TaskState
 		exitCode  int
 		fragment  string
 	}{
-		{"scrub", admin.TaskState{Done: true, BlocksRepaired: 2}, exitDone, "2 repaired"},
-		{"scrub", admin.TaskState{Done: true, BlocksRepaired: 2, Unreachable: []string{"n2"}}, exitNotAllWell, "unreachable: n2"},
-		{"scrub", admin.TaskState{Done: true, BlocksUnrepairable: 1}, exitNotAllWell, "1 unrepairable"},
-		{"scrub", admin.TaskState{Done: true, Errors: []string{"n1: EIO"}}, exitNotAllWell, "n1: EIO"},
-		{"scrub --wait 1s --json", admin.TaskState{BlocksChecked: 5}, exitNotAllWell, `"done":false`},
-		{"checkpoint", admin.TaskState{Done: true}, exitDone, "installed"},
-		{"checkpoint --json", admin.TaskState{Done: true, Errors: []string{"n1: ENOSPC"}}, exitFailed, `{"error":"n1: ENOSPC"}`},
+		{"scrub", api.TaskState{Done: true, BlocksRepaired: 2}, exitDone, "2 repaired"},
+		{"scrub", api.TaskState{Done: true, BlocksRepaired: 2, Unreachable: []string{"n2"}}, exitNotAllWell, "unreachable: n2"},
+		{"scrub", api.TaskState{Done: true, BlocksUnrepairable: 1}, exitNotAllWell, "1 unrepairable"},
+		{"scrub", api.TaskState{Done: true, Errors: []string{"n1: EIO"}}, exitNotAllWell, "n1: EIO"},
+		{"scrub --wait 1s --json", api.TaskState{BlocksChecked: 5}, exitNotAllWell, `"done":false`},
+		{"checkpoint", api.TaskState{Done: true}, exitDone, "installed"},
+		{"checkpoint --json", api.TaskState{Done: true, Errors: []string{"n1: ENOSPC"}}, exitFailed, `{"error":"n1: ENOSPC"}`},
 	} {
-		startFakeLeader(t, map[string]any{admin.PathScrub: test.state, admin.PathCheckpoint: test.state})
+		startFakeLeader(t, map[string]any{api.PathScrub: test.state, api.PathCheckpoint: test.state})
 		requireOutput(t, runCommandLine(t, strings.Fields(test.arguments)...), test.exitCode, test.fragment)
 	}
 }
 
 func TestQuarantineExportReadsEveryPageOfEveryReadableItem(t *testing.T) {
 	startFakeLeader(t, map[string]any{
-		admin.PathQuarantineList: admin.QuarantineList{Items: []admin.QuarantineItem{
+		api.PathQuarantineList: api.QuarantineList{Items: []api.QuarantineItem{
 			{Node: "n0", Name: "bad", Partition: 1}, {Node: "n1", Name: "good", Partition: 2},
 		}},
-		admin.PathQuarantineExport: func(request admin.Request) any {
+		api.PathQuarantineExport: func(request api.Request) any {
 			switch {
 			case request.Name == "bad":
-				return admin.Error{Message: "checksum mismatch"}
+				return api.Error{Message: "checksum mismatch"}
 			case request.Cursor == nil:
-				return admin.QuarantinePage{Writes: []admin.QuarantinedWrite{{Key: admin.Text("first")}}, Cursor: []byte{1}}
+				return api.QuarantinePage{Writes: []api.QuarantinedWrite{{Key: api.Text("first")}}, Cursor: []byte{1}}
 			default:
-				return admin.QuarantinePage{Writes: []admin.QuarantinedWrite{{Key: admin.Text("second\n")}}}
+				return api.QuarantinePage{Writes: []api.QuarantinedWrite{{Key: api.Text("second\n")}}}
 			}
 		},
 	})
@@ -259,11 +259,11 @@ func TestSuggestedApprovalRepeatsTheCredential(t *testing.T) {
 }
 
 func TestDrainTimeoutStatesWhetherTheNodeIsDraining(t *testing.T) {
-	for expected, state := range map[string]admin.DrainState{
-		"n0 is not safe to stop":                                    {StopCheck: admin.StopCheck{AtRisk: []model.PartitionID{3}}},
-		"n0 is draining until it restarts, and still holds 2 roles": {StopCheck: admin.StopCheck{OK: true}, RoleCount: 2},
+	for expected, state := range map[string]api.DrainState{
+		"n0 is not safe to stop":                                    {StopCheck: api.StopCheck{AtRisk: []model.PartitionID{3}}},
+		"n0 is draining until it restarts, and still holds 2 roles": {StopCheck: api.StopCheck{OK: true}, RoleCount: 2},
 	} {
-		startFakeLeader(t, map[string]any{admin.PathDrain: state})
+		startFakeLeader(t, map[string]any{api.PathDrain: state})
 		result := runCommandLine(t, "drain", "n0", "--wait", "0s")
 		require.Equal(t, exitFailed, result.exitCode)
 		require.Regexp(t, expected+".*not finished within --wait", result.stderr)

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
 
@@ -15,7 +15,7 @@ const (
 )
 
 // printPartitionDiagnosis prints one partition's drop history, evidence and loss report.
-func printPartitionDiagnosis(output io.Writer, partition admin.PartitionDiagnosis, suggest suggester) {
+func printPartitionDiagnosis(output io.Writer, partition api.PartitionDiagnosis, suggest suggester) {
 	fmt.Fprintf(output, "Partition %d is %s. Verdict: %s.\n", partition.ID, partition.State, partition.Verdict)
 	printFacts(output, triage.ExplainVerdict(&partition))
 
@@ -50,15 +50,15 @@ func printPartitionDiagnosis(output io.Writer, partition admin.PartitionDiagnosi
 	fmt.Fprintf(output, "To accept this loss, which cannot be undone, run:\n  %s\n", suggest.formatApproval(&partition))
 }
 
-func printTimeline(output io.Writer, events []admin.Event, survivors []admin.Survivor) {
+func printTimeline(output io.Writer, events []api.Event, survivors []api.Survivor) {
 	printTable(output, "TIME\tBALLOT\tCHANGE", triage.ExplainWriteSet(events, survivors), func(row triage.WriteSetRow) string {
 		return fmt.Sprintf("%s\t%d\t%s", row.Label, row.Ballot, row.Text)
 	})
 }
 
-func printSurvivors(output io.Writer, survivors []admin.Survivor) {
+func printSurvivors(output io.Writer, survivors []api.Survivor) {
 	const header = "NODE\tBALLOT\tCOMMITTED\tPREPARED\tWITNESS\tTAIL VERIFIED\tDAMAGED ENTRIES"
-	printTable(output, header, survivors, func(survivor admin.Survivor) string {
+	printTable(output, header, survivors, func(survivor api.Survivor) string {
 		return fmt.Sprintf("%s\t%d\t%d\t%d\t%s\t%s\t%d", survivor.Node, survivor.Ballot, survivor.Committed, survivor.Prepared,
 			formatBool(survivor.Witness), formatBool(survivor.TailVerified), survivor.DamagedEntries)
 	})

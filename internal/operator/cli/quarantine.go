@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/quarantine"
@@ -25,7 +26,7 @@ func newQuarantineCommand() *cobra.Command {
 }
 
 // newQuarantineSubcommand returns a command that passes the selected items to printItems.
-func newQuarantineSubcommand(name, description string, printItems func(operation, *admin.QuarantineList) error) *cobra.Command {
+func newQuarantineSubcommand(name, description string, printItems func(operation, *api.QuarantineList) error) *cobra.Command {
 	command := &cobra.Command{Use: name + " [--partition N]", Short: description}
 	partition := addParsedFlag(command, "partition", "select only partition `N`", parsePartition)
 	return newOperatorCommand(command, func(o operation) error {
@@ -36,7 +37,7 @@ func newQuarantineSubcommand(name, description string, printItems func(operation
 		if err != nil {
 			return err
 		}
-		list.Items = slices.DeleteFunc(list.Items, func(item admin.QuarantineItem) bool {
+		list.Items = slices.DeleteFunc(list.Items, func(item api.QuarantineItem) bool {
 			return item.Partition != partition.getOrDefault(item.Partition)
 		})
 		o.PrintErrf("%s in quarantine.\n", formatCount(len(list.Items), "item"))
@@ -50,7 +51,7 @@ func newQuarantineSubcommand(name, description string, printItems func(operation
 }
 
 // checkQuarantineList returns an error unless list covers every node that is not decommissioned.
-func checkQuarantineList(list *admin.QuarantineList) error {
+func checkQuarantineList(list *api.QuarantineList) error {
 	err := joinMessages(list.Errors)
 	if len(list.Unreachable) > 0 {
 		err = errors.Join(err, fmt.Errorf("the result is incomplete, because these nodes are unreachable: %s\n"+
@@ -59,7 +60,7 @@ func checkQuarantineList(list *admin.QuarantineList) error {
 	return err
 }
 
-func printQuarantineList(o operation, list *admin.QuarantineList) error {
+func printQuarantineList(o operation, list *api.QuarantineList) error {
 	return errors.Join(checkQuarantineList(list), printResult(o.Command, list, func(output io.Writer) {
 		for _, item := range list.Items {
 			_ = writeJSON(output, item) // printResult reports a write error.
@@ -69,7 +70,7 @@ func printQuarantineList(o operation, list *admin.QuarantineList) error {
 
 // exportQuarantine streams the writes, since an item can be a whole partition. An item that cannot be read does
 // not stop the export of the others.
-func exportQuarantine(o operation, list *admin.QuarantineList) error {
+func exportQuarantine(o operation, list *api.QuarantineList) error {
 	stream, failure := newListStream(o.Command, "writes"), checkQuarantineList(list)
 	for _, item := range list.Items {
 		omissions, err := exportItem(o, item, stream)
@@ -88,8 +89,8 @@ func exportQuarantine(o operation, list *admin.QuarantineList) error {
 }
 
 // exportItem prints the writes of item, and describes those that the item lacks.
-func exportItem(o operation, item admin.QuarantineItem, stream *listStream) (omissions []string, err error) {
-	var omittedKeys []admin.KeyRange
+func exportItem(o operation, item api.QuarantineItem, stream *listStream) (omissions []string, err error) {
+	var omittedKeys []api.KeyRange
 	var damaged []model.Decree
 	for cursor, isDone := []byte(nil), false; !isDone; isDone = len(cursor) == 0 {
 		page, err := o.client.GetQuarantinePage(o.Context(), item.Node, item.Name, cursor)
@@ -101,11 +102,11 @@ func exportItem(o operation, item admin.QuarantineItem, stream *listStream) (omi
 			if err := stream.printElement(exported); err != nil {
 				return nil, err
 			}
-			if write.Operation == admin.OperationDamaged {
+			if write.Operation == api.OperationDamaged {
 				damaged = append(damaged, write.Decree)
 			}
 		}
-		cursor, omittedKeys = page.Cursor, admin.MergeKeyRanges(omittedKeys, page.Omitted)
+		cursor, omittedKeys = page.Cursor, api.MergeKeyRanges(omittedKeys, page.Omitted)
 	}
 	if len(damaged) > 0 {
 		omissions = append(omissions, "lacks the values of decrees "+formatList(damaged, maxListedKeys))
@@ -119,7 +120,7 @@ func exportItem(o operation, item admin.QuarantineItem, stream *listStream) (omi
 
 // describeErasedDeletes returns an omission if a merge may have erased a lost delete from the checkpoint of item, and the
 // approval may have brought its key back.
-func describeErasedDeletes(o operation, item admin.QuarantineItem) ([]string, error) {
+func describeErasedDeletes(o operation, item api.QuarantineItem) ([]string, error) {
 	if !quarantine.HasTables(item.Name) {
 		return nil, nil
 	}

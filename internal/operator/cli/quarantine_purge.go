@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/replay"
 )
 
@@ -21,8 +21,8 @@ type purgeOptions struct{ isDryRun, isForced bool }
 
 // purgeResult is the document of `quarantine purge`.
 type purgeResult struct {
-	DryRun bool                   `json:"dry_run"`
-	Purged []admin.QuarantineItem `json:"purged"`
+	DryRun bool                 `json:"dry_run"`
+	Purged []api.QuarantineItem `json:"purged"`
 	// Kept lists the partitions that may still need their items.
 	Kept        []model.PartitionID `json:"kept_partitions"`
 	Unreachable []string            `json:"unreachable"`
@@ -31,7 +31,7 @@ type purgeResult struct {
 func newPurgeCommand() *cobra.Command {
 	var options purgeOptions
 	command := newQuarantineSubcommand("purge", "Delete reviewed items, with their tables and alarms",
-		func(o operation, list *admin.QuarantineList) error { return purgeQuarantine(o, list, options) })
+		func(o operation, list *api.QuarantineList) error { return purgeQuarantine(o, list, options) })
 	command.Long = command.Short + `. This cannot be undone.
 It keeps the items of a partition that is dead or damaged, has a loss report, or may lack one of their lost writes, and then exits with 1.`
 	addClientCredentialFlag(command)
@@ -46,15 +46,15 @@ It keeps the items of a partition that is dead or damaged, has a loss report, or
 	return command
 }
 
-func purgeQuarantine(o operation, list *admin.QuarantineList, options purgeOptions) (err error) {
+func purgeQuarantine(o operation, list *api.QuarantineList, options purgeOptions) (err error) {
 	result := purgeResult{DryRun: options.isDryRun, Unreachable: list.Unreachable}
 	if !options.isForced && len(list.Items) > 0 {
 		if result.Kept, err = listPartitionsInNeed(o, list.Items); err != nil {
 			return err
 		}
 	}
-	selected := slices.DeleteFunc(list.Items, func(item admin.QuarantineItem) bool { return slices.Contains(result.Kept, item.Partition) })
-	itemsByNode := groupItems(selected, func(item admin.QuarantineItem) string { return item.Node })
+	selected := slices.DeleteFunc(list.Items, func(item api.QuarantineItem) bool { return slices.Contains(result.Kept, item.Partition) })
+	itemsByNode := groupItems(selected, func(item api.QuarantineItem) string { return item.Node })
 	for _, node := range slices.Sorted(maps.Keys(itemsByNode)) {
 		for items := range slices.Chunk(itemsByNode[node], maxPurgedCount) {
 			var purgeErr error
@@ -80,8 +80,8 @@ func purgeQuarantine(o operation, list *admin.QuarantineList, options purgeOptio
 	}))
 }
 
-func groupItems[Key comparable](items []admin.QuarantineItem, getKey func(admin.QuarantineItem) Key) map[Key][]admin.QuarantineItem {
-	groups := make(map[Key][]admin.QuarantineItem)
+func groupItems[Key comparable](items []api.QuarantineItem, getKey func(api.QuarantineItem) Key) map[Key][]api.QuarantineItem {
+	groups := make(map[Key][]api.QuarantineItem)
 	for _, item := range items {
 		groups[getKey(item)] = append(groups[getKey(item)], item)
 	}
@@ -89,13 +89,13 @@ func groupItems[Key comparable](items []admin.QuarantineItem, getKey func(admin.
 }
 
 // listPartitionsInNeed returns the partitions of items that are dead or damaged, have a loss report, or may lack a lost write of theirs.
-func listPartitionsInNeed(o operation, items []admin.QuarantineItem) (partitions []model.PartitionID, err error) {
+func listPartitionsInNeed(o operation, items []api.QuarantineItem) (partitions []model.PartitionID, err error) {
 	store, err := openReplayStore(o)
 	if err != nil {
 		return nil, err
 	}
 	defer store.Close()
-	itemsByPartition := groupItems(items, func(item admin.QuarantineItem) model.PartitionID { return item.Partition })
+	itemsByPartition := groupItems(items, func(item api.QuarantineItem) model.PartitionID { return item.Partition })
 	if partitions, err = removeUnrecoveredPartitions(o, itemsByPartition); err != nil {
 		return nil, err
 	}
@@ -125,7 +125,7 @@ func listPartitionsInNeed(o operation, items []admin.QuarantineItem) (partitions
 }
 
 // removeUnrecoveredPartitions removes the partitions that are dead, damaged or diagnosed from itemsByPartition, and returns them.
-func removeUnrecoveredPartitions(o operation, itemsByPartition map[model.PartitionID][]admin.QuarantineItem) (partitions []model.PartitionID, err error) {
+func removeUnrecoveredPartitions(o operation, itemsByPartition map[model.PartitionID][]api.QuarantineItem) (partitions []model.PartitionID, err error) {
 	diagnosis, err := o.client.Diagnose(o.Context(), nil)
 	if err != nil {
 		return nil, err
@@ -140,9 +140,9 @@ func removeUnrecoveredPartitions(o operation, itemsByPartition map[model.Partiti
 		return nil, err
 	}
 	for id := range itemsByPartition {
-		if slices.ContainsFunc(states.Partitions, func(listed admin.Partition) bool {
+		if slices.ContainsFunc(states.Partitions, func(listed api.Partition) bool {
 			return listed.ID == id && (listed.Damaged || listed.State == "dead")
-		}) || slices.ContainsFunc(diagnosis.Partitions, func(listed admin.PartitionDiagnosis) bool { return listed.ID == id }) {
+		}) || slices.ContainsFunc(diagnosis.Partitions, func(listed api.PartitionDiagnosis) bool { return listed.ID == id }) {
 			partitions = append(partitions, id)
 			delete(itemsByPartition, id)
 		}
@@ -151,7 +151,7 @@ func removeUnrecoveredPartitions(o operation, itemsByPartition map[model.Partiti
 }
 
 // checkItemsRedundant runs the dry replay of options on items, which belong to one partition, and checks the writes that it skips.
-func checkItemsRedundant(o operation, items []admin.QuarantineItem, options replay.Options) error {
+func checkItemsRedundant(o operation, items []api.QuarantineItem, options replay.Options) error {
 	if err := runReplay(o, items, &options); err != nil {
 		return err
 	}

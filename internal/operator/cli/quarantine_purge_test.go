@@ -5,22 +5,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 func TestPurgeKeepsDamagedOrDeadPartitionWithoutLossReport(t *testing.T) {
-	for _, partition := range []admin.Partition{{State: "healthy", Damaged: true}, {State: "dead"}} {
+	for _, partition := range []api.Partition{{State: "healthy", Damaged: true}, {State: "dead"}} {
 		leader := startFakeLeader(t, map[string]any{
-			admin.PathStatus: admin.Status{ClusterVersion: model.MaxClusterVersion}, admin.PathDiagnose: admin.Diagnosis{},
-			admin.PathPartitions:       admin.PartitionList{Partitions: []admin.Partition{partition}},
-			admin.PathHistory:          admin.History{},
-			admin.PathQuarantineList:   admin.QuarantineList{Items: []admin.QuarantineItem{{Node: "n0"}}},
-			admin.PathQuarantineExport: admin.QuarantinePage{},
-			admin.PathQuarantinePurge:  admin.TaskState{Done: true},
+			api.PathStatus: api.Status{ClusterVersion: model.MaxClusterVersion}, api.PathDiagnose: api.Diagnosis{},
+			api.PathPartitions:       api.PartitionList{Partitions: []api.Partition{partition}},
+			api.PathHistory:          api.History{},
+			api.PathQuarantineList:   api.QuarantineList{Items: []api.QuarantineItem{{Node: "n0"}}},
+			api.PathQuarantineExport: api.QuarantinePage{},
+			api.PathQuarantinePurge:  api.TaskState{Done: true},
 		})
 		result := runCommandLine(t, "quarantine", "purge")
-		require.Empty(t, leader.getRequests(admin.PathQuarantinePurge))
+		require.Empty(t, leader.getRequests(api.PathQuarantinePurge))
 		requireOutput(t, result, exitFailed)
 		require.Contains(t, result.stderr, "kept the items")
 	}
@@ -29,33 +29,33 @@ func TestPurgeKeepsDamagedOrDeadPartitionWithoutLossReport(t *testing.T) {
 // The partition was dead in the diagnosis, and has opened before its new primary has reported a lost block.
 func TestPurgeKeepsPartitionThatHasJustOpened(t *testing.T) {
 	leader := startFakeLeader(t, map[string]any{
-		admin.PathStatus:           admin.Status{ClusterVersion: model.MaxClusterVersion},
-		admin.PathDiagnose:         admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{{State: "dead"}}},
-		admin.PathPartitions:       admin.PartitionList{Partitions: []admin.Partition{{State: "healthy"}}},
-		admin.PathHistory:          admin.History{},
-		admin.PathQuarantineList:   admin.QuarantineList{Items: []admin.QuarantineItem{{Node: "n0"}}},
-		admin.PathQuarantineExport: admin.QuarantinePage{},
-		admin.PathQuarantinePurge:  admin.TaskState{Done: true},
+		api.PathStatus:           api.Status{ClusterVersion: model.MaxClusterVersion},
+		api.PathDiagnose:         api.Diagnosis{Partitions: []api.PartitionDiagnosis{{State: "dead"}}},
+		api.PathPartitions:       api.PartitionList{Partitions: []api.Partition{{State: "healthy"}}},
+		api.PathHistory:          api.History{},
+		api.PathQuarantineList:   api.QuarantineList{Items: []api.QuarantineItem{{Node: "n0"}}},
+		api.PathQuarantineExport: api.QuarantinePage{},
+		api.PathQuarantinePurge:  api.TaskState{Done: true},
 	})
 	requireOutput(t, runCommandLine(t, "quarantine", "purge"), exitFailed)
-	require.Empty(t, leader.getRequests(admin.PathQuarantinePurge))
+	require.Empty(t, leader.getRequests(api.PathQuarantinePurge))
 }
 
 func TestPurgeKeepsPartitionThatDiesDuringTheComparison(t *testing.T) {
 	state := "healthy"
 	leader := startFakeLeader(t, map[string]any{
-		admin.PathStatus: admin.Status{ClusterVersion: model.MaxClusterVersion}, admin.PathDiagnose: admin.Diagnosis{},
-		admin.PathPartitions:     func(admin.Request) any { return admin.PartitionList{Partitions: []admin.Partition{{State: state}}} },
-		admin.PathHistory:        admin.History{},
-		admin.PathQuarantineList: admin.QuarantineList{Items: []admin.QuarantineItem{{Node: "n0"}}},
-		admin.PathQuarantineExport: func(admin.Request) any {
+		api.PathStatus: api.Status{ClusterVersion: model.MaxClusterVersion}, api.PathDiagnose: api.Diagnosis{},
+		api.PathPartitions:     func(api.Request) any { return api.PartitionList{Partitions: []api.Partition{{State: state}}} },
+		api.PathHistory:        api.History{},
+		api.PathQuarantineList: api.QuarantineList{Items: []api.QuarantineItem{{Node: "n0"}}},
+		api.PathQuarantineExport: func(api.Request) any {
 			state = "dead"
-			return admin.QuarantinePage{}
+			return api.QuarantinePage{}
 		},
-		admin.PathQuarantinePurge: admin.TaskState{Done: true},
+		api.PathQuarantinePurge: api.TaskState{Done: true},
 	})
 	result := runCommandLine(t, "quarantine", "purge")
-	require.Empty(t, leader.getRequests(admin.PathQuarantinePurge))
+	require.Empty(t, leader.getRequests(api.PathQuarantinePurge))
 	requireOutput(t, result, exitFailed)
 	require.Contains(t, result.stderr, "kept the items")
 }

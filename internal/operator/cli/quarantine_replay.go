@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/replay"
 )
 
@@ -25,7 +25,7 @@ const (
 func newReplayCommand() *cobra.Command {
 	var options replay.Options
 	command := newQuarantineSubcommand("replay", "Apply a partition's lost writes to the keys that have not changed since",
-		func(o operation, list *admin.QuarantineList) error { return replayQuarantine(o, list, options) })
+		func(o operation, list *api.QuarantineList) error { return replayQuarantine(o, list, options) })
 	command.Use, command.Long = "replay --partition N [--dry-run]", command.Short+`.
 It applies the newest lost write of each key, unless the key has been written or deleted since, and is safe to repeat.
 The exit code is 1 if a write needs a review, or a node is unreachable.`
@@ -47,7 +47,7 @@ func openReplayStore(o operation) (*router.Router, error) {
 	if err != nil {
 		return nil, err
 	} else if status.ClusterVersion < model.OptionsVersion {
-		return nil, admin.ErrQuarantineVersion
+		return nil, api.ErrQuarantineVersion
 	}
 	credential, err := credentials.Load(o.cluster, o.Flag(clientCredentialFlag).Value.String(), credentials.RoleClient)
 	if err != nil {
@@ -61,7 +61,7 @@ func openReplayStore(o operation) (*router.Router, error) {
 }
 
 // runReplay completes options for items, which belong to one partition, and runs the replay.
-func runReplay(o operation, items []admin.QuarantineItem, options *replay.Options) error {
+func runReplay(o operation, items []api.QuarantineItem, options *replay.Options) error {
 	if len(items) == 0 {
 		return nil
 	}
@@ -96,7 +96,7 @@ func (s *replaySummary) addResult(result replay.Result) {
 	}
 }
 
-func replayQuarantine(o operation, list *admin.QuarantineList, options replay.Options) error {
+func replayQuarantine(o operation, list *api.QuarantineList, options replay.Options) error {
 	store, err := openReplayStore(o)
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 func newRebuildCommand() *cobra.Command {
@@ -50,13 +50,13 @@ func newRebuildStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show the progress, rate, estimated finish and limiting node"}
 	watch := command.Flags().Bool("watch", false, "print a progress bar each second, until every partition has three replicas")
 	return newOperatorCommand(command, func(o operation) error {
-		var last *admin.Status
+		var last *api.Status
 		var err error
 		if !*watch {
 			last, err = o.client.GetStatus(o.Context())
 		} else {
 			printProgress, totalBytes := newProgressPrinter(o.ErrOrStderr()), int64(0)
-			err = o.client.WaitForStatus(o.Context(), func(status *admin.Status) bool {
+			err = o.client.WaitForStatus(o.Context(), func(status *api.Status) bool {
 				last, totalBytes = status, max(totalBytes, status.Rebuild.BytesRemaining)
 				bar := formatProgressBar(int(totalBytes-status.Rebuild.BytesRemaining), int(max(totalBytes, 1)))
 				printProgress("%s %s", bar, describeRebuildProgress(&status.Rebuild))
@@ -70,7 +70,7 @@ func newRebuildStatusCommand() *cobra.Command {
 	})
 }
 
-func describeRebuildProgress(status *admin.RebuildStatus) string {
+func describeRebuildProgress(status *api.RebuildStatus) string {
 	text := formatBytes(status.BytesRemaining) + " remaining"
 	switch {
 	case status.Paused:
@@ -82,7 +82,7 @@ func describeRebuildProgress(status *admin.RebuildStatus) string {
 		text, formatBytes(status.BytesPerSecond), formatSeconds(status.EstimatedSeconds), status.LimitingNode)
 }
 
-func printRebuildStatus(output io.Writer, status *admin.RebuildStatus) {
+func printRebuildStatus(output io.Writer, status *api.RebuildStatus) {
 	table := newTable(output)
 	fmt.Fprintf(table, "Progress\t%s\nCopied\t%s\nLive write p99\t%.2f ms on the slowest node\n",
 		describeRebuildProgress(status), formatBytes(status.BytesCopied), status.LiveP99Milliseconds)
@@ -98,7 +98,7 @@ func printRebuildStatus(output io.Writer, status *admin.RebuildStatus) {
 	table.Flush()
 }
 
-func applyRebuildChange(o operation, change admin.RebuildChange) error {
+func applyRebuildChange(o operation, change api.RebuildChange) error {
 	if err := change.Validate(); err != nil {
 		return newUsageError("%w", err)
 	}
@@ -111,7 +111,7 @@ func applyRebuildChange(o operation, change admin.RebuildChange) error {
 
 func newRebuildPauseCommand(name, description string, paused bool) *cobra.Command {
 	return newOperatorCommand(&cobra.Command{Use: name, Short: description}, func(o operation) error {
-		return applyRebuildChange(o, admin.RebuildChange{Paused: &paused})
+		return applyRebuildChange(o, api.RebuildChange{Paused: &paused})
 	})
 }
 
@@ -125,7 +125,7 @@ func newRebuildSetCommand() *cobra.Command {
 	rate := addParsedFlag(command, "rate", "a fixed `RATE` per node such as 40MB/s, or auto (initially auto)", parseRateOrAuto)
 	command.MarkFlagsOneRequired("deadline", "latency-factor", "rate")
 	return newOperatorCommand(command, func(o operation) error {
-		return applyRebuildChange(o, admin.RebuildChange{Deadline: deadline.value, LatencyFactor: factor.value, FixedRate: rate.value})
+		return applyRebuildChange(o, api.RebuildChange{Deadline: deadline.value, LatencyFactor: factor.value, FixedRate: rate.value})
 	})
 }
 
@@ -148,7 +148,7 @@ func newRebuildEstimateCommand() *cobra.Command {
 	})
 }
 
-func printRebuildEstimate(output io.Writer, estimate *admin.RebuildEstimate) {
+func printRebuildEstimate(output io.Writer, estimate *api.RebuildEstimate) {
 	table := newTable(output)
 	fmt.Fprintf(table, "New copies\t%d, %s in all\nPartitions with one copy\t%d\n",
 		estimate.CopyCount, formatBytes(estimate.Bytes), estimate.SingleCopyCount)

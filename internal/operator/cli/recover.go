@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
@@ -62,9 +63,9 @@ func parseToken(text string) (string, error) {
 // approvalArchiveTimeout equals the leader's timeout of one read of the archive.
 const approvalArchiveTimeout = 5 * time.Minute
 
-func runRecovery(o operation, partition *model.PartitionID, token *string, wait time.Duration) (*admin.Recovery, error) {
+func runRecovery(o operation, partition *model.PartitionID, token *string, wait time.Duration) (*api.Recovery, error) {
 	printProgress := newProgressPrinter(o.ErrOrStderr())
-	progress := func(recovery *admin.Recovery) {
+	progress := func(recovery *api.Recovery) {
 		recoveredCount, deadCount := len(recovery.Recovered), len(recovery.Unrecovered)
 		totalCount := recoveredCount + deadCount
 		printProgress("%s %d of %d recovered, %d in progress, %d waiting for nodes or an approval",
@@ -104,7 +105,7 @@ func getOperatorName() (string, error) {
 	return name + "@" + host, err
 }
 
-func printRecovery(output io.Writer, recovery *admin.Recovery, elapsed time.Duration, suggest suggester) {
+func printRecovery(output io.Writer, recovery *api.Recovery, elapsed time.Duration, suggest suggester) {
 	fmt.Fprintf(output, "Recovered %s in %.1f s.\n", formatCount(len(recovery.Recovered), "partition"), elapsed.Seconds())
 	printRecovered(output, recovery.Recovered)
 	if recovery.InProgress > 0 {
@@ -123,8 +124,8 @@ func printRecovery(output io.Writer, recovery *admin.Recovery, elapsed time.Dura
 	}
 }
 
-func printRecovered(output io.Writer, partitions []admin.Recovered) {
-	printRows(output, partitions, maxListedRows, func(partition admin.Recovered) string {
+func printRecovered(output io.Writer, partitions []api.Recovered) {
+	printRows(output, partitions, maxListedRows, func(partition api.Recovered) string {
 		return fmt.Sprintf("  partition %d at %s", partition.ID, triage.FormatPoint(partition.RecoveryPoint))
 	})
 }

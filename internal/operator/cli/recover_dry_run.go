@@ -6,18 +6,18 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // recoveryPreview is the JSON of `salvor recover --dry-run`.
 type recoveryPreview struct {
-	WouldRecover []admin.Recovered   `json:"would_recover"`
+	WouldRecover []api.Recovered     `json:"would_recover"`
 	Unrecovered  []model.PartitionID `json:"unrecovered"`
 	// WouldAccept is the loss report that --accept-loss identifies.
-	WouldAccept *admin.Loss `json:"would_accept,omitempty"`
+	WouldAccept *api.Loss `json:"would_accept,omitempty"`
 	// ApprovalPending is set if the partition is read-only, and so could not delete the keys of the approved blocks.
 	ApprovalPending bool `json:"approval_pending,omitempty"`
 }
@@ -28,8 +28,8 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 	if err != nil {
 		return err
 	}
-	var status *admin.Status
-	if slices.ContainsFunc(diagnosis.Partitions, func(found admin.PartitionDiagnosis) bool { return len(found.Survivors) == 0 }) {
+	var status *api.Status
+	if slices.ContainsFunc(diagnosis.Partitions, func(found api.PartitionDiagnosis) bool { return len(found.Survivors) == 0 }) {
 		if status, err = o.client.GetStatus(o.Context()); err != nil {
 			return err
 		}
@@ -50,7 +50,7 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 		case isBlockedByLocalErrors(diagnosis, found.Survivors):
 			preview.Unrecovered = append(preview.Unrecovered, found.ID)
 		case point != nil && (len(found.Survivors) > 0 || point.Decree > 0 || slices.ContainsFunc(status.Nodes, acceptsCopies)):
-			preview.WouldRecover = append(preview.WouldRecover, admin.Recovered{ID: found.ID, RecoveryPoint: *point})
+			preview.WouldRecover = append(preview.WouldRecover, api.Recovered{ID: found.ID, RecoveryPoint: *point})
 		default:
 			preview.Unrecovered = append(preview.Unrecovered, found.ID)
 		}
@@ -71,26 +71,26 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 
 // matchesLossToken reports whether the leader would accept token for the loss of found. Only a report of blocks takes the
 // waiver's suffix, and one of an empty directory needs it.
-func matchesLossToken(found *admin.PartitionDiagnosis, token string) bool {
-	plainToken, hasWaiver := strings.CutSuffix(found.Loss.Token, admin.ArchiveWaiverSuffix)
+func matchesLossToken(found *api.PartitionDiagnosis, token string) bool {
+	plainToken, hasWaiver := strings.CutSuffix(found.Loss.Token, api.ArchiveWaiverSuffix)
 	if token == plainToken {
-		return !hasWaiver || !strings.Contains(found.Reason, admin.ArchiveNotFoundWarning)
+		return !hasWaiver || !strings.Contains(found.Reason, api.ArchiveNotFoundWarning)
 	}
-	return len(found.Loss.KeyRanges) > 0 && token == plainToken+admin.ArchiveWaiverSuffix
+	return len(found.Loss.KeyRanges) > 0 && token == plainToken+api.ArchiveWaiverSuffix
 }
 
 // isBlockedByLocalErrors reports whether there are survivors, and a local error keeps each from holding a role.
-func isBlockedByLocalErrors(diagnosis *admin.Diagnosis, survivors []admin.Survivor) bool {
-	return len(survivors) > 0 && !slices.ContainsFunc(survivors, func(survivor admin.Survivor) bool { return !diagnosis.HasLocalError(survivor.Node) })
+func isBlockedByLocalErrors(diagnosis *api.Diagnosis, survivors []api.Survivor) bool {
+	return len(survivors) > 0 && !slices.ContainsFunc(survivors, func(survivor api.Survivor) bool { return !diagnosis.HasLocalError(survivor.Node) })
 }
 
 // acceptsCopies reports whether node can restart a partition that has no survivor.
-func acceptsCopies(node admin.NodeStatus) bool {
+func acceptsCopies(node api.NodeStatus) bool {
 	return node.Alive && !node.Decommissioned && !node.Draining
 }
 
 // diagnoseSelection diagnoses partition, or the whole cluster if that is nil.
-func diagnoseSelection(o operation, partition *model.PartitionID) (*admin.Diagnosis, error) {
+func diagnoseSelection(o operation, partition *model.PartitionID) (*api.Diagnosis, error) {
 	if partition != nil {
 		return o.client.Diagnose(o.Context(), partition)
 	}

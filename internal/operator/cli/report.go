@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/observer"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
@@ -23,15 +23,15 @@ const (
 
 // incidentReport is the JSON of `salvor report`.
 type incidentReport struct {
-	ClusterID string             `json:"cluster_id"`
-	Since     time.Time          `json:"since"`
-	Time      time.Time          `json:"time"`
-	Status    *admin.Status      `json:"status"`
-	Triage    *triage.Summary    `json:"triage"`
-	Timeline  []admin.EventGroup `json:"timeline"`
-	Decisions []admin.EventGroup `json:"decisions"`
-	Approvals []admin.Approval   `json:"approvals"`
-	AtRisk    []rangeAtRisk      `json:"at_risk"`
+	ClusterID string           `json:"cluster_id"`
+	Since     time.Time        `json:"since"`
+	Time      time.Time        `json:"time"`
+	Status    *api.Status      `json:"status"`
+	Triage    *triage.Summary  `json:"triage"`
+	Timeline  []api.EventGroup `json:"timeline"`
+	Decisions []api.EventGroup `json:"decisions"`
+	Approvals []api.Approval   `json:"approvals"`
+	AtRisk    []rangeAtRisk    `json:"at_risk"`
 }
 
 // rangeAtRisk is a loss report that nobody has approved.
@@ -39,7 +39,7 @@ type rangeAtRisk struct {
 	Partition  model.PartitionID `json:"partition"`
 	Verdict    string            `json:"verdict"`
 	WaitingFor []string          `json:"waiting_for"`
-	Loss       *admin.Loss       `json:"loss"`
+	Loss       *api.Loss         `json:"loss"`
 }
 
 func newReportCommand() *cobra.Command {
@@ -71,7 +71,7 @@ func buildIncidentReport(o operation, period time.Duration) (*incidentReport, er
 	if err != nil {
 		return nil, err
 	}
-	slices.SortStableFunc(events.Approvals, func(a, b admin.Approval) int { return a.Time.Compare(b.Time) })
+	slices.SortStableFunc(events.Approvals, func(a, b api.Approval) int { return a.Time.Compare(b.Time) })
 	report := &incidentReport{
 		ClusterID: o.cluster.ID, Since: now.Add(-period), Time: now, Status: state.Status, Triage: state.Summary,
 		Timeline: triage.BuildTimeline(events.Groups), Decisions: triage.CountDecisions(events.Groups), Approvals: events.Approvals,
@@ -116,7 +116,7 @@ func (r *incidentReport) printTimeline(output io.Writer) {
 		fmt.Fprintf(output, "Omitted: %s (--json lists all).\n\n", formatCount(omittedCount, "earlier row"))
 	}
 	const header = "From | Seconds | Change | Count | Dropped | First of them"
-	printMarkdownTable(output, header, r.Timeline[omittedCount:], func(group admin.EventGroup) string {
+	printMarkdownTable(output, header, r.Timeline[omittedCount:], func(group api.EventGroup) string {
 		return fmt.Sprintf("%s | %.1f | %s | %d | %s | partition %d: %s", triage.FormatTime(group.First), group.Last.Sub(group.First).Seconds(),
 			group.Kind, group.Count, formatList(group.Dropped, maxListedNames), group.Partition, group.Reason)
 	})
@@ -125,7 +125,7 @@ func (r *incidentReport) printTimeline(output io.Writer) {
 func (r *incidentReport) printDecisions(output io.Writer) {
 	printMarkdownSection(output, "Decisions",
 		"Recoveries and failovers that a rule proved. `salvor history --partition N` shows the evidence of each.")
-	printMarkdownTable(output, "Rule | Proof | Count | First | Last", r.Decisions, func(group admin.EventGroup) string {
+	printMarkdownTable(output, "Rule | Proof | Count | First | Last", r.Decisions, func(group api.EventGroup) string {
 		return fmt.Sprintf("`%s` | %s | %d | %s | %s",
 			group.Rule, triage.RuleDescriptions[group.Rule], group.Count, triage.FormatTime(group.First), triage.FormatTime(group.Last))
 	})
@@ -135,7 +135,7 @@ func (r *incidentReport) printApprovals(output io.Writer) {
 	fmt.Fprintf(output, "\n## Approvals\n\n%s.\n", formatCount(len(r.Approvals), "approval"))
 	for _, approval := range r.Approvals {
 		fmt.Fprintf(output, "\n### Partition %d\n\n```text\n", approval.Partition)
-		fmt.Fprintf(output, "Approved by %s at %s: %s\n", admin.Text(approval.Operator), triage.FormatTime(approval.Time), approval.Reason)
+		fmt.Fprintf(output, "Approved by %s at %s: %s\n", api.Text(approval.Operator), triage.FormatTime(approval.Time), approval.Reason)
 		printSurvivors(output, approval.Evidence)
 		printLoss(output, approval.Loss)
 		fmt.Fprintln(output, "```")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/archives"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
@@ -23,10 +24,10 @@ const (
 
 // restoreResult is the output of a restore.
 type restoreResult struct {
-	Source     string                `json:"source"`
-	Time       *time.Time            `json:"time"`
-	Partitions admin.PartitionCounts `json:"partitions"`
-	// CompleteUntil is as in admin.RestoreRequest.
+	Source     string              `json:"source"`
+	Time       *time.Time          `json:"time"`
+	Partitions api.PartitionCounts `json:"partitions"`
+	// CompleteUntil is as in api.RestoreRequest.
 	CompleteUntil *time.Time `json:"complete_until"`
 	// Gaps lists the partitions that were restored to an earlier time.
 	Gaps []archives.Gap `json:"gaps"`
@@ -81,7 +82,7 @@ store themselves, and go on after --wait. Repeat the command to wait again.`,
 	})
 }
 
-func hasRestoredWrite(partition admin.RestoredPartition) bool {
+func hasRestoredWrite(partition api.RestoredPartition) bool {
 	return partition.Position.Decree > 0
 }
 
@@ -93,7 +94,7 @@ func parseRestoreTime(text string) (time.Time, error) {
 	return instant, nil
 }
 
-func planRestore(o operation, maxTime *time.Time) (*admin.RestoreRequest, []archives.Gap, error) {
+func planRestore(o operation, maxTime *time.Time) (*api.RestoreRequest, []archives.Gap, error) {
 	url, err := getArchiveURL(o.Command)
 	if err != nil {
 		return nil, nil, err
@@ -118,11 +119,11 @@ func planRestore(o operation, maxTime *time.Time) (*admin.RestoreRequest, []arch
 }
 
 // waitForRestore returns once every partition is writable, and has no lost block.
-func waitForRestore(ctx context.Context, o operation) (counts admin.PartitionCounts, err error) {
+func waitForRestore(ctx context.Context, o operation) (counts api.PartitionCounts, err error) {
 	printProgress := newProgressPrinter(o.ErrOrStderr())
 	var minDamagedCount int
 	var salvageDeadline time.Time
-	err = o.client.WaitForStatus(ctx, func(status *admin.Status) bool {
+	err = o.client.WaitForStatus(ctx, func(status *api.Status) bool {
 		advice := ""
 		if counts = status.Partitions; counts.Dead > 0 {
 			// Manual mode needs the request. The next poll repeats one that fails.

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
@@ -22,8 +23,8 @@ func (w callbackWriter) Write(data []byte) (int, error) {
 }
 
 // runRestoreWait runs waitForRestore against a leader that reports getCounts. It calls onProgress for each progress line.
-func runRestoreWait(ctx context.Context, t *testing.T, getCounts func() admin.PartitionCounts, onProgress func()) error {
-	startFakeLeader(t, map[string]any{admin.PathStatus: func(admin.Request) any { return admin.Status{Partitions: getCounts()} }})
+func runRestoreWait(ctx context.Context, t *testing.T, getCounts func() api.PartitionCounts, onProgress func()) error {
+	startFakeLeader(t, map[string]any{api.PathStatus: func(api.Request) any { return api.Status{Partitions: getCounts()} }})
 	cluster, err := config.Load(os.Getenv(clusterVariable))
 	require.NoError(t, err)
 	command := &cobra.Command{}
@@ -33,15 +34,15 @@ func runRestoreWait(ctx context.Context, t *testing.T, getCounts func() admin.Pa
 }
 
 func TestRestoreFailsIfTheMetadataIsLost(t *testing.T) {
-	err := runRestoreWait(t.Context(), t, func() admin.PartitionCounts { return admin.PartitionCounts{} }, func() {})
+	err := runRestoreWait(t.Context(), t, func() api.PartitionCounts { return api.PartitionCounts{} }, func() {})
 	require.ErrorContains(t, err, "lists 0 of 64 partitions")
 }
 
 func TestRestoreAwaitsASalvage(t *testing.T) {
 	var damagedCount atomic.Int32
 	damagedCount.Store(1)
-	getCounts := func() admin.PartitionCounts {
-		return admin.PartitionCounts{Healthy: 64, Damaged: int(damagedCount.Load())}
+	getCounts := func() api.PartitionCounts {
+		return api.PartitionCounts{Healthy: 64, Damaged: int(damagedCount.Load())}
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

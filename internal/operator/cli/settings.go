@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 func newSettingsCommand() *cobra.Command {
@@ -39,7 +39,7 @@ log_size and cache_size apply to each node from its next start, and the others a
 	return command
 }
 
-func printSettings(o operation, stored *admin.Settings) error {
+func printSettings(o operation, stored *api.Settings) error {
 	return printResult(o.Command, stored, func(output io.Writer) {
 		table := newTable(output)
 		for _, inFile := range config.ListSettings(o.cluster.Recovery, o.cluster.Settings) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -32,21 +32,21 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
-func printNodes(output io.Writer, nodes []admin.NodeStatus) {
+func printNodes(output io.Writer, nodes []api.NodeStatus) {
 	fmt.Fprintln(output, "\nNodes:")
-	printTable(output, "NAME\tRACK\tALIVE\tTABLES\tFREE\tRESP", nodes, func(node admin.NodeStatus) string {
+	printTable(output, "NAME\tRACK\tALIVE\tTABLES\tFREE\tRESP", nodes, func(node api.NodeStatus) string {
 		return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s",
 			node.Name, node.Rack, formatBool(node.Alive), formatBytes(node.TableBytes), formatBytes(node.FreeBytes), node.ClientAddress)
 	})
 }
 
-func printStatus(output io.Writer, status *admin.Status, suggest suggester) {
+func printStatus(output io.Writer, status *api.Status, suggest suggester) {
 	printProvenance(output, status.Provenance)
 	printClusterSummary(output, status)
 	printConditions(output, status.Conditions, suggest)
 }
 
-func printClusterSummary(output io.Writer, status *admin.Status) {
+func printClusterSummary(output io.Writer, status *api.Status) {
 	var alive, down, draining, decommissioned, racks, downRacks []string
 	var tableBytes int64
 	hasLiveNode := map[string]bool{}
@@ -116,9 +116,9 @@ func printClusterSummary(output io.Writer, status *admin.Status) {
 }
 
 // printDiskSpace prints a table row with the live nodes that have the least free space.
-func printDiskSpace(table io.Writer, status *admin.Status) {
-	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node admin.NodeStatus) bool { return !node.Alive })
-	slices.SortStableFunc(nodes, func(a, b admin.NodeStatus) int { return cmp.Compare(a.FreeBytes, b.FreeBytes) })
+func printDiskSpace(table io.Writer, status *api.Status) {
+	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node api.NodeStatus) bool { return !node.Alive })
+	slices.SortStableFunc(nodes, func(a, b api.NodeStatus) int { return cmp.Compare(a.FreeBytes, b.FreeBytes) })
 	if len(nodes) == 0 || nodes[len(nodes)-1].FreeBytes == 0 {
 		return // The source of status does not know the free space, or an alarm names each full disk.
 	}

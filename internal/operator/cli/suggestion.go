@@ -5,7 +5,7 @@ import (
 	"io"
 	"strings"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 // suggester formats the commands that a result suggests. They repeat the flags that selected the cluster and the
@@ -25,7 +25,7 @@ func (s suggester) formatCommand(format string, arguments ...any) string {
 }
 
 // formatApproval returns the command that approves the loss report of partition.
-func (s suggester) formatApproval(partition *admin.PartitionDiagnosis) string {
+func (s suggester) formatApproval(partition *api.PartitionDiagnosis) string {
 	return s.formatCommand("recover --partition %d --accept-loss %s", partition.ID, quoteArgument(partition.Loss.Token))
 }
 

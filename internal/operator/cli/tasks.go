@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 const defaultTaskWait = 5 * time.Minute
@@ -50,7 +50,7 @@ The exit code is 3 if a block is unrepairable, a node is unreachable or reports 
 		ctx, cancel := newTaskContext()
 		defer cancel()
 		printProgress, hasStarted := newProgressPrinter(o.ErrOrStderr()), false
-		state, err := o.client.Scrub(ctx, func(state *admin.TaskState) {
+		state, err := o.client.Scrub(ctx, func(state *api.TaskState) {
 			hasStarted = true
 			printProgress("%s", formatScrubCounts(state))
 		})
@@ -62,12 +62,12 @@ The exit code is 3 if a block is unrepairable, a node is unreachable or reports 
 	})
 }
 
-func formatScrubCounts(state *admin.TaskState) string {
+func formatScrubCounts(state *api.TaskState) string {
 	return fmt.Sprintf("%d of %s checked, %d repaired, %d unrepairable",
 		state.BlocksChecked, formatCount(state.BlocksTotal, "block"), state.BlocksRepaired, state.BlocksUnrepairable)
 }
 
-func printScrub(output io.Writer, state *admin.TaskState, suggest suggester) {
+func printScrub(output io.Writer, state *api.TaskState, suggest suggester) {
 	fmt.Fprintln(output, formatScrubCounts(state)+".")
 	if !state.Done {
 		fmt.Fprintln(output, "The scrub did not finish within --wait.")

@@ -9,22 +9,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
-func newProvenPartition(id int) admin.PartitionDiagnosis {
-	return admin.PartitionDiagnosis{
-		ID: model.PartitionID(id), State: "dead", Verdict: "proven", RecoveryPoint: &admin.Point{Ballot: 7, Decree: 9},
+func newProvenPartition(id int) api.PartitionDiagnosis {
+	return api.PartitionDiagnosis{
+		ID: model.PartitionID(id), State: "dead", Verdict: "proven", RecoveryPoint: &api.Point{Ballot: 7, Decree: 9},
 	}
 }
 
 func TestDiagnosisWithEveryCauseFitsOneScreen(t *testing.T) {
-	var status admin.Status
+	var status api.Status
 	for index := range 400 {
-		status.Nodes = append(status.Nodes, admin.NodeStatus{Name: fmt.Sprintf("n%d", index), Rack: fmt.Sprintf("r%d", index%20)})
+		status.Nodes = append(status.Nodes, api.NodeStatus{Name: fmt.Sprintf("n%d", index), Rack: fmt.Sprintf("r%d", index%20)})
 	}
-	diagnosis := admin.Diagnosis{Unresponsive: []string{"n300"}}
+	diagnosis := api.Diagnosis{Unresponsive: []string{"n300"}}
 	for id := range 6000 {
 		diagnosis.Partitions = append(diagnosis.Partitions, newUnprovenPartition(id))
 	}
@@ -36,7 +36,7 @@ func TestDiagnosisWithEveryCauseFitsOneScreen(t *testing.T) {
 	partitions[4].Survivors, partitions[4].WaitingFor = nil, nil
 	partitions[5].Survivors[0].Witness = true
 	partitions[6].Survivors[0].Witness, partitions[6].Survivors[0].TailVerified = true, true
-	startFakeLeader(t, map[string]any{admin.PathStatus: status, admin.PathDiagnose: diagnosis})
+	startFakeLeader(t, map[string]any{api.PathStatus: status, api.PathDiagnose: diagnosis})
 	result := runCommandLine(t, "diagnose")
 	requireOutput(t, result, exitNotAllWell, "n300", "Needing attention: 5999 partitions", "5993 unproven 7 only stale", "1 proven 0",
 		"r19 304 304 | n399 4 4", "196 more", "salvor recover --wait 5m",
@@ -53,41 +53,41 @@ func TestDiagnosisWithEveryCauseFitsOneScreen(t *testing.T) {
 
 func TestFailoverAsksForNoAction(t *testing.T) {
 	startFakeLeader(t, map[string]any{
-		admin.PathStatus:   admin.Status{},
-		admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{newProvenPartition(3)}},
+		api.PathStatus:   api.Status{},
+		api.PathDiagnose: api.Diagnosis{Partitions: []api.PartitionDiagnosis{newProvenPartition(3)}},
 	})
 	require.Equal(t, "Failing over: 1 partition. Nothing is lost, and no action is needed.\n", runCommandLine(t, "diagnose").stdout)
 }
 
 func TestTimelinePutsAStaleSurvivorBeforeItsDrop(t *testing.T) {
 	var output strings.Builder
-	printTimeline(&output, []admin.Event{
+	printTimeline(&output, []api.Event{
 		{Kind: "open", Ballot: 7, WriteSet: []string{"n0", "n1", "n2"}},
 		{Kind: "drop", Ballot: 7, Dropped: []string{"n0"}, WriteSet: []string{"n1", "n2"}},
 		{Kind: "add", Ballot: 7, WriteSet: []string{"n0", "n1", "n2"}},
 		{Kind: "drop", Ballot: 7, Dropped: []string{"n1"}, WriteSet: []string{"n0", "n2"}},
-	}, []admin.Survivor{{Node: "n0", Ballot: 7}, {Node: "n1", Ballot: 7}})
+	}, []api.Survivor{{Node: "n0", Ballot: 7}, {Node: "n1", Ballot: 7}})
 	require.Regexp(t, `(?s)add.*> n1.*without n1.*> n0`, output.String())
 }
 
 func TestKeySelectsItsPartition(t *testing.T) {
-	leader := startFakeLeader(t, map[string]any{admin.PathDiagnose: admin.Diagnosis{}})
+	leader := startFakeLeader(t, map[string]any{api.PathDiagnose: api.Diagnosis{}})
 	require.Equal(t, exitDone, runCommandLine(t, "diagnose", "--key", `parcel\x00`).exitCode)
-	require.Equal(t, model.PartitionForKey([]byte("parcel\x00"), 64), *leader.getRequests(admin.PathDiagnose)[0].Partition)
+	require.Equal(t, model.PartitionForKey([]byte("parcel\x00"), 64), *leader.getRequests(api.PathDiagnose)[0].Partition)
 	require.Equal(t, exitUsage, runCommandLine(t, "diagnose", "--key", `a\q`).exitCode)
 	require.Equal(t, exitUsage, runCommandLine(t, "diagnose", "--key", strings.Repeat("k", model.MaxKeySize+1)).exitCode)
 	require.Equal(t, exitUsage, runCommandLine(t, "diagnose", "--key", "a", "--partition", "1").exitCode)
 }
 
 func TestDryRunOnlyDiagnoses(t *testing.T) {
-	diagnose := func(request admin.Request) any {
-		partitions := []admin.PartitionDiagnosis{newUnprovenPartition(17), newProvenPartition(18)}
+	diagnose := func(request api.Request) any {
+		partitions := []api.PartitionDiagnosis{newUnprovenPartition(17), newProvenPartition(18)}
 		if request.Partition != nil {
 			partitions = partitions[:1]
 		}
-		return admin.Diagnosis{Partitions: partitions}
+		return api.Diagnosis{Partitions: partitions}
 	}
-	leader := startFakeLeader(t, map[string]any{admin.PathStatus: admin.Status{Leader: "m0"}, admin.PathDiagnose: diagnose})
+	leader := startFakeLeader(t, map[string]any{api.PathStatus: api.Status{Leader: "m0"}, api.PathDiagnose: diagnose})
 	requireOutput(t, runCommandLine(t, "recover", "--dry-run"), exitNotAllWell, "Would recover 1 partition", "partition 18 at decree 9",
 		"Would stay dead: 1 partition (17)")
 	requireOutput(t, runCommandLine(t, "recover", "--dry-run", "--partition", "17", "--accept-loss", "17-abc"), exitDone,
@@ -95,26 +95,26 @@ func TestDryRunOnlyDiagnoses(t *testing.T) {
 	require.Equal(t, exitFailed, runCommandLine(t, "recover", "--dry-run", "--partition", "17", "--accept-loss", "stale").exitCode)
 	// Only the token of a report with blocks takes the suffix.
 	require.Equal(t, exitFailed, runCommandLine(t, "recover", "--dry-run", "--partition", "17", "--accept-loss", "17-abc-noarchive").exitCode)
-	require.Empty(t, leader.getRequests(admin.PathRecover))
-	require.Empty(t, leader.getRequests(admin.PathApprove))
+	require.Empty(t, leader.getRequests(api.PathRecover))
+	require.Empty(t, leader.getRequests(api.PathApprove))
 }
 
 func TestReportMergesEveryPage(t *testing.T) {
 	sealTime := time.Date(2026, 3, 1, 4, 5, 6, 0, time.UTC)
 	startFakeLeader(t, map[string]any{
-		admin.PathStatus:   admin.Status{},
-		admin.PathDiagnose: admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{newUnprovenPartition(17)}},
-		admin.PathEvents: func(request admin.Request) any {
-			var query admin.EventQuery
+		api.PathStatus:   api.Status{},
+		api.PathDiagnose: api.Diagnosis{Partitions: []api.PartitionDiagnosis{newUnprovenPartition(17)}},
+		api.PathEvents: func(request api.Request) any {
+			var query api.EventQuery
 			_ = json.Unmarshal(request.Cursor, &query)
-			page := admin.EventPage{Groups: []admin.EventGroup{
+			page := api.EventPage{Groups: []api.EventGroup{
 				{Kind: "seal", Rule: "two_witnesses", Count: 20, First: sealTime, Last: sealTime},
 			}}
 			if query.FirstPartition == 0 {
 				page.NextPartition = new(model.PartitionID(32))
 			} else {
-				page.Approvals = []admin.Approval{
-					{Partition: 40, Event: admin.Event{Operator: "ada\n```", Loss: newUnprovenPartition(40).Loss}},
+				page.Approvals = []api.Approval{
+					{Partition: 40, Event: api.Event{Operator: "ada\n```", Loss: newUnprovenPartition(40).Loss}},
 				}
 			}
 			return page

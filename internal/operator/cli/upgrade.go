@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 func newUpgradeCommand() *cobra.Command {
@@ -39,9 +39,9 @@ func newUpgradeCommand() *cobra.Command {
 }
 
 // printVersions prints table rows: the cluster version, and the processes of each program.
-func printVersions(table io.Writer, status *admin.Status) {
+func printVersions(table io.Writer, status *api.Status) {
 	namesByProgram := map[string][]string{}
-	addProcess := func(name string, software admin.Software) {
+	addProcess := func(name string, software api.Software) {
 		program := "unknown program"
 		if software.Max != 0 {
 			program = fmt.Sprintf("%s, supports %d to %d", software.Build, software.Min, software.Max)

@@ -8,13 +8,13 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/meta/report"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/node"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // Input is one data directory that was read.
@@ -63,20 +63,20 @@ type Replica struct {
 }
 
 // Partition is the decision on the newest record in the directories. Its fields are those of
-// admin.PartitionDiagnosis.
+// api.PartitionDiagnosis.
 type Partition struct {
 	ID model.PartitionID `json:"id"`
 	// Provisional is always set: the metadata service may have a newer record, or a higher committed point.
-	Provisional   bool             `json:"provisional"`
-	Epoch         model.Epoch      `json:"epoch"`
-	WriteSet      []string         `json:"write_set"`
-	Verdict       string           `json:"verdict"`
-	Rule          string           `json:"rule"`
-	Sealed        bool             `json:"sealed"`
-	RecoveryPoint *admin.Point     `json:"recovery_point"`
-	WaitingFor    []string         `json:"waiting_for"`
-	Survivors     []admin.Survivor `json:"survivors"`
-	Loss          *admin.Loss      `json:"loss"`
+	Provisional   bool           `json:"provisional"`
+	Epoch         model.Epoch    `json:"epoch"`
+	WriteSet      []string       `json:"write_set"`
+	Verdict       string         `json:"verdict"`
+	Rule          string         `json:"rule"`
+	Sealed        bool           `json:"sealed"`
+	RecoveryPoint *api.Point     `json:"recovery_point"`
+	WaitingFor    []string       `json:"waiting_for"`
+	Survivors     []api.Survivor `json:"survivors"`
+	Loss          *api.Loss      `json:"loss"`
 }
 
 // BuildReport describes inputs, and decides each partition of which they hold a record. cluster may be nil.

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/consensus"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
 
@@ -21,18 +21,18 @@ const (
 	probeRetryInterval = 50 * time.Millisecond
 )
 
-// memberProbe holds the answers of the members to admin.PathMember.
+// memberProbe holds the answers of the members to api.PathMember.
 type memberProbe struct {
 	cluster *config.Cluster
 	// reports is indexed like cluster.Metas, and nil for a member that is down.
-	reports []*admin.MemberReport
+	reports []*api.MemberReport
 }
 
 // probeMembers asks every member until it answers, for at most silenceTimeout.
 func (o Observer) probeMembers(ctx context.Context) memberProbe {
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
-	probe := memberProbe{o.Cluster, make([]*admin.MemberReport, len(o.Cluster.Metas))}
+	probe := memberProbe{o.Cluster, make([]*api.MemberReport, len(o.Cluster.Metas))}
 	var group sync.WaitGroup
 	for index, member := range o.Cluster.Metas {
 		group.Go(func() {
@@ -40,8 +40,8 @@ func (o Observer) probeMembers(ctx context.Context) memberProbe {
 				switch report, err := o.Client.GetMemberReport(ctx, member, silenceTimeout); {
 				case err == nil:
 					probe.reports[index] = report
-				case errors.Is(err, admin.ErrUnsupported):
-					probe.reports[index] = &admin.MemberReport{Disk: string(consensus.DiskCurrent)}
+				case errors.Is(err, api.ErrUnsupported):
+					probe.reports[index] = &api.MemberReport{Disk: string(consensus.DiskCurrent)}
 				case sleep.ForDuration(ctx, probeRetryInterval) != nil:
 					return
 				}
@@ -52,7 +52,7 @@ func (o Observer) probeMembers(ctx context.Context) memberProbe {
 	return probe
 }
 
-func (p memberProbe) countReports(matches func(*admin.MemberReport) bool) (count int) {
+func (p memberProbe) countReports(matches func(*api.MemberReport) bool) (count int) {
 	for _, report := range p.reports {
 		if report != nil && matches(report) {
 			count++
@@ -62,10 +62,10 @@ func (p memberProbe) countReports(matches func(*admin.MemberReport) bool) (count
 }
 
 func (p memberProbe) countRunning() int {
-	return p.countReports(func(*admin.MemberReport) bool { return true })
+	return p.countReports(func(*api.MemberReport) bool { return true })
 }
 
-func isUnwritable(report *admin.MemberReport) bool {
+func isUnwritable(report *api.MemberReport) bool {
 	return report.Disk == string(consensus.DiskUnwritable)
 }
 
@@ -75,15 +75,15 @@ func (p memberProbe) mayHaveLeader() bool {
 	if count := p.countReports(isUnwritable); count > 0 && p.countRunning()-count < p.cluster.GetQuorumSize() {
 		return false
 	}
-	knowsLeader := func(report *admin.MemberReport) bool { return report.Leader != "" }
-	isElecting := func(report *admin.MemberReport) bool { return report.LeaderlessSeconds < electionDuration.Seconds() }
+	knowsLeader := func(report *api.MemberReport) bool { return report.Leader != "" }
+	isElecting := func(report *api.MemberReport) bool { return report.LeaderlessSeconds < electionDuration.Seconds() }
 	return p.countReports(knowsLeader) > 0 || p.countRunning() >= p.cluster.GetQuorumSize() && p.countReports(isElecting) > 0
 }
 
-func (p memberProbe) listMembers() []admin.MetaStatus {
-	members := make([]admin.MetaStatus, len(p.reports))
+func (p memberProbe) listMembers() []api.MetaStatus {
+	members := make([]api.MetaStatus, len(p.reports))
 	for index, report := range p.reports {
-		if members[index] = admin.NewMetaStatus(p.cluster.Metas[index]); report != nil {
+		if members[index] = api.NewMetaStatus(p.cluster.Metas[index]); report != nil {
 			members[index].Alive, members[index].Software = true, report.Software
 		}
 	}
@@ -91,8 +91,8 @@ func (p memberProbe) listMembers() []admin.MetaStatus {
 }
 
 // describeQuorum explains why the members have no leader.
-func (p memberProbe) describeQuorum() admin.MetadataQuorum {
-	quorum := admin.MetadataQuorum{WaitingFor: []string{}}
+func (p memberProbe) describeQuorum() api.MetadataQuorum {
+	quorum := api.MetadataQuorum{WaitingFor: []string{}}
 	var down, usable, unusable []string
 	for index, member := range p.listMembers() {
 		switch report := p.reports[index]; {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
@@ -28,16 +29,16 @@ const (
 // Source answers the questions that change nothing. *admin.Client is one.
 type Source interface {
 	triage.Source
-	GetPartitions(ctx context.Context) (*admin.PartitionList, error)
-	GetHistory(ctx context.Context, partition model.PartitionID) (*admin.History, error)
-	Diagnose(ctx context.Context, partition *model.PartitionID) (*admin.Diagnosis, error)
+	GetPartitions(ctx context.Context) (*api.PartitionList, error)
+	GetHistory(ctx context.Context, partition model.PartitionID) (*api.History, error)
+	Diagnose(ctx context.Context, partition *model.PartitionID) (*api.Diagnosis, error)
 	CopyDiagnosis(ctx context.Context, leader string, output io.Writer) (isAllWell bool, err error)
 }
 
 // Observation is a cluster's status, and the source of further reports that agree with it.
 type Observation struct {
 	Source
-	Status *admin.Status
+	Status *api.Status
 }
 
 // Observer observes one cluster.
@@ -80,7 +81,7 @@ func (o Observer) Observe(ctx context.Context, partition *model.PartitionID) (*O
 }
 
 // GetLeaderStatus returns the leader's status, and never a provisional one.
-func (o Observer) GetLeaderStatus(ctx context.Context) (*admin.Status, error) {
+func (o Observer) GetLeaderStatus(ctx context.Context) (*api.Status, error) {
 	status, err := o.Client.GetStatus(ctx)
 	if err == nil {
 		o.completeStatus(ctx, status)
@@ -111,19 +112,19 @@ func (o Observer) awaitQuorumLoss(ctx context.Context, partition *model.Partitio
 }
 
 // completeStatus fills in what a leader whose program ends at cluster version 2 omits.
-func (o Observer) completeStatus(ctx context.Context, status *admin.Status) {
+func (o Observer) completeStatus(ctx context.Context, status *api.Status) {
 	if status.Metadata.Quorum || status.LacksQuorum() {
 		return
 	}
-	status.Provenance = admin.NewLeaderProvenance()
+	status.Provenance = api.NewLeaderProvenance()
 	for _, alarm := range status.Alarms {
-		condition := admin.NewCondition(admin.ConditionNodeAlarm, admin.SubjectCluster, alarm)
+		condition := api.NewCondition(api.ConditionNodeAlarm, api.SubjectCluster, alarm)
 		condition.Next = "salvor diagnose"
 		status.Conditions = append(status.Conditions, condition)
 	}
 	status.AddConditions(status.Partitions.ListConditions()...)
 	for _, probed := range o.probeMembers(ctx).listMembers() {
-		if index := slices.IndexFunc(status.Metas, func(member admin.MetaStatus) bool { return member.Name == probed.Name }); index >= 0 {
+		if index := slices.IndexFunc(status.Metas, func(member api.MetaStatus) bool { return member.Name == probed.Name }); index >= 0 {
 			probed.Software = status.Metas[index].Software
 			status.Metas[index] = probed
 		}

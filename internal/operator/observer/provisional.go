@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -17,7 +18,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// processViews holds the answers of the running processes to admin.PathView.
+// processViews holds the answers of the running processes to api.PathView.
 type processViews struct {
 	members []*metastate.State
 	nodes   []*wire.NodeView
@@ -46,7 +47,7 @@ func (o Observer) collectViews(ctx context.Context, members memberProbe, partiti
 			data, err := o.Client.GetNodeView(ctx, node, partition, silenceTimeout)
 			if view := new(wire.NodeView); err == nil && model.Decode(data, view) == nil && view.Dump.Address.Name == node.Name {
 				views.nodes[index] = view
-			} else if errors.Is(err, admin.ErrUnsupported) {
+			} else if errors.Is(err, api.ErrUnsupported) {
 				views.outdatedNodes[index] = node.Name
 			}
 		})
@@ -63,7 +64,7 @@ func removeZeros[Element comparable](elements []Element) []Element {
 // provisionalSource is the Source of a cluster without a leader.
 type provisionalSource struct {
 	state         *meta.Provisional
-	status        *admin.Status
+	status        *api.Status
 	cluster       *config.Cluster
 	outdatedNodes []string
 }
@@ -74,11 +75,11 @@ func (o Observer) newProvisionalObservation(members memberProbe, views processVi
 		return nil, err
 	}
 	status := state.GetStatus()
-	status.Provenance, status.Metas = admin.Provenance{Provisional: true, Metadata: members.describeQuorum()}, members.listMembers()
-	status.Conditions = slices.DeleteFunc(status.Conditions, func(condition admin.Condition) bool {
+	status.Provenance, status.Metas = api.Provenance{Provisional: true, Metadata: members.describeQuorum()}, members.listMembers()
+	status.Conditions = slices.DeleteFunc(status.Conditions, func(condition api.Condition) bool {
 		return slices.Contains(views.outdatedNodes, condition.Subject)
 	})
-	status.AddConditions(admin.NewCondition(admin.ConditionNoQuorum, admin.SubjectCluster, status.Metadata.Advice))
+	status.AddConditions(api.NewCondition(api.ConditionNoQuorum, api.SubjectCluster, status.Metadata.Advice))
 	for index := range status.Nodes {
 		node := &status.Nodes[index]
 		node.Alive = node.Alive || slices.Contains(views.outdatedNodes, node.Name)
@@ -86,7 +87,7 @@ func (o Observer) newProvisionalObservation(members memberProbe, views processVi
 	return &Observation{&provisionalSource{state, &status, o.Cluster, views.outdatedNodes}, &status}, nil
 }
 
-func (s *provisionalSource) GetPartitions(context.Context) (*admin.PartitionList, error) {
+func (s *provisionalSource) GetPartitions(context.Context) (*api.PartitionList, error) {
 	return new(s.state.ListPartitions()), nil
 }
 
@@ -97,14 +98,14 @@ func (s *provisionalSource) checkPartition(partition *model.PartitionID) error {
 	return nil
 }
 
-func (s *provisionalSource) GetHistory(_ context.Context, partition model.PartitionID) (*admin.History, error) {
+func (s *provisionalSource) GetHistory(_ context.Context, partition model.PartitionID) (*api.History, error) {
 	if err := s.checkPartition(&partition); err != nil {
 		return nil, err
 	}
 	return new(s.state.GetHistory(partition)), nil
 }
 
-func (s *provisionalSource) Diagnose(_ context.Context, partition *model.PartitionID) (*admin.Diagnosis, error) {
+func (s *provisionalSource) Diagnose(_ context.Context, partition *model.PartitionID) (*api.Diagnosis, error) {
 	if err := s.checkPartition(partition); err != nil {
 		return nil, err
 	}
@@ -114,7 +115,7 @@ func (s *provisionalSource) Diagnose(_ context.Context, partition *model.Partiti
 	return &diagnosis, nil
 }
 
-func (s *provisionalSource) DiagnoseBriefly(ctx context.Context, _ string) (*admin.Diagnosis, error) {
+func (s *provisionalSource) DiagnoseBriefly(ctx context.Context, _ string) (*api.Diagnosis, error) {
 	return s.Diagnose(ctx, nil)
 }
 

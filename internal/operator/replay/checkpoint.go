@@ -6,22 +6,22 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // lostCheckpoint is an item whose checkpoint has writes of loss.
 type lostCheckpoint struct {
-	admin.QuarantineItem
-	loss *admin.Loss
+	api.QuarantineItem
+	loss *api.Loss
 	keys *keyCursor
 	// omitted holds the keys of the lost blocks that keys has met.
-	omitted []admin.KeyRange
+	omitted []api.KeyRange
 }
 
 // listCheckpoints returns each distinct checkpoint that has lost writes, newest first.
 func (r *lossReplay) listCheckpoints() (checkpoints []*lostCheckpoint) {
-	for _, item := range slices.SortedStableFunc(slices.Values(r.Items), func(a, b admin.QuarantineItem) int {
+	for _, item := range slices.SortedStableFunc(slices.Values(r.Items), func(a, b api.QuarantineItem) int {
 		return cmp.Compare(b.CheckpointDecree, a.CheckpointDecree)
 	}) {
 		loss := item.FindCheckpointLoss(r.Approvals)
@@ -40,14 +40,14 @@ func (r *lossReplay) listCheckpoints() (checkpoints []*lostCheckpoint) {
 func (r *lossReplay) includesWrite(c *lostCheckpoint, write *candidate) bool {
 	return write.order.Decree <= c.CheckpointDecree && (c.loss.LastBallot == 0 || write.order.Ballot <= c.loss.LastBallot) &&
 		c.loss.HasReceipt(c.LastBallot, c.CheckpointDecree) &&
-		r.findLoss(func(loss *admin.Loss) bool { return loss == c.loss || loss == write.loss }) == c.loss
+		r.findLoss(func(loss *api.Loss) bool { return loss == c.loss || loss == write.loss }) == c.loss
 }
 
 // newTableCandidate returns a write of c at decree.
-func (r *lossReplay) newTableCandidate(c *lostCheckpoint, write admin.QuarantinedWrite, decree model.Decree) *candidate {
+func (r *lossReplay) newTableCandidate(c *lostCheckpoint, write api.QuarantinedWrite, decree model.Decree) *candidate {
 	write.Decree = write.TableDecree
 	return &candidate{
-		QuarantinedWrite: write, checkpoint: c, order: admin.Point{Ballot: c.LastBallot, Decree: decree},
+		QuarantinedWrite: write, checkpoint: c, order: api.Point{Ballot: c.LastBallot, Decree: decree},
 		loss: cmp.Or(r.findLossOfWrite(c.LastBallot, decree), c.loss), since: c.CheckpointDecree, isCommitted: true, isInferred: write.Decree == 0,
 	}
 }
@@ -63,10 +63,10 @@ func (r *lossReplay) takeCandidate(c *lostCheckpoint, key []byte) *candidate {
 	case write.TableDecree != 0 && r.findLossOfWrite(c.LastBallot, decree) == nil:
 		return nil
 	case hasRecord:
-	case admin.ContainsKey(c.omitted, key):
-		write = admin.QuarantinedWrite{Operation: admin.OperationDamaged, Key: key}
+	case api.ContainsKey(c.omitted, key):
+		write = api.QuarantinedWrite{Operation: api.OperationDamaged, Key: key}
 	case r.mayLackDeletes(c):
-		write, decree = admin.QuarantinedWrite{Operation: admin.OperationDelete, Key: key}, c.GetLastErasedDecree()
+		write, decree = api.QuarantinedWrite{Operation: api.OperationDelete, Key: key}, c.GetLastErasedDecree()
 	default:
 		return nil
 	}
@@ -77,7 +77,7 @@ func (r *lossReplay) takeCandidate(c *lostCheckpoint, key []byte) *candidate {
 
 // mayLackDeletes reports whether a merge may have erased a lost delete from c.
 func (r *lossReplay) mayLackDeletes(c *lostCheckpoint) bool {
-	return r.findLoss(func(loss *admin.Loss) bool { return loss.CountDecrees(c.GetLastErasedDecree()) > 0 }) != nil
+	return r.findLoss(func(loss *api.Loss) bool { return loss.CountDecrees(c.GetLastErasedDecree()) > 0 }) != nil
 }
 
 // replayCheckpoints reads all checkpoints at once, in key order. It sends each key's newest lost write if that is in a
@@ -110,7 +110,7 @@ func (r *lossReplay) replayCheckpoints(ctx context.Context) error {
 				versions = append(versions, version)
 			}
 		}
-		if newest := r.selectNewest(checkpoints, versions, r.entriesByKey[string(key)]); newest != nil && newest.Operation != admin.OperationDamaged {
+		if newest := r.selectNewest(checkpoints, versions, r.entriesByKey[string(key)]); newest != nil && newest.Operation != api.OperationDamaged {
 			if err := r.queueWrite(ctx, *newest); err != nil {
 				return err
 			}
@@ -120,11 +120,11 @@ func (r *lossReplay) replayCheckpoints(ctx context.Context) error {
 
 // reportOmittedBlocks reports the lost blocks of each of checkpoints that no newer one includes.
 func (r *lossReplay) reportOmittedBlocks(checkpoints []*lostCheckpoint) error {
-	var omitted []admin.KeyRange
+	var omitted []api.KeyRange
 	for index, c := range checkpoints {
-		lastWrite := r.newTableCandidate(c, admin.QuarantinedWrite{}, c.CheckpointDecree)
+		lastWrite := r.newTableCandidate(c, api.QuarantinedWrite{}, c.CheckpointDecree)
 		if !slices.ContainsFunc(checkpoints[:index], func(newer *lostCheckpoint) bool { return r.includesWrite(newer, lastWrite) }) {
-			omitted = admin.MergeKeyRanges(omitted, c.omitted)
+			omitted = api.MergeKeyRanges(omitted, c.omitted)
 		}
 	}
 	return r.reportBlocks(omitted)

@@ -4,23 +4,23 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // keyCursor reads writes in key order, one page at a time. The zero keyCursor is at its end.
 type keyCursor struct {
 	// writes is the rest of the last page.
-	writes []admin.QuarantinedWrite
+	writes []api.QuarantinedWrite
 	// readPage is nil after the last page.
-	readPage func(context.Context) (writes []admin.QuarantinedWrite, hasMore bool, err error)
+	readPage func(context.Context) (writes []api.QuarantinedWrite, hasMore bool, err error)
 }
 
 func newKeyCursor[Key string | []byte](sortedKeys []Key) *keyCursor {
 	cursor := &keyCursor{}
 	for _, key := range sortedKeys {
-		cursor.writes = append(cursor.writes, admin.QuarantinedWrite{Key: admin.Text(key)})
+		cursor.writes = append(cursor.writes, api.QuarantinedWrite{Key: api.Text(key)})
 	}
 	return cursor
 }
@@ -28,7 +28,7 @@ func newKeyCursor[Key string | []byte](sortedKeys []Key) *keyCursor {
 // newPartitionCursor reads the present keys of the partition.
 func (r *lossReplay) newPartitionCursor() *keyCursor {
 	position := router.Cursor{Partition: r.Partition}
-	return &keyCursor{readPage: func(ctx context.Context) ([]admin.QuarantinedWrite, bool, error) {
+	return &keyCursor{readPage: func(ctx context.Context) ([]api.QuarantinedWrite, bool, error) {
 		page, err := r.Store.ScanPartition(ctx, position, wire.MaxScanLimit)
 		if err != nil {
 			return nil, false, err
@@ -41,12 +41,12 @@ func (r *lossReplay) newPartitionCursor() *keyCursor {
 // newCheckpointCursor reads the records of c, and extends c.omitted.
 func (r *lossReplay) newCheckpointCursor(c *lostCheckpoint) *keyCursor {
 	position := []byte{wire.CursorTables}
-	return &keyCursor{readPage: func(ctx context.Context) ([]admin.QuarantinedWrite, bool, error) {
+	return &keyCursor{readPage: func(ctx context.Context) ([]api.QuarantinedWrite, bool, error) {
 		page, err := r.readPage(ctx, c.QuarantineItem, position)
 		if err != nil {
 			return nil, false, err
 		}
-		position, c.omitted = page.Cursor, admin.MergeKeyRanges(c.omitted, page.Omitted)
+		position, c.omitted = page.Cursor, api.MergeKeyRanges(c.omitted, page.Omitted)
 		return page.Writes, len(position) > 0 && position[0] == wire.CursorTables, nil
 	}}
 }
@@ -70,7 +70,7 @@ func findNextKey(ctx context.Context, cursors []*keyCursor) (key []byte, isFound
 }
 
 // takeKey returns and passes the next write if that has key, which is the result of findNextKey.
-func (c *keyCursor) takeKey(key []byte) (write admin.QuarantinedWrite, isFound bool) {
+func (c *keyCursor) takeKey(key []byte) (write api.QuarantinedWrite, isFound bool) {
 	if isFound = len(c.writes) > 0 && bytes.Equal(c.writes[0].Key, key); isFound {
 		write, c.writes = c.writes[0], c.writes[1:]
 	}

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-func (r *lossReplay) readPage(ctx context.Context, item admin.QuarantineItem, cursor []byte) (*admin.QuarantinePage, error) {
+func (r *lossReplay) readPage(ctx context.Context, item api.QuarantineItem, cursor []byte) (*api.QuarantinePage, error) {
 	page, err := r.Quarantine.GetQuarantinePage(ctx, item.Node, item.Name, cursor)
 	if err != nil {
 		return nil, fmt.Errorf("read %s from %s: %w", item.Name, item.Node, err)
@@ -20,7 +20,7 @@ func (r *lossReplay) readPage(ctx context.Context, item admin.QuarantineItem, cu
 }
 
 // visitPages calls visit with the pages of the log entries of item.
-func (r *lossReplay) visitPages(ctx context.Context, item admin.QuarantineItem, visit func(*admin.QuarantinePage) error) error {
+func (r *lossReplay) visitPages(ctx context.Context, item api.QuarantineItem, visit func(*api.QuarantinePage) error) error {
 	for cursor := []byte{wire.CursorEntries}; len(cursor) > 0; {
 		page, err := r.readPage(ctx, item, cursor)
 		if err != nil {
@@ -36,23 +36,23 @@ func (r *lossReplay) visitPages(ctx context.Context, item admin.QuarantineItem, 
 
 // readEntries returns the lost log entries of all items, each once, newest first.
 func (r *lossReplay) readEntries(ctx context.Context) ([]*candidate, error) {
-	entries := make(map[admin.Point]candidate)
+	entries := make(map[api.Point]candidate)
 	for _, item := range r.Items {
-		overlapsItem := func(loss *admin.Loss) bool {
+		overlapsItem := func(loss *api.Loss) bool {
 			return loss.FirstDecree <= item.LastDecree && (item.FirstDecree <= loss.LastDecree || loss.OwnBallots != nil)
 		}
 		if r.findLoss(overlapsItem) == nil {
 			continue
 		}
-		err := r.visitPages(ctx, item, func(page *admin.QuarantinePage) error {
+		err := r.visitPages(ctx, item, func(page *api.QuarantinePage) error {
 			for _, write := range page.Writes {
 				loss := r.findLossOfWrite(write.Ballot, write.Decree)
 				if loss == nil {
 					continue
 				}
-				receipt := admin.Point{Ballot: write.Ballot, Decree: write.Decree}
+				receipt := api.Point{Ballot: write.Ballot, Decree: write.Decree}
 				entry, isKnown := entries[receipt]
-				if !isKnown || entry.Operation == admin.OperationDamaged {
+				if !isKnown || entry.Operation == api.OperationDamaged {
 					entry.QuarantinedWrite, entry.loss, entry.since, entry.order = write, loss, write.Decree, receipt
 				}
 				entry.isCommitted = entry.isCommitted || write.Decree <= item.Committed ||
@@ -87,7 +87,7 @@ func isUnproven(entry *candidate) bool {
 }
 
 // getLastBallot returns the ballot whose entries no earlier seal can have made void, or 0 if the approval lacks it.
-func getLastBallot(loss *admin.Loss) model.Ballot { return cmp.Or(loss.Ballot, loss.LastBallot) }
+func getLastBallot(loss *api.Loss) model.Ballot { return cmp.Or(loss.Ballot, loss.LastBallot) }
 
 // replayEntries sends the first of entries for each key that has had none yet.
 func (r *lossReplay) replayEntries(ctx context.Context, entries []*candidate) error {
@@ -98,7 +98,7 @@ func (r *lossReplay) replayEntries(ctx context.Context, entries []*candidate) er
 			entry.outcome = OutcomeSuperseded
 		case isUnproven(entry):
 			entry.outcome = OutcomeUnproven
-		case entry.Operation == admin.OperationDamaged:
+		case entry.Operation == api.OperationDamaged:
 			entry.outcome = OutcomeDamaged
 		case !entry.isCommitted && r.CommittedOnly:
 			entry.outcome = OutcomeExcluded

@@ -10,18 +10,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // addTables adds an item whose checkpoint at decree has keys, without the deletes below erasedBelow.
 func (f *fixture) addTables(decree, erasedBelow model.Decree, keys map[string]version) {
-	item, page := f.addItem(decree), &admin.QuarantinePage{}
+	item, page := f.addItem(decree), &api.QuarantinePage{}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		stored := keys[key]
-		write := admin.QuarantinedWrite{Operation: admin.OperationSet, Key: admin.Text(key), Value: admin.Text(stored.value), TableDecree: stored.decree}
+		write := api.QuarantinedWrite{Operation: api.OperationSet, Key: api.Text(key), Value: api.Text(stored.value), TableDecree: stored.decree}
 		if stored.value == "" {
-			write.Operation = admin.OperationDelete
+			write.Operation = api.OperationDelete
 		}
 		if stored.value != "" || stored.decree >= erasedBelow {
 			page.Writes = append(page.Writes, write)
@@ -42,7 +42,7 @@ func TestCheckpointOfAnotherHistoryDeletesNoKey(t *testing.T) {
 // newTwoApprovalFixture adds an approval that restarts the partition empty.
 func newTwoApprovalFixture() *fixture {
 	f := newFixture(map[string]version{})
-	f.laterApprovals = []admin.Event{{Loss: &admin.Loss{FirstDecree: 1, LastDecree: 200, Ballot: lastBallot}}}
+	f.laterApprovals = []api.Event{{Loss: &api.Loss{FirstDecree: 1, LastDecree: 200, Ballot: lastBallot}}}
 	return f
 }
 
@@ -56,7 +56,7 @@ func TestEntryOfAnEarlierApprovalIsOrderedByKeyAgainstACheckpoint(t *testing.T) 
 }
 
 // addRandomItem adds an item with history, of which a random prefix is a checkpoint.
-func (f *fixture) addRandomItem(random *rand.Rand, history []admin.QuarantinedWrite, mayErase bool) {
+func (f *fixture) addRandomItem(random *rand.Rand, history []api.QuarantinedWrite, mayErase bool) {
 	count := random.IntN(len(history) + 1)
 	f.addItem(999, history[count:]...).LastDecree = 999
 	if count > 0 {
@@ -68,7 +68,7 @@ func (f *fixture) addRandomItem(random *rand.Rand, history []admin.QuarantinedWr
 	}
 }
 
-func computeVersions(history []admin.QuarantinedWrite) map[string]version {
+func computeVersions(history []api.QuarantinedWrite) map[string]version {
 	keys := map[string]version{}
 	for _, write := range history {
 		keys[string(write.Key)] = version{string(write.Value), write.Decree}
@@ -80,7 +80,7 @@ func computeVersions(history []admin.QuarantinedWrite) map[string]version {
 func TestEachKeyGetsItsNewestWriteOrAReview(t *testing.T) {
 	for seed := range uint64(4000) {
 		random, f, mayErase := rand.New(rand.NewPCG(seed, 0)), newFixture(nil), seed%2 == 1
-		var live, all []admin.QuarantinedWrite
+		var live, all []api.QuarantinedWrite
 		for round := range model.Decree(4) {
 			for index := range model.Decree(5) {
 				write := newWrite(lastBallot, 100*round+index+1, []string{"set", "set", "delete"}[random.IntN(3)], fmt.Sprint("k", random.IntN(8)))
@@ -88,11 +88,11 @@ func TestEachKeyGetsItsNewestWriteOrAReview(t *testing.T) {
 			}
 			if round < 3 {
 				f.addRandomItem(random, slices.Clone(live), mayErase)
-				loss := &admin.Loss{FirstDecree: 1, LastDecree: 100*round + 100, Ballot: lastBallot}
+				loss := &api.Loss{FirstDecree: 1, LastDecree: 100*round + 100, Ballot: lastBallot}
 				if live = live[:random.IntN(len(live))]; len(live) > 0 {
 					loss.FirstDecree = live[len(live)-1].Decree + 1
 				}
-				f.laterApprovals = append(f.laterApprovals, admin.Event{Loss: loss})
+				f.laterApprovals = append(f.laterApprovals, api.Event{Loss: loss})
 			}
 		}
 		f.loss, f.laterApprovals, f.keys = *f.laterApprovals[0].Loss, f.laterApprovals[1:], computeVersions(live)

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -40,14 +40,14 @@ func CheckRedundancy(ctx context.Context, options *Options) error {
 	return nil
 }
 
-func (r *lossReplay) checkSkippedWrites(ctx context.Context, item admin.QuarantineItem, writes []admin.QuarantinedWrite) error {
+func (r *lossReplay) checkSkippedWrites(ctx context.Context, item api.QuarantineItem, writes []api.QuarantinedWrite) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(MaxPendingCount)
 	isCheckpointReplayed := item.FindCheckpointLoss(r.Approvals) != nil
 	for _, write := range writes {
 		decree, isEntry := cmp.Or(write.Decree, write.TableDecree), write.Decree != 0
 		isReplayed := (isEntry || isCheckpointReplayed) && r.findLossOfWrite(cmp.Or(write.Ballot, item.LastBallot), decree) != nil
-		if isReplayed || decree == 0 || write.Decree > item.Committed || write.Operation == admin.OperationDamaged {
+		if isReplayed || decree == 0 || write.Decree > item.Committed || write.Operation == api.OperationDamaged {
 			continue
 		}
 		group.Go(func() error {
@@ -61,7 +61,7 @@ func (r *lossReplay) checkSkippedWrites(ctx context.Context, item admin.Quaranti
 }
 
 // checkWrite returns ErrUnreportedLoss if the key is in a lost block, or was last changed before decree and lacks the effect of write.
-func (r *lossReplay) checkWrite(ctx context.Context, write admin.QuarantinedWrite, decree model.Decree) error {
+func (r *lossReplay) checkWrite(ctx context.Context, write api.QuarantinedWrite, decree model.Decree) error {
 	checked := &candidate{QuarantinedWrite: write, since: decree - 1, isUncertain: true}
 	response, err := r.Store.Execute(ctx, r.newRequest(checked))
 	if errors.Is(err, router.ErrDamaged) {

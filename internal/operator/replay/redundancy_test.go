@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 func TestCheckpointThatEndsAfterTheReportSuppliesADamagedEntry(t *testing.T) {
@@ -20,7 +20,7 @@ func TestCheckpointThatEndsAfterTheReportSuppliesADamagedEntry(t *testing.T) {
 
 func TestCommittedWriteOutsideTheReportsIsComparedWithThePartition(t *testing.T) {
 	for name, test := range map[string]struct {
-		write    admin.QuarantinedWrite
+		write    api.QuarantinedWrite
 		keys     map[string]version
 		expected error
 	}{
@@ -36,11 +36,11 @@ func TestCommittedWriteOutsideTheReportsIsComparedWithThePartition(t *testing.T)
 		for _, isInTable := range []bool{false, true} {
 			f := newFixture(maps.Clone(test.keys))
 			if isInTable {
-				f.addTables(test.write.Decree, 1, computeVersions([]admin.QuarantinedWrite{test.write}))
+				f.addTables(test.write.Decree, 1, computeVersions([]api.QuarantinedWrite{test.write}))
 			} else {
 				f.addItem(test.write.Decree, test.write, newWrite(lastBallot, test.write.Decree+1, "set", "uncommitted"))
 			}
-			options := &Options{Quarantine: f, Store: f, Items: f.items, Approvals: []admin.Event{{Loss: &f.loss}}}
+			options := &Options{Quarantine: f, Store: f, Items: f.items, Approvals: []api.Event{{Loss: &f.loss}}}
 			require.ErrorIs(t, CheckRedundancy(t.Context(), options), test.expected, "%s, isInTable=%v", name, isInTable)
 			require.Equal(t, test.keys, f.keys, name)
 		}

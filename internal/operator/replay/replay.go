@@ -9,9 +9,9 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -55,8 +55,8 @@ func (o Outcome) NeedsReview() bool {
 
 // Result describes one lost write.
 type Result struct {
-	Key       admin.Text `json:"key"`
-	Operation string     `json:"operation"`
+	Key       api.Text `json:"key"`
+	Operation string   `json:"operation"`
 	// Decree is 0 where a checkpoint does not tell it.
 	Decree model.Decree `json:"decree"`
 	// Committed is false for a write in flight, which may or may not have been acknowledged.
@@ -66,7 +66,7 @@ type Result struct {
 
 // Quarantine reads quarantine items. *admin.Client is one.
 type Quarantine interface {
-	GetQuarantinePage(ctx context.Context, node, name string, cursor []byte) (*admin.QuarantinePage, error)
+	GetQuarantinePage(ctx context.Context, node, name string, cursor []byte) (*api.QuarantinePage, error)
 }
 
 // Store is the cluster's keys. *router.Router is one.
@@ -81,9 +81,9 @@ type Options struct {
 	Store      Store
 	Partition  model.PartitionID
 	// Approvals, MissingReports and Items are those of Partition.
-	Approvals             []admin.Event
-	MissingReports        *admin.MissingReports
-	Items                 []admin.QuarantineItem
+	Approvals             []api.Event
+	MissingReports        *api.MissingReports
+	Items                 []api.QuarantineItem
 	DryRun, CommittedOnly bool
 	// Report receives each result. Its error ends the replay.
 	Report func(Result) error
@@ -112,7 +112,7 @@ func Run(ctx context.Context, options *Options) error {
 	if err := r.replayEntries(ctx, entries); err != nil {
 		return err
 	}
-	if missing := options.MissingReports; missing != nil && slices.ContainsFunc(options.Items, func(item admin.QuarantineItem) bool {
+	if missing := options.MissingReports; missing != nil && slices.ContainsFunc(options.Items, func(item api.QuarantineItem) bool {
 		return missing.HasBlocks || missing.LastDecree != 0 && min(item.FirstDecree, item.LastDecree) <= missing.LastDecree
 	}) {
 		return ErrMissingReport
@@ -121,7 +121,7 @@ func Run(ctx context.Context, options *Options) error {
 }
 
 // findLoss returns the oldest approved loss that matches, or nil. Later ones may cover its decrees again.
-func (r *lossReplay) findLoss(matches func(*admin.Loss) bool) *admin.Loss {
+func (r *lossReplay) findLoss(matches func(*api.Loss) bool) *api.Loss {
 	for _, approval := range r.Approvals {
 		if approval.Loss != nil && matches(approval.Loss) {
 			return approval.Loss
@@ -130,15 +130,15 @@ func (r *lossReplay) findLoss(matches func(*admin.Loss) bool) *admin.Loss {
 	return nil
 }
 
-func (r *lossReplay) findLossOfWrite(ballot model.Ballot, decree model.Decree) *admin.Loss {
-	return r.findLoss(func(loss *admin.Loss) bool { return loss.HasReceipt(ballot, decree) })
+func (r *lossReplay) findLossOfWrite(ballot model.Ballot, decree model.Decree) *api.Loss {
+	return r.findLoss(func(loss *api.Loss) bool { return loss.HasReceipt(ballot, decree) })
 }
 
 // reportApprovedBlocks reports each approved lost block whose keys an item may have, in some version.
 func (r *lossReplay) reportApprovedBlocks() error {
-	var ranges []admin.KeyRange
+	var ranges []api.KeyRange
 	for _, approval := range r.Approvals {
-		if approval.Loss != nil && slices.ContainsFunc(r.Items, func(item admin.QuarantineItem) bool {
+		if approval.Loss != nil && slices.ContainsFunc(r.Items, func(item api.QuarantineItem) bool {
 			return item.FirstDecree <= approval.Loss.BestCopy.Decree
 		}) {
 			ranges = append(ranges, approval.Loss.KeyRanges...)
@@ -147,9 +147,9 @@ func (r *lossReplay) reportApprovedBlocks() error {
 	return r.reportBlocks(ranges)
 }
 
-func (r *lossReplay) reportBlocks(ranges []admin.KeyRange) error {
+func (r *lossReplay) reportBlocks(ranges []api.KeyRange) error {
 	for _, keys := range ranges {
-		if err := r.Report(Result{Key: keys.Start, Operation: admin.OperationDamaged, Committed: true, Outcome: OutcomeDamaged}); err != nil {
+		if err := r.Report(Result{Key: keys.Start, Operation: api.OperationDamaged, Committed: true, Outcome: OutcomeDamaged}); err != nil {
 			return err
 		}
 	}

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -30,37 +30,37 @@ type fixture struct {
 	keys  map[string]version
 	// erasedThrough bounds the deletes that keys lacks.
 	erasedThrough model.Decree
-	loss          admin.Loss
+	loss          api.Loss
 	// laterApprovals follow the approval of loss.
-	laterApprovals []admin.Event
-	items          []admin.QuarantineItem
+	laterApprovals []api.Event
+	items          []api.QuarantineItem
 	// pages is indexed by item name and cursor.
-	pages map[string]*admin.QuarantinePage
+	pages map[string]*api.QuarantinePage
 }
 
 func newFixture(keys map[string]version) *fixture {
 	return &fixture{
-		keys: keys, pages: map[string]*admin.QuarantinePage{},
-		loss: admin.Loss{BestCopy: admin.Point{Decree: 10}, FirstDecree: 11, LastDecree: 100, Ballot: lastBallot},
+		keys: keys, pages: map[string]*api.QuarantinePage{},
+		loss: api.Loss{BestCopy: api.Point{Decree: 10}, FirstDecree: 11, LastDecree: 100, Ballot: lastBallot},
 	}
 }
 
-func newWrite(ballot model.Ballot, decree model.Decree, operation, key string) admin.QuarantinedWrite {
-	write := admin.QuarantinedWrite{Ballot: ballot, Decree: decree, Operation: operation, Key: admin.Text(key)}
-	if operation == admin.OperationSet {
+func newWrite(ballot model.Ballot, decree model.Decree, operation, key string) api.QuarantinedWrite {
+	write := api.QuarantinedWrite{Ballot: ballot, Decree: decree, Operation: operation, Key: api.Text(key)}
+	if operation == api.OperationSet {
 		write.Value = fmt.Appendf(nil, "lost%d", decree)
 	}
 	return write
 }
 
-func (f *fixture) addItem(committed model.Decree, entries ...admin.QuarantinedWrite) *admin.QuarantineItem {
+func (f *fixture) addItem(committed model.Decree, entries ...api.QuarantinedWrite) *api.QuarantineItem {
 	name := fmt.Sprint(len(f.items))
-	f.items = append(f.items, admin.QuarantineItem{Name: name, FirstDecree: 1, LastDecree: 100, Committed: committed, LastBallot: lastBallot})
-	f.pages[name+"e"] = &admin.QuarantinePage{Writes: entries}
+	f.items = append(f.items, api.QuarantineItem{Name: name, FirstDecree: 1, LastDecree: 100, Committed: committed, LastBallot: lastBallot})
+	f.pages[name+"e"] = &api.QuarantinePage{Writes: entries}
 	return &f.items[len(f.items)-1]
 }
 
-func (f *fixture) GetQuarantinePage(_ context.Context, _, name string, cursor []byte) (*admin.QuarantinePage, error) {
+func (f *fixture) GetQuarantinePage(_ context.Context, _, name string, cursor []byte) (*api.QuarantinePage, error) {
 	return f.pages[name+string(cursor)], nil
 }
 
@@ -100,7 +100,7 @@ func (f *fixture) ScanPartition(_ context.Context, cursor router.Cursor, _ int) 
 
 // runReplay returns "KEY@DECREE OUTCOME" for each result. A question mark follows that of a write in flight.
 func (f *fixture) runReplay(t *testing.T, options Options) (results []string) {
-	options.Quarantine, options.Store, options.Items, options.Approvals = f, f, f.items, append([]admin.Event{{Loss: &f.loss}}, f.laterApprovals...)
+	options.Quarantine, options.Store, options.Items, options.Approvals = f, f, f.items, append([]api.Event{{Loss: &f.loss}}, f.laterApprovals...)
 	options.Report = func(result Result) error {
 		results = append(results, fmt.Sprintf("%s@%d %s%s", result.Key, result.Decree, result.Outcome, map[bool]string{false: "?"}[result.Committed]))
 		return nil
@@ -159,14 +159,14 @@ func TestCheckpointSuppliesItsSetsAndNamesItsErasedDeletes(t *testing.T) {
 	f.addItem(15, newWrite(7, 15, "set", "a"))
 	item := f.addItem(31, newWrite(7, 31, "set", "z"))
 	item.CheckpointDecree = 30
-	newKey := func(key, value string, decree model.Decree) admin.QuarantinedWrite {
-		return admin.QuarantinedWrite{Operation: admin.OperationSet, Key: admin.Text(key), Value: admin.Text(value), TableDecree: decree}
+	newKey := func(key, value string, decree model.Decree) api.QuarantinedWrite {
+		return api.QuarantinedWrite{Operation: api.OperationSet, Key: api.Text(key), Value: api.Text(value), TableDecree: decree}
 	}
-	f.pages[item.Name+"t"] = &admin.QuarantinePage{
-		Writes: []admin.QuarantinedWrite{newKey("b", "kept", 2), newKey("c", "kept", 0), newKey("d", "lost", 0), newKey("f", "lost", 20)},
-		Cursor: []byte("tg"), Omitted: []admin.KeyRange{{Start: admin.Text("k"), End: admin.Text("n")}},
+	f.pages[item.Name+"t"] = &api.QuarantinePage{
+		Writes: []api.QuarantinedWrite{newKey("b", "kept", 2), newKey("c", "kept", 0), newKey("d", "lost", 0), newKey("f", "lost", 20)},
+		Cursor: []byte("tg"), Omitted: []api.KeyRange{{Start: api.Text("k"), End: api.Text("n")}},
 	}
-	f.pages[item.Name+"tg"] = &admin.QuarantinePage{Writes: []admin.QuarantinedWrite{newKey("z", "older", 21)}, Cursor: []byte("e")}
+	f.pages[item.Name+"tg"] = &api.QuarantinePage{Writes: []api.QuarantinedWrite{newKey("z", "older", 21)}, Cursor: []byte("e")}
 	require.ElementsMatch(t, []string{"z@31 applied", "a@15 superseded", "a@0 undecidable", "d@0 applied", "f@20 applied", "k@0 damaged"},
 		f.runReplay(t, Options{}))
 	require.Equal(t, map[string]version{
@@ -176,11 +176,11 @@ func TestCheckpointSuppliesItsSetsAndNamesItsErasedDeletes(t *testing.T) {
 }
 
 func TestItemOfAMissingReportFailsTheReplay(t *testing.T) {
-	options := &Options{MissingReports: &admin.MissingReports{LastDecree: 100}, Items: []admin.QuarantineItem{{FirstDecree: 101, LastDecree: 105}}}
+	options := &Options{MissingReports: &api.MissingReports{LastDecree: 100}, Items: []api.QuarantineItem{{FirstDecree: 101, LastDecree: 105}}}
 	require.NoError(t, Run(t.Context(), options))
 	options.Items[0].FirstDecree = 100
 	require.ErrorIs(t, Run(t.Context(), options), ErrMissingReport)
-	options.MissingReports = &admin.MissingReports{HasBlocks: true}
+	options.MissingReports = &api.MissingReports{HasBlocks: true}
 	require.ErrorIs(t, Run(t.Context(), options), ErrMissingReport)
 }
 
@@ -188,7 +188,7 @@ func TestItemOfAMissingReportFailsTheReplay(t *testing.T) {
 func TestNewestWriteWinsWhateverTheOrderOfItsApproval(t *testing.T) {
 	for _, lastDecree := range []model.Decree{10, 164} {
 		f := newFixture(map[string]version{})
-		f.laterApprovals = []admin.Event{{Loss: &admin.Loss{FirstDecree: 6, LastDecree: lastDecree, Ballot: 9}}}
+		f.laterApprovals = []api.Event{{Loss: &api.Loss{FirstDecree: 6, LastDecree: lastDecree, Ballot: 9}}}
 		f.addItem(19, newWrite(7, 8, "set", "key"), newWrite(7, 20, "set", "key"))
 		require.Equal(t, []string{"key@20 applied?", "key@8 superseded"}, f.runReplay(t, Options{}))
 	}
@@ -196,7 +196,7 @@ func TestNewestWriteWinsWhateverTheOrderOfItsApproval(t *testing.T) {
 
 func TestWithheldWriteSupersedesThoseOfEarlierApprovals(t *testing.T) {
 	f := newFixture(map[string]version{})
-	f.laterApprovals = []admin.Event{{Loss: &admin.Loss{FirstDecree: 101, LastDecree: 164, Ballot: 9}}}
+	f.laterApprovals = []api.Event{{Loss: &api.Loss{FirstDecree: 101, LastDecree: 164, Ballot: 9}}}
 	f.addItem(11, newWrite(7, 11, "set", "key"))
 	f.addItem(10, newWrite(9, 101, "set", "key")).LastDecree = 101
 	require.Equal(t, []string{"key@101 excluded?", "key@11 superseded"}, f.runReplay(t, Options{CommittedOnly: true}))
@@ -204,10 +204,10 @@ func TestWithheldWriteSupersedesThoseOfEarlierApprovals(t *testing.T) {
 
 // addCheckpoint adds an item whose checkpoint is at decree, and has the key kN for each N of keyDecrees.
 func (f *fixture) addCheckpoint(decree model.Decree, keyDecrees ...model.Decree) {
-	item, page := f.addItem(decree), &admin.QuarantinePage{}
+	item, page := f.addItem(decree), &api.QuarantinePage{}
 	for _, keyDecree := range keyDecrees {
-		page.Writes = append(page.Writes, admin.QuarantinedWrite{
-			Operation: admin.OperationSet, Key: fmt.Append(nil, "k", keyDecree), Value: admin.Text("lost"), TableDecree: keyDecree,
+		page.Writes = append(page.Writes, api.QuarantinedWrite{
+			Operation: api.OperationSet, Key: fmt.Append(nil, "k", keyDecree), Value: api.Text("lost"), TableDecree: keyDecree,
 		})
 	}
 	item.CheckpointDecree, f.pages[item.Name+"t"] = decree, page
@@ -215,7 +215,7 @@ func (f *fixture) addCheckpoint(decree model.Decree, keyDecrees ...model.Decree)
 
 func TestCheckpointSuppliesTheWritesOfSeveralApprovals(t *testing.T) {
 	f := newFixture(map[string]version{})
-	f.laterApprovals = []admin.Event{{Loss: &admin.Loss{FirstDecree: 6, LastDecree: 10, Ballot: lastBallot}}}
+	f.laterApprovals = []api.Event{{Loss: &api.Loss{FirstDecree: 6, LastDecree: 10, Ballot: lastBallot}}}
 	f.addCheckpoint(30, 20, 5, 8)
 	f.addItem(9, newWrite(7, 9, "set", "deleted"))
 	require.Equal(t, []string{"k20@20 applied", "k8@8 applied", "deleted@9 superseded"}, f.runReplay(t, Options{}))
@@ -239,7 +239,7 @@ func TestWriteThatAnEarlierReplayBlocksNeedsAReview(t *testing.T) {
 // Without a result, a purge would delete the last copy of the block's keys.
 func TestItemThatMayHaveKeysOfAnApprovedBlockNeedsAReview(t *testing.T) {
 	f := newFixture(map[string]version{})
-	f.loss = admin.Loss{BestCopy: admin.Point{Decree: 10}, KeyRanges: []admin.KeyRange{{Start: admin.Text("k"), End: admin.Text("n")}}}
+	f.loss = api.Loss{BestCopy: api.Point{Decree: 10}, KeyRanges: []api.KeyRange{{Start: api.Text("k"), End: api.Text("n")}}}
 	f.addItem(10, newWrite(7, 11, "set", "later")).FirstDecree = 11
 	require.Empty(t, f.runReplay(t, Options{}))
 	f.addCheckpoint(8, 5)

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -21,12 +21,12 @@ const MaxPendingCount = 256
 
 // candidate is a lost write.
 type candidate struct {
-	admin.QuarantinedWrite
-	loss *admin.Loss
+	api.QuarantinedWrite
+	loss *api.Loss
 	// checkpoint is nil for a log entry.
 	checkpoint *lostCheckpoint
 	// order is the receipt of an entry. From a checkpoint, its ballot is an upper bound, and with isInferred its decree too.
-	order admin.Point
+	order api.Point
 	// versions holds the lost writes of the key, this one included.
 	versions []*candidate
 	// since is the decree after which the key must not have changed.
@@ -119,7 +119,7 @@ func (r *lossReplay) newRequest(write *candidate) router.Request {
 	switch {
 	case r.DryRun || write.isUncertain:
 		request.Operation = wire.OperationExists
-	case write.Operation == admin.OperationDelete:
+	case write.Operation == api.OperationDelete:
 		request.Operation = wire.OperationDelete
 	default:
 		request.Operation, request.Value = wire.OperationSet, write.Value
@@ -132,7 +132,7 @@ func (c *candidate) newOptions(condition wire.Condition) *wire.Options {
 	if condition == wire.ConditionEqual {
 		options.Expected = c.Value
 	}
-	if c.ExpiresAt != 0 && c.Operation == admin.OperationSet {
+	if c.ExpiresAt != 0 && c.Operation == api.OperationSet {
 		options.ExpiryKind, options.Expiry = wire.ExpiryAbsolute, int64(c.ExpiresAt)
 	}
 	return options
@@ -145,7 +145,7 @@ func (r *lossReplay) isPresent(ctx context.Context, write *candidate) (bool, err
 		expected  wire.Verdict
 	}
 	comparisons := []comparison{{wire.ConditionEqual, wire.VerdictHolds}, {wire.ConditionPersistent, wire.VerdictHolds}}
-	if write.Operation == admin.OperationDelete {
+	if write.Operation == api.OperationDelete {
 		comparisons = []comparison{{wire.ConditionAbsent, wire.VerdictHolds}}
 	} else if write.ExpiresAt != 0 {
 		comparisons = append(comparisons[:1], comparison{wire.ConditionExtends, wire.VerdictFails}, comparison{wire.ConditionShortens, wire.VerdictFails})
@@ -167,6 +167,6 @@ func (r *lossReplay) hasLostValue(ctx context.Context, write *candidate) (bool, 
 	}
 	current, err := r.Store.Execute(ctx, router.Request{Operation: wire.OperationGet, Key: write.Key})
 	return err == nil && current.Found && slices.ContainsFunc(write.versions, func(other *candidate) bool {
-		return other.Operation == admin.OperationSet && !other.hasSameEffect(write) && bytes.Equal(other.Value, current.Value)
+		return other.Operation == api.OperationSet && !other.hasSameEffect(write) && bytes.Equal(other.Value, current.Value)
 	}), err
 }

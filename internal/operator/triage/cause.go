@@ -3,8 +3,8 @@ package triage
 import (
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // Cause is the reason why a diagnosis lists a partition.
@@ -37,14 +37,14 @@ var causesBySeverity = []Cause{
 
 // classifyPartition returns a partition's cause, and how many nodes of its WaitingFor must return to remove
 // that cause if all of them lost power.
-func classifyPartition(partition *admin.PartitionDiagnosis, isRecoveryManual bool) (cause Cause, requiredCount int) {
+func classifyPartition(partition *api.PartitionDiagnosis, isRecoveryManual bool) (cause Cause, requiredCount int) {
 	witnessCount := 0
 	for _, survivor := range partition.Survivors {
 		if survivor.Witness {
 			witnessCount++
 		}
 	}
-	hasVerifiedWitness := slices.ContainsFunc(partition.Survivors, func(s admin.Survivor) bool { return s.Witness && s.TailVerified })
+	hasVerifiedWitness := slices.ContainsFunc(partition.Survivors, func(s api.Survivor) bool { return s.Witness && s.TailVerified })
 	switch {
 	case partition.Loss == nil && len(partition.Survivors) == 0 && len(partition.WaitingFor) > 0:
 		return causeEmptyNoCopy, 1

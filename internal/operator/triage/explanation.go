@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // The command line and the web page both render the texts of this file and of loss.go.
@@ -33,7 +33,7 @@ var RuleDescriptions = map[string]string{
 }
 
 // ExplainVerdict returns why partition has its verdict.
-func ExplainVerdict(partition *admin.PartitionDiagnosis) []Fact {
+func ExplainVerdict(partition *api.PartitionDiagnosis) []Fact {
 	facts := []Fact{{"Reason", partition.Reason}, {"Rule", fmt.Sprintf("%s (%s)", partition.Rule, RuleDescriptions[partition.Rule])}}
 	if point := partition.RecoveryPoint; point != nil && partition.Sealed {
 		facts = append(facts, Fact{"Recovery point", FormatPoint(*point) + "; sealed: yes"})
@@ -56,9 +56,9 @@ type WriteSetRow struct {
 
 // ExplainWriteSet returns events, oldest first, with each survivor before the first change that has a later ballot, or
 // that finally drops it.
-func ExplainWriteSet(events []admin.Event, survivors []admin.Survivor) (rows []WriteSetRow) {
+func ExplainWriteSet(events []api.Event, survivors []api.Survivor) (rows []WriteSetRow) {
 	survivors = slices.Clone(survivors)
-	addSurvivors := func(hasEnded func(admin.Survivor) bool) {
+	addSurvivors := func(hasEnded func(api.Survivor) bool) {
 		for _, survivor := range survivors {
 			if hasEnded(survivor) {
 				text := fmt.Sprintf("committed %d, prepared %d", survivor.Committed, survivor.Prepared)
@@ -68,8 +68,8 @@ func ExplainWriteSet(events []admin.Event, survivors []admin.Survivor) (rows []W
 		survivors = slices.DeleteFunc(survivors, hasEnded)
 	}
 	for index, event := range events {
-		addSurvivors(func(survivor admin.Survivor) bool {
-			isMember := func(later admin.Event) bool { return slices.Contains(later.WriteSet, survivor.Node) }
+		addSurvivors(func(survivor api.Survivor) bool {
+			isMember := func(later api.Event) bool { return slices.Contains(later.WriteSet, survivor.Node) }
 			isDroppedFinally := slices.Contains(event.Dropped, survivor.Node) && !slices.ContainsFunc(events[index:], isMember)
 			return survivor.Ballot < event.Ballot || survivor.Ballot == event.Ballot && isDroppedFinally
 		})
@@ -80,12 +80,12 @@ func ExplainWriteSet(events []admin.Event, survivors []admin.Survivor) (rows []W
 		rows = append(rows, WriteSetRow{FormatTime(event.Time), event.Ballot, fmt.Sprintf("%s: write set %s, primary %s (%s)",
 			change, strings.Join(event.WriteSet, " "), cmp.Or(event.Primary, "-"), event.Reason)})
 	}
-	addSurvivors(func(admin.Survivor) bool { return true })
+	addSurvivors(func(api.Survivor) bool { return true })
 	return rows
 }
 
 // FormatPoint returns point as a report shows it.
-func FormatPoint(point admin.Point) string {
+func FormatPoint(point api.Point) string {
 	return fmt.Sprintf("decree %d (ballot %d)", point.Decree, point.Ballot)
 }
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // Impact classifies what the approval of a loss report costs, worst first.
@@ -37,12 +37,12 @@ func (i Impact) String() string {
 }
 
 // GetLikelyDuration returns the likely time window of loss, and whether both of its ends are known.
-func GetLikelyDuration(loss *admin.Loss) (time.Duration, bool) {
+func GetLikelyDuration(loss *api.Loss) (time.Duration, bool) {
 	return loss.LikelyToTime.Sub(loss.FromTime), loss.LastDecree != 0 && loss.FromTime.Unix() > 0 && loss.LikelyToTime.Unix() > 0
 }
 
 // ClassifyLoss returns the impact of an approval of loss.
-func ClassifyLoss(loss *admin.Loss, survivors []admin.Survivor) Impact {
+func ClassifyLoss(loss *api.Loss, survivors []api.Survivor) Impact {
 	isLikelyEmpty := loss.Ballot != 0 && loss.CountDecrees(loss.LikelyLastDecree) == 0
 	switch duration, isKnown := GetLikelyDuration(loss); {
 	case loss.LastBallot != 0:
@@ -51,7 +51,7 @@ func ClassifyLoss(loss *admin.Loss, survivors []admin.Survivor) Impact {
 		return ImpactRestartsEmpty
 	case len(loss.KeyRanges) > 0:
 		return ImpactLosesBlocks
-	case isLikelyEmpty && slices.ContainsFunc(survivors, func(survivor admin.Survivor) bool { return survivor.Witness }):
+	case isLikelyEmpty && slices.ContainsFunc(survivors, func(survivor api.Survivor) bool { return survivor.Witness }):
 		return ImpactLikelyNone
 	case isLikelyEmpty:
 		return ImpactLosesSeconds // Nothing tells of the writes since the last saved committed point.
@@ -67,9 +67,9 @@ func ClassifyLoss(loss *admin.Loss, survivors []admin.Survivor) Impact {
 }
 
 // RankReports returns the partitions of diagnosis that have a loss report: by impact, and then by their likely losses.
-func RankReports(diagnosis *admin.Diagnosis) []admin.PartitionDiagnosis {
-	ranked := slices.DeleteFunc(slices.Clone(diagnosis.Partitions), func(partition admin.PartitionDiagnosis) bool { return partition.Loss == nil })
-	slices.SortFunc(ranked, func(a, b admin.PartitionDiagnosis) int {
+func RankReports(diagnosis *api.Diagnosis) []api.PartitionDiagnosis {
+	ranked := slices.DeleteFunc(slices.Clone(diagnosis.Partitions), func(partition api.PartitionDiagnosis) bool { return partition.Loss == nil })
+	slices.SortFunc(ranked, func(a, b api.PartitionDiagnosis) int {
 		return cmp.Or(cmp.Compare(ClassifyLoss(a.Loss, a.Survivors), ClassifyLoss(b.Loss, b.Survivors)),
 			len(b.Loss.KeyRanges)-len(a.Loss.KeyRanges),
 			cmp.Compare(b.Loss.CountDecrees(b.Loss.LikelyLastDecree), a.Loss.CountDecrees(a.Loss.LikelyLastDecree)), cmp.Compare(a.ID, b.ID))

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 const (
@@ -24,10 +24,10 @@ const (
 
 // KeyQuery is one line of a key file.
 type KeyQuery struct {
-	Key       admin.Text        `json:"key"`
+	Key       api.Text          `json:"key"`
 	Partition model.PartitionID `json:"partition"`
 	// Receipt is nil unless the line has one.
-	Receipt *admin.Point `json:"receipt,omitempty"`
+	Receipt *api.Point `json:"receipt,omitempty"`
 }
 
 // KeyFile describes a text with one key a line. The receipt of a write may follow its key.
@@ -79,7 +79,7 @@ func (f KeyFile) parseLine(line []byte) (query KeyQuery, err error) {
 		err = fmt.Errorf("the key has %d bytes, expected at most %d", len(query.Key), model.MaxKeySize)
 	case bytes.ContainsAny(key, "\t\x00"):
 		err = fmt.Errorf(`"%s" has a tab or a zero byte, expected a key and optionally PARTITION BALLOT DECREE; `+
-			"such a key needs Go escapes, and UTF-16 needs a byte order mark", admin.Text(line[:min(len(line), 100)]))
+			"such a key needs Go escapes, and UTF-16 needs a byte order mark", api.Text(line[:min(len(line), 100)]))
 	case !f.IsEscaped && len(key) > 1 && key[0] == '"' && key[len(key)-1] == '"':
 		err = fmt.Errorf("%s is quoted; remove the quotes of a CSV export, or pass --escaped if the key has them", query.Key)
 	case bytes.HasSuffix(key, []byte(",")) || bytes.HasSuffix(key, []byte(";")):
@@ -89,7 +89,7 @@ func (f KeyFile) parseLine(line []byte) (query KeyQuery, err error) {
 		err = fmt.Errorf(`key "%s" is in partition %d, and its receipt names partition %d; `+
 			"a key that ends in three numbers needs a Go escape for a separator", query.Key, query.Partition, numbers[0])
 	case hasReceipt:
-		query.Receipt = &admin.Point{Ballot: model.Ballot(numbers[1]), Decree: model.Decree(numbers[2])}
+		query.Receipt = &api.Point{Ballot: model.Ballot(numbers[1]), Decree: model.Decree(numbers[2])}
 	}
 	return query, err
 }

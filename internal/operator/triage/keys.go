@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // Match is the part of a loss report that covers a key. A higher one is more specific.
@@ -51,12 +51,12 @@ type KeyRisk struct {
 
 // indexedLoss is a loss report with sorted Keys.
 type indexedLoss struct {
-	admin.Loss
+	api.Loss
 	isApproved bool
 	// missing, if it is set, replaces the report's decrees, keys and key ranges.
-	missing *admin.MissingReports
+	missing *api.MissingReports
 	// restored, if it is set, does the same.
-	restored *admin.RestoredHistory
+	restored *api.RestoredHistory
 	// isUnexamined is set if there is no report, and every key matches.
 	isUnexamined bool
 }
@@ -68,7 +68,7 @@ type LossIndex map[model.PartitionID][]indexedLoss
 const minRebuiltDecreeCount = 1 << 39
 
 // NewLossIndex indexes the reports of diagnosis and of approvals.
-func NewLossIndex(diagnosis *admin.Diagnosis, approvals []admin.Approval) LossIndex {
+func NewLossIndex(diagnosis *api.Diagnosis, approvals []api.Approval) LossIndex {
 	index := LossIndex{}
 	for _, partition := range diagnosis.Partitions {
 		if partition.Loss == nil {
@@ -90,22 +90,22 @@ func NewLossIndex(diagnosis *admin.Diagnosis, approvals []admin.Approval) LossIn
 }
 
 // AddMissingReports puts every write at risk that the reports may have covered.
-func (x LossIndex) AddMissingReports(missing admin.MissingReports) {
-	loss := indexedLoss{Loss: admin.Loss{ToTime: missing.Before}, isApproved: true, missing: &missing}
+func (x LossIndex) AddMissingReports(missing api.MissingReports) {
+	loss := indexedLoss{Loss: api.Loss{ToTime: missing.Before}, isApproved: true, missing: &missing}
 	x[missing.Partition] = append(x[missing.Partition], loss)
 }
 
 // AddRestoredHistory puts every write of the source cluster at risk that restored does not keep.
-func (x LossIndex) AddRestoredHistory(restored admin.RestoredHistory) {
-	loss := indexedLoss{Loss: admin.Loss{ToTime: restored.Time}, isApproved: true, restored: &restored}
+func (x LossIndex) AddRestoredHistory(restored api.RestoredHistory) {
+	loss := indexedLoss{Loss: api.Loss{ToTime: restored.Time}, isApproved: true, restored: &restored}
 	x[restored.Partition] = append(x[restored.Partition], loss)
 }
 
 // AddUnexaminedPartitions puts every key at risk in those of partitions that diagnosis may have omitted because their server
 // was unresponsive, or has examined with incomplete evidence. partitions is newer than diagnosis, so the server may have
 // ended or been replaced since.
-func (x LossIndex) AddUnexaminedPartitions(diagnosis *admin.Diagnosis, partitions []admin.Partition) {
-	isUnresponsive := func(survivor admin.Survivor) bool { return slices.Contains(diagnosis.Unresponsive, survivor.Node) }
+func (x LossIndex) AddUnexaminedPartitions(diagnosis *api.Diagnosis, partitions []api.Partition) {
+	isUnresponsive := func(survivor api.Survivor) bool { return slices.Contains(diagnosis.Unresponsive, survivor.Node) }
 	isDiagnosed := map[model.PartitionID]bool{}
 	for index := range diagnosis.Partitions {
 		diagnosed := &diagnosis.Partitions[index]
@@ -168,7 +168,7 @@ func (l *indexedLoss) matchDecrees(query *KeyQuery) Match {
 		}
 		return MatchNone
 	}
-	switch _, isListed := slices.BinarySearchFunc(l.Keys, query.Key, func(a, b admin.Text) int { return bytes.Compare(a, b) }); {
+	switch _, isListed := slices.BinarySearchFunc(l.Keys, query.Key, func(a, b api.Text) int { return bytes.Compare(a, b) }); {
 	case isListed:
 		return MatchKey
 	case l.HasAllKeys || l.LastDecree == 0:
@@ -179,7 +179,7 @@ func (l *indexedLoss) matchDecrees(query *KeyQuery) Match {
 }
 
 // matchRestoredHistory tells whether the restore lacks the write with receipt, which may be nil.
-func matchRestoredHistory(history *admin.RestoredHistory, receipt *admin.Point) Match {
+func matchRestoredHistory(history *api.RestoredHistory, receipt *api.Point) Match {
 	if receipt == nil {
 		return MatchPartition
 	}
@@ -189,7 +189,7 @@ func matchRestoredHistory(history *admin.RestoredHistory, receipt *admin.Point) 
 	if history.FirstBallot <= receipt.Ballot && receipt.Ballot <= history.LastBallot {
 		return MatchNone
 	}
-	index := slices.IndexFunc(history.Seals, func(seal admin.RestoredSeal) bool { return seal.Fence > receipt.Ballot })
+	index := slices.IndexFunc(history.Seals, func(seal api.RestoredSeal) bool { return seal.Fence > receipt.Ballot })
 	if index < 0 {
 		return MatchReceipt
 	}

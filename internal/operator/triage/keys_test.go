@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 var testKeyFile = KeyFile{PartitionCount: 64}
@@ -19,8 +19,8 @@ var testKeyFile = KeyFile{PartitionCount: 64}
 func TestKeyFileReadsTheSameHoweverItWasSaved(t *testing.T) {
 	partition := model.PartitionForKey([]byte("colis é"), 64)
 	expected := []KeyQuery{
-		{Key: admin.Text(`a\b 1 2 3`), Partition: model.PartitionForKey([]byte(`a\b 1 2 3`), 64)},
-		{Key: admin.Text("colis é"), Partition: partition, Receipt: &admin.Point{Ballot: 2000001, Decree: 9}},
+		{Key: api.Text(`a\b 1 2 3`), Partition: model.PartitionForKey([]byte(`a\b 1 2 3`), 64)},
+		{Key: api.Text("colis é"), Partition: partition, Receipt: &api.Point{Ballot: 2000001, Decree: 9}},
 	}
 	for _, format := range []string{
 		"a\\b 1 2 3\ncolis é\t%d\t2000001\t9\n", "a\\b 1 2 3\ncolis é %d 2000001 9", "\uFEFFa\\b 1 2 3\r\n\r\n \t\r\ncolis é,%d,2000001,9\r\n\r\n",
@@ -66,15 +66,15 @@ func FuzzKeyFile(f *testing.F) {
 
 func TestKeyLookupIsAsExactAsItsEvidence(t *testing.T) {
 	start := time.Date(2027, 1, 15, 8, 0, 0, 0, time.UTC)
-	diagnosis := &admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{
+	diagnosis := &api.Diagnosis{Partitions: []api.PartitionDiagnosis{
 		{ID: 0},
-		{ID: 1, Loss: &admin.Loss{FirstDecree: 11, LastDecree: 74, LastDecreeSource: "decree_limit", FromTime: start, ToTime: start.Add(time.Minute)}},
-		{ID: 2, Loss: &admin.Loss{KeyRanges: []admin.KeyRange{{Start: admin.Text("b"), End: admin.Text("d")}}}},
-		{ID: 3, Loss: &admin.Loss{FirstDecree: 5, LastDecree: 9, LastBallot: 7}},
+		{ID: 1, Loss: &api.Loss{FirstDecree: 11, LastDecree: 74, LastDecreeSource: "decree_limit", FromTime: start, ToTime: start.Add(time.Minute)}},
+		{ID: 2, Loss: &api.Loss{KeyRanges: []api.KeyRange{{Start: api.Text("b"), End: api.Text("d")}}}},
+		{ID: 3, Loss: &api.Loss{FirstDecree: 5, LastDecree: 9, LastBallot: 7}},
 	}}
-	index := NewLossIndex(diagnosis, []admin.Approval{{Partition: 4, Event: admin.Event{Loss: &admin.Loss{
-		BestCopy: admin.Point{Decree: 20}, FirstDecree: 5, LastDecree: 9, DamagedDecrees: []model.DecreeRange{{First: 5, Last: 5}, {First: 9, Last: 9}},
-		Keys: []admin.Text{admin.Text("a"), admin.Text("c")}, HasAllKeys: true,
+	index := NewLossIndex(diagnosis, []api.Approval{{Partition: 4, Event: api.Event{Loss: &api.Loss{
+		BestCopy: api.Point{Decree: 20}, FirstDecree: 5, LastDecree: 9, DamagedDecrees: []model.DecreeRange{{First: 5, Last: 5}, {First: 9, Last: 9}},
+		Keys: []api.Text{api.Text("a"), api.Text("c")}, HasAllKeys: true,
 	}}}})
 	for _, test := range []struct {
 		partition model.PartitionID
@@ -88,9 +88,9 @@ func TestKeyLookupIsAsExactAsItsEvidence(t *testing.T) {
 		{3, "c", 7, 6, MatchReceipt}, {3, "c", 8, 6, MatchNone}, {4, "c", 0, 0, MatchKey}, {4, "b", 0, 0, MatchNone},
 		{4, "c", 7, 6, MatchNone}, {4, "c", 7, 9, MatchReceipt},
 	} {
-		query := KeyQuery{Key: admin.Text(test.key), Partition: test.partition}
+		query := KeyQuery{Key: api.Text(test.key), Partition: test.partition}
 		if test.decree != 0 {
-			query.Receipt = &admin.Point{Ballot: test.ballot, Decree: test.decree}
+			query.Receipt = &api.Point{Ballot: test.ballot, Decree: test.decree}
 		}
 		risk := index.AssessKey(query)
 		require.Equal(t, []any{test.expected, test.expected != MatchNone}, []any{risk.Match, risk.AtRisk}, "%+v", test)
@@ -102,17 +102,17 @@ func TestKeyLookupIsAsExactAsItsEvidence(t *testing.T) {
 	// A best copy beyond an outdated decree limit leaves no decree at risk, so the report seems to have every key.
 	diagnosis.Provisional, diagnosis.Partitions[1].Loss.HasAllKeys = true, true
 	require.True(t, NewLossIndex(diagnosis, nil).AssessKey(KeyQuery{Partition: 1}).AtRisk)
-	require.True(t, NewLossIndex(diagnosis, nil).AssessKey(KeyQuery{Partition: 1, Receipt: &admin.Point{Ballot: 7, Decree: 75}}).AtRisk)
+	require.True(t, NewLossIndex(diagnosis, nil).AssessKey(KeyQuery{Partition: 1, Receipt: &api.Point{Ballot: 7, Decree: 75}}).AtRisk)
 }
 
 func TestMissingReportsPutEarlierWritesAtRisk(t *testing.T) {
 	index := LossIndex{}
-	index.AddMissingReports(admin.MissingReports{Partition: 0, LastDecree: 100})
-	index.AddMissingReports(admin.MissingReports{Partition: 1, HasBlocks: true})
+	index.AddMissingReports(api.MissingReports{Partition: 0, LastDecree: 100})
+	index.AddMissingReports(api.MissingReports{Partition: 1, HasBlocks: true})
 	require.Equal(t, MatchPartition, index.AssessKey(KeyQuery{}).Match)
-	require.Equal(t, MatchPartition, index.AssessKey(KeyQuery{Receipt: &admin.Point{Decree: 100}}).Match)
-	require.Equal(t, MatchNone, index.AssessKey(KeyQuery{Receipt: &admin.Point{Decree: 101}}).Match)
-	require.Equal(t, MatchPartition, index.AssessKey(KeyQuery{Partition: 1, Receipt: &admin.Point{Decree: 101}}).Match)
+	require.Equal(t, MatchPartition, index.AssessKey(KeyQuery{Receipt: &api.Point{Decree: 100}}).Match)
+	require.Equal(t, MatchNone, index.AssessKey(KeyQuery{Receipt: &api.Point{Decree: 101}}).Match)
+	require.Equal(t, MatchPartition, index.AssessKey(KeyQuery{Partition: 1, Receipt: &api.Point{Decree: 101}}).Match)
 }
 
 func TestQuotedKeyOfACSVExportIsRefused(t *testing.T) {
@@ -121,14 +121,14 @@ func TestQuotedKeyOfACSVExportIsRefused(t *testing.T) {
 }
 
 func TestKeysOfAPartitionWithAnUnresponsiveServerAreAtRisk(t *testing.T) {
-	diagnosis := &admin.Diagnosis{Unresponsive: []string{"n0"}, Partitions: []admin.PartitionDiagnosis{{ID: 4}}}
-	partitions := []admin.Partition{
+	diagnosis := &api.Diagnosis{Unresponsive: []string{"n0"}, Partitions: []api.PartitionDiagnosis{{ID: 4}}}
+	partitions := []api.Partition{
 		{ID: 0, Primary: new("n0")}, {ID: 1, Primary: new("n1"), Damaged: true}, {ID: 2}, {ID: 3, Primary: new("n1")}, {ID: 4},
 	}
 	index := NewLossIndex(diagnosis, nil)
 	index.AddUnexaminedPartitions(diagnosis, partitions)
 	for id, expected := range []Match{MatchPartition, MatchPartition, MatchPartition, MatchNone, MatchNone} {
-		for _, receipt := range []*admin.Point{nil, {Ballot: 1, Decree: 1}} {
+		for _, receipt := range []*api.Point{nil, {Ballot: 1, Decree: 1}} {
 			require.Equal(t, expected, index.AssessKey(KeyQuery{Partition: partitions[id].ID, Receipt: receipt}).Match, "partition %d", id)
 		}
 	}

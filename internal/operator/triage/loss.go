@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // maxListedRangeCount bounds the decree ranges in one line of a report.
@@ -19,7 +19,7 @@ var boundDescriptions = map[string]string{
 }
 
 // ExplainLoss returns what loss keeps and risks, without its keys.
-func ExplainLoss(loss *admin.Loss) (facts []Fact) {
+func ExplainLoss(loss *api.Loss) (facts []Fact) {
 	addFact := func(label, format string, arguments ...any) {
 		facts = append(facts, Fact{label, fmt.Sprintf(format, arguments...)})
 	}
@@ -51,7 +51,7 @@ func ExplainLoss(loss *admin.Loss) (facts []Fact) {
 	return facts
 }
 
-func explainKept(loss *admin.Loss) string {
+func explainKept(loss *api.Loss) string {
 	switch {
 	case loss.BestCopy.Decree == 0:
 		return "NOTHING: no copy holds a usable write, and an approval restarts the partition EMPTY"
@@ -62,14 +62,14 @@ func explainKept(loss *admin.Loss) string {
 	}
 }
 
-func explainCertainLoss(loss *admin.Loss) string {
+func explainCertainLoss(loss *api.Loss) string {
 	if loss.CountDecrees(loss.CommittedThrough) == 0 {
 		return "none, but any of them may have been acknowledged"
 	}
 	return formatDecrees(loss, loss.CommittedThrough) + ", which are known to be committed"
 }
 
-func explainLikelyEnd(loss *admin.Loss) string {
+func explainLikelyEnd(loss *api.Loss) string {
 	text := fmt.Sprintf("decree %d, which loses %d", loss.LikelyLastDecree, loss.CountDecrees(loss.LikelyLastDecree))
 	if loss.LastDecreeSource != recovery.SourceDecreeLimit {
 		return text
@@ -79,7 +79,7 @@ func explainLikelyEnd(loss *admin.Loss) string {
 	return text + "; an estimate, for a write set that fell silent by " + FormatTime(loss.LikelyToTime)
 }
 
-func explainBound(loss *admin.Loss) string {
+func explainBound(loss *api.Loss) string {
 	description := boundDescriptions[loss.LastDecreeSource]
 	if loss.LastDecree < loss.BestCopy.Decree {
 		description = "the last damaged entry before " + description
@@ -88,7 +88,7 @@ func explainBound(loss *admin.Loss) string {
 }
 
 // formatDecrees lists the decrees at risk up to through.
-func formatDecrees(loss *admin.Loss, through model.Decree) string {
+func formatDecrees(loss *api.Loss, through model.Decree) string {
 	var texts []string
 	for _, decrees := range loss.ListDecreeRanges() {
 		if decrees.First <= through {
@@ -104,7 +104,7 @@ func formatDecrees(loss *admin.Loss, through model.Decree) string {
 }
 
 // ExplainDonations returns which copy supplied what.
-func ExplainDonations(donations []admin.Donation) (facts []Fact) {
+func ExplainDonations(donations []api.Donation) (facts []Fact) {
 	for _, donation := range donations {
 		text := fmt.Sprintf("%s to %s at %s", donation.Data, donation.Receiver, FormatTime(donation.Time))
 		facts = append(facts, Fact{donation.Donor + " supplied", text})

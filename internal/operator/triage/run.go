@@ -3,15 +3,16 @@ package triage
 import (
 	"context"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // Result is a cluster's status, the diagnosis that followed it, and their summary.
 type Result struct {
-	Status *admin.Status
+	Status *api.Status
 	// Diagnosis has no drop histories.
-	Diagnosis *admin.Diagnosis
+	Diagnosis *api.Diagnosis
 	Summary   *Summary
 }
 
@@ -26,11 +27,11 @@ func Run(ctx context.Context, client *admin.Client, cluster *config.Cluster) (*R
 
 // Source diagnoses a cluster. *admin.Client is one.
 type Source interface {
-	DiagnoseBriefly(ctx context.Context, leader string) (*admin.Diagnosis, error)
+	DiagnoseBriefly(ctx context.Context, leader string) (*api.Diagnosis, error)
 }
 
 // RunOn is Run for the source of status.
-func RunOn(ctx context.Context, source Source, status *admin.Status) (*Result, error) {
+func RunOn(ctx context.Context, source Source, status *api.Status) (*Result, error) {
 	diagnosis, err := source.DiagnoseBriefly(ctx, status.Leader)
 	if err != nil {
 		return nil, err

@@ -5,8 +5,8 @@ package triage
 import (
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // Summary is a diagnosis of the whole cluster, condensed.
@@ -40,7 +40,7 @@ type CauseCount struct {
 }
 
 // Summarize condenses diagnosis. nodes supplies the racks, and the live nodes, which no plan names.
-func Summarize(diagnosis *admin.Diagnosis, nodes []admin.NodeStatus, isRecoveryManual bool) *Summary {
+func Summarize(diagnosis *api.Diagnosis, nodes []api.NodeStatus, isRecoveryManual bool) *Summary {
 	racks, isAlive := map[string]string{}, map[string]bool{}
 	for _, node := range nodes {
 		racks[node.Name], isAlive[node.Name] = node.Rack, node.Alive

@@ -9,17 +9,17 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
-func newBlockedPartition(survivors []admin.Survivor, waitingFor ...string) admin.PartitionDiagnosis {
-	return admin.PartitionDiagnosis{Verdict: "unproven", Rule: "none", Survivors: survivors, WaitingFor: waitingFor, Loss: &admin.Loss{}}
+func newBlockedPartition(survivors []api.Survivor, waitingFor ...string) api.PartitionDiagnosis {
+	return api.PartitionDiagnosis{Verdict: "unproven", Rule: "none", Survivors: survivors, WaitingFor: waitingFor, Loss: &api.Loss{}}
 }
 
 // Whether the last two members were sealed as they stopped is a matter of timing.
 func TestStaleCopyOfASealedPartitionIsReportedAsStale(t *testing.T) {
-	partition := newBlockedPartition([]admin.Survivor{{}}, "n0")
+	partition := newBlockedPartition([]api.Survivor{{}}, "n0")
 	partition.Rule = "seal"
 	cause, requiredCount := classifyPartition(&partition, false)
 	require.Equal(t, causeNoWitness, cause)
@@ -27,15 +27,15 @@ func TestStaleCopyOfASealedPartitionIsReportedAsStale(t *testing.T) {
 }
 
 func TestNoSingleNodeProvesAPartitionWithoutWitnesses(t *testing.T) {
-	nodes := []admin.NodeStatus{
+	nodes := []api.NodeStatus{
 		{Name: "n0", Rack: "r0"}, {Name: "n1", Rack: "r0"}, {Name: "n2", Rack: "r1"}, {Name: "n3", Rack: "r2"}, {Name: "n4", Alive: true},
 	}
-	summary := Summarize(&admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{
+	summary := Summarize(&api.Diagnosis{Partitions: []api.PartitionDiagnosis{
 		newBlockedPartition(nil, "n0", "n1", "n2"),
 		newBlockedPartition(nil, "n0", "n1"),
-		newBlockedPartition([]admin.Survivor{{Witness: true}}, "n3"),
-		newBlockedPartition([]admin.Survivor{{Witness: true}}, "n2", "n4"),
-		newBlockedPartition([]admin.Survivor{{}}),
+		newBlockedPartition([]api.Survivor{{Witness: true}}, "n3"),
+		newBlockedPartition([]api.Survivor{{Witness: true}}, "n2", "n4"),
+		newBlockedPartition([]api.Survivor{{}}),
 	}}, nodes, false)
 	require.Equal(t, []Step{{"n3", 1, 1}, {"n0", 0, 1}, {"n1", 2, 3}}, summary.Nodes)
 	require.Equal(t, []Step{{"r0", 2, 2}, {"r2", 1, 3}}, summary.Racks)
@@ -87,22 +87,22 @@ func TestEachStepIsTheBestAndItsTotalIsExact(t *testing.T) {
 }
 
 func TestTimelineSplitsAtAPause(t *testing.T) {
-	newGroup := func(kind string, second int64, dropped ...string) admin.EventGroup {
-		return admin.EventGroup{Kind: kind, Count: 1, First: time.Unix(second, 0), Last: time.Unix(second, 0), Dropped: dropped}
+	newGroup := func(kind string, second int64, dropped ...string) api.EventGroup {
+		return api.EventGroup{Kind: kind, Count: 1, First: time.Unix(second, 0), Last: time.Unix(second, 0), Dropped: dropped}
 	}
-	groups := []admin.EventGroup{newGroup("seal", 60), newGroup("drop", 3, "n2"), newGroup("seal", 2), newGroup("drop", 1, "n10", "n2")}
+	groups := []api.EventGroup{newGroup("seal", 60), newGroup("drop", 3, "n2"), newGroup("seal", 2), newGroup("drop", 1, "n10", "n2")}
 	timeline := BuildTimeline(groups)
 	require.Len(t, timeline, 3)
-	require.Equal(t, admin.EventGroup{
+	require.Equal(t, api.EventGroup{
 		Kind: "drop", Count: 2, First: time.Unix(1, 0), Last: time.Unix(3, 0), Dropped: []string{"n2", "n10"},
 	}, timeline[0])
-	require.Equal(t, []admin.EventGroup{{Kind: "seal", Count: 2, First: time.Unix(2, 0), Last: time.Unix(60, 0)}}, CountDecisions(groups))
+	require.Equal(t, []api.EventGroup{{Kind: "seal", Count: 2, First: time.Unix(2, 0), Last: time.Unix(60, 0)}}, CountDecisions(groups))
 }
 
 func TestPlanForALostBlockNamesTheDownNodeBesideALiveOne(t *testing.T) {
-	partition := newBlockedPartition([]admin.Survivor{{Witness: true}}, "n0", "n1")
-	partition.Loss = &admin.Loss{LastDecreeSource: recovery.SourceBlock}
-	nodes := []admin.NodeStatus{{Name: "n0", Alive: true}, {Name: "n1"}}
-	summary := Summarize(&admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{partition}}, nodes, false)
+	partition := newBlockedPartition([]api.Survivor{{Witness: true}}, "n0", "n1")
+	partition.Loss = &api.Loss{LastDecreeSource: recovery.SourceBlock}
+	nodes := []api.NodeStatus{{Name: "n0", Alive: true}, {Name: "n1"}}
+	summary := Summarize(&api.Diagnosis{Partitions: []api.PartitionDiagnosis{partition}}, nodes, false)
 	require.Equal(t, []Step{{"n1", 1, 1}}, summary.Nodes)
 }

@@ -5,16 +5,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 func TestKeysOfADiagnosedPartitionWithIncompleteEvidenceAreAtRisk(t *testing.T) {
-	diagnosis := &admin.Diagnosis{Unresponsive: []string{"n0"}, Partitions: []admin.PartitionDiagnosis{
-		{ID: 0, Survivors: []admin.Survivor{{Node: "n0"}}},
-		{ID: 1, Survivors: []admin.Survivor{{Node: "n1"}}},
-		{ID: 2, Survivors: []admin.Survivor{{Node: "n1"}}},
+	diagnosis := &api.Diagnosis{Unresponsive: []string{"n0"}, Partitions: []api.PartitionDiagnosis{
+		{ID: 0, Survivors: []api.Survivor{{Node: "n0"}}},
+		{ID: 1, Survivors: []api.Survivor{{Node: "n1"}}},
+		{ID: 2, Survivors: []api.Survivor{{Node: "n1"}}},
 	}}
-	partitions := []admin.Partition{{ID: 0}, {ID: 1, Primary: new("n0")}, {ID: 2, Primary: new("n1"), Damaged: true}}
+	partitions := []api.Partition{{ID: 0}, {ID: 1, Primary: new("n0")}, {ID: 2, Primary: new("n1"), Damaged: true}}
 	index := NewLossIndex(diagnosis, nil)
 	index.AddUnexaminedPartitions(diagnosis, partitions)
 	for id, expected := range []Match{MatchPartition, MatchPartition, MatchNone} {

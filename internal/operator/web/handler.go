@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
@@ -72,15 +73,15 @@ func handleQuery(mux *http.ServeMux, path string, query func(*http.Request) (any
 		case err == nil:
 			admin.WriteJSON(writer, http.StatusOK, result)
 		case errors.Is(err, errInvalidPartition):
-			admin.WriteJSON(writer, http.StatusBadRequest, admin.Error{Message: err.Error()})
+			admin.WriteJSON(writer, http.StatusBadRequest, api.Error{Message: err.Error()})
 		default:
-			admin.WriteJSON(writer, http.StatusBadGateway, admin.Error{Message: err.Error()})
+			admin.WriteJSON(writer, http.StatusBadGateway, api.Error{Message: err.Error()})
 		}
 	})
 }
 
 type overview struct {
-	Status *admin.Status `json:"status"`
+	Status *api.Status `json:"status"`
 	// States has one character for each partition: see stateCodes and damagedCode.
 	States string `json:"states"`
 }

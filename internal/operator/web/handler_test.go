@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
@@ -33,22 +34,22 @@ type fakeLeader struct {
 }
 
 func (l *fakeLeader) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
-	request := admin.Request{Partition: new(model.PartitionID)}
+	request := api.Request{Partition: new(model.PartitionID)}
 	_ = json.NewDecoder(httpRequest.Body).Decode(&request)
 	var response any
 	switch path := httpRequest.URL.Path; {
 	case l.isRefusing.Load():
 		writer.WriteHeader(http.StatusConflict)
-		response = admin.Error{Message: "the service was rolled back"}
-	case path == admin.PathStatus:
-		status := admin.Status{
-			Leader: "m0", Alarms: []string{}, Partitions: admin.PartitionCounts{Healthy: 42_000, Dead: 6000},
-			Rebuild: admin.RebuildStatus{
+		response = api.Error{Message: "the service was rolled back"}
+	case path == api.PathStatus:
+		status := api.Status{
+			Leader: "m0", Alarms: []string{}, Partitions: api.PartitionCounts{Healthy: 42_000, Dead: 6000},
+			Rebuild: api.RebuildStatus{
 				BytesRemaining: 2e9, BytesPerSecond: 5e7, EstimatedSeconds: 40, LimitingNode: "n7", LiveP99Milliseconds: 3.5,
 			},
 		}
 		for index := range 400 {
-			status.Nodes = append(status.Nodes, admin.NodeStatus{
+			status.Nodes = append(status.Nodes, api.NodeStatus{
 				Name: fmt.Sprintf("n%d", index), Rack: fmt.Sprintf("r%d", index%20), Alive: index%2 == 0 || index%20 == 1 && l.hasRackReturned.Load(),
 			})
 		}
@@ -56,8 +57,8 @@ func (l *fakeLeader) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Req
 			status.Partitions.Damaged = 1
 		}
 		response = status
-	case path == admin.PathPartitions:
-		partitions := make([]admin.Partition, partitionCount)
+	case path == api.PathPartitions:
+		partitions := make([]api.Partition, partitionCount)
 		for index := range partitions {
 			partitions[index].State = "healthy"
 			if index%8 == 0 {
@@ -65,22 +66,22 @@ func (l *fakeLeader) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Req
 			}
 		}
 		partitions[1].Damaged = l.hasLostBlock.Load()
-		response = admin.PartitionList{Partitions: partitions}
-	case path == admin.PathDiagnose && l.isRecovered.Load():
-		response = admin.Diagnosis{}
-	case path == admin.PathDiagnose:
-		response = admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{{
+		response = api.PartitionList{Partitions: partitions}
+	case path == api.PathDiagnose && l.isRecovered.Load():
+		response = api.Diagnosis{}
+	case path == api.PathDiagnose:
+		response = api.Diagnosis{Partitions: []api.PartitionDiagnosis{{
 			ID: *request.Partition, State: "dead", Verdict: "unproven", Rule: "none",
-			WaitingFor: []string{"n1", "n3"}, Survivors: []admin.Survivor{{Node: "n4"}},
-			Loss: &admin.Loss{
-				BestCopy:    admin.Point{Decree: model.Decree(l.keptDecree.Load())},
-				FirstDecree: 1235, LastDecree: 3400, Keys: []admin.Text{admin.Text(markupKey)}, KeyRanges: []admin.KeyRange{},
+			WaitingFor: []string{"n1", "n3"}, Survivors: []api.Survivor{{Node: "n4"}},
+			Loss: &api.Loss{
+				BestCopy:    api.Point{Decree: model.Decree(l.keptDecree.Load())},
+				FirstDecree: 1235, LastDecree: 3400, Keys: []api.Text{api.Text(markupKey)}, KeyRanges: []api.KeyRange{},
 			},
 		}}}
-	case path == admin.PathMember || path == admin.PathView:
-		response = admin.MemberReport{Leader: "m0"}
-	case path == admin.PathHistory:
-		response = admin.History{DropHistory: []admin.Event{{Kind: "drop", Dropped: []string{"n4"}, WriteSet: []string{"n1", "n3"}}}}
+	case path == api.PathMember || path == api.PathView:
+		response = api.MemberReport{Leader: "m0"}
+	case path == api.PathHistory:
+		response = api.History{DropHistory: []api.Event{{Kind: "drop", Dropped: []string{"n4"}, WriteSet: []string{"n1", "n3"}}}}
 	default:
 		l.t.Errorf("the page requested %s", path)
 	}

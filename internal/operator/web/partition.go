@@ -4,24 +4,24 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/observer"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
 
 // partitionDetail is one partition's report, with the texts that `salvor diagnose --partition` prints.
 type partitionDetail struct {
-	Partition   *admin.PartitionDiagnosis `json:"partition"`
-	Provisional bool                      `json:"provisional"`
-	Facts       []triage.Fact             `json:"facts"`
-	Timeline    []triage.WriteSetRow      `json:"timeline"`
+	Partition   *api.PartitionDiagnosis `json:"partition"`
+	Provisional bool                    `json:"provisional"`
+	Facts       []triage.Fact           `json:"facts"`
+	Timeline    []triage.WriteSetRow    `json:"timeline"`
 	// Losses lists the approved losses, and then the present report, if any.
 	Losses []lossReport `json:"losses"`
 }
 
 type lossReport struct {
-	*admin.Loss
+	*api.Loss
 	Title string        `json:"title"`
 	Facts []triage.Fact `json:"facts"`
 }
@@ -47,7 +47,7 @@ func getPartitionDetail(ctx context.Context, watcher observer.Observer, id model
 		Facts: triage.ExplainVerdict(partition), Timeline: triage.ExplainWriteSet(history.DropHistory, partition.Survivors),
 	}
 	detail.Facts = append(detail.Facts, triage.ExplainDonations(history.Donations)...)
-	addLoss := func(title string, loss *admin.Loss) {
+	addLoss := func(title string, loss *api.Loss) {
 		if loss != nil {
 			detail.Losses = append(detail.Losses, lossReport{loss, title, triage.ExplainLoss(loss)})
 		}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
@@ -130,14 +130,14 @@ func (c *testCluster) listBlockKeys(file *model.TableFile, block int64, size int
 	return slices.DeleteFunc(c.listKeys(), func(key string) bool { return !containsValue(content, c.latest[key], size) })
 }
 
-func isInKeyRanges(loss *admin.Loss, key string) bool {
-	return slices.ContainsFunc(loss.KeyRanges, func(keys admin.KeyRange) bool {
+func isInKeyRanges(loss *api.Loss, key string) bool {
+	return slices.ContainsFunc(loss.KeyRanges, func(keys api.KeyRange) bool {
 		return key >= string(keys.Start) && (len(keys.End) == 0 || key <= string(keys.End))
 	})
 }
 
 // requireBlockReport scrubs, and requires a report of exactly the ascending blocks of file.
-func (c *testCluster) requireBlockReport(file *model.TableFile, blocks []int64) *admin.Loss {
+func (c *testCluster) requireBlockReport(file *model.TableFile, blocks []int64) *api.Loss {
 	c.waitUntilHealthy()
 	require.Positive(c.t, c.runTask(wire.TaskScrub).BlocksUnrepairable)
 	diagnosis := c.diagnose(0)
@@ -154,7 +154,7 @@ func (c *testCluster) requireBlockReport(file *model.TableFile, blocks []int64) 
 
 // requireBlockLoss requires that lostKeys answer DAMAGED until loss is approved and are absent afterwards, and
 // that only keys in the reported ranges ever differ from their latest values.
-func (c *testCluster) requireBlockLoss(loss *admin.Loss, lostKeys []string) {
+func (c *testCluster) requireBlockLoss(loss *api.Loss, lostKeys []string) {
 	for _, key := range c.listKeys() {
 		if call := c.Get(key); call.IsOK() && !slices.Contains(lostKeys, key) {
 			require.Equal(c.t, c.latest[key].Value, call.Value, key)

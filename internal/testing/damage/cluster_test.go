@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -113,7 +113,7 @@ func (c *testCluster) requireValidHistory() {
 	require.NoError(c.t, err)
 }
 
-func (c *testCluster) runTask(kind wire.TaskKind) admin.TaskState {
+func (c *testCluster) runTask(kind wire.TaskKind) api.TaskState {
 	c.t.Helper()
 	state, err := c.RunTask(kind)
 	require.NoError(c.t, err)
@@ -170,7 +170,7 @@ func (c *testCluster) startNode(node *sim.Node) {
 	require.NoError(c.t, node.ExitErr)
 }
 
-func (c *testCluster) diagnose(partition model.PartitionID) admin.PartitionDiagnosis {
+func (c *testCluster) diagnose(partition model.PartitionID) api.PartitionDiagnosis {
 	c.t.Helper()
 	diagnosis, err := c.Diagnose(partition)
 	require.NoError(c.t, err)
@@ -178,7 +178,7 @@ func (c *testCluster) diagnose(partition model.PartitionID) admin.PartitionDiagn
 }
 
 // approveLoss approves a report of partition 0, and waits until nothing is at risk.
-func (c *testCluster) approveLoss(loss *admin.Loss) {
+func (c *testCluster) approveLoss(loss *api.Loss) {
 	c.t.Helper()
 	_, err := c.Approve(0, loss.Token)
 	require.NoError(c.t, err)

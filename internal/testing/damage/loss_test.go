@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -133,7 +133,7 @@ func (r *lossRun) damageBlocksOnAllCopies() {
 type lossMeasurement struct{ reportedCount, likelyCount, lostCount int }
 
 // compareWithReceipts reads every acknowledged write back after the approval of loss.
-func (r *lossRun) compareWithReceipts(loss *admin.Loss) (measured lossMeasurement) {
+func (r *lossRun) compareWithReceipts(loss *api.Loss) (measured lossMeasurement) {
 	isBlockLoss := loss.LastDecreeSource == "block"
 	if !isBlockLoss {
 		measured.reportedCount = int(loss.CountDecrees(loss.LastDecree))

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -97,9 +97,9 @@ func TestMergeResumesAfterACrashOfEitherSide(t *testing.T) {
 		c.waitUntil("the crash point is reached", func() bool {
 			if !isScrubStarted && c.IsHealthy() {
 				isScrubStarted = true
-				sim.StartCommand(c.Cluster, func(leader *meta.Leader, done func(admin.TaskState, error)) {
+				sim.StartCommand(c.Cluster, func(leader *meta.Leader, done func(api.TaskState, error)) {
 					leader.PollTask(wire.TaskScrub, 1, done)
-				}, func(admin.TaskState, error) {})
+				}, func(api.TaskState, error) {})
 			}
 			return len(donations) >= crashPoint
 		})

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -68,12 +68,12 @@ func (c *testCluster) quarantineWrite(skipped *sim.Node) {
 	c.waitUntilHealthy()
 }
 
-func (c *testCluster) exportQuarantine() (writes []admin.QuarantinedWrite) {
+func (c *testCluster) exportQuarantine() (writes []api.QuarantinedWrite) {
 	list, err := sim.RunCommand(c.Cluster, (*meta.Leader).ListQuarantine)
 	require.NoError(c.t, err)
 	require.Empty(c.t, list.Unreachable)
 	for _, item := range list.Items {
-		page, err := sim.RunCommand(c.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
+		page, err := sim.RunCommand(c.Cluster, func(leader *meta.Leader, done func(api.QuarantinePage, error)) {
 			leader.ExportQuarantine(item.Node, item.Name, nil, done)
 		})
 		require.NoError(c.t, err)

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -23,8 +23,8 @@ func TestEmptyMetadataServiceIsACriticalAlarm(t *testing.T) {
 		for _, node := range s.Nodes {
 			node.Start()
 		}
-		found := s.waitForCondition(admin.ConditionMetadataLost, admin.SubjectCluster)
-		require.True(s.t, found.IsAlarm() && found.Severity == admin.SeverityCritical)
+		found := s.waitForCondition(api.ConditionMetadataLost, api.SubjectCluster)
+		require.True(s.t, found.IsAlarm() && found.Severity == api.SeverityCritical)
 	})
 }
 
@@ -38,7 +38,7 @@ func TestEvenSplitOfTheNodesIsACriticalAlarm(t *testing.T) {
 			}
 		}
 		s.Run(10 * time.Second)
-		diagnosis, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Diagnosis, error)) { leader.Diagnose(nil, done) })
+		diagnosis, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.Diagnosis, error)) { leader.Diagnose(nil, done) })
 		require.NoError(s.t, err)
 		require.True(s.t, diagnosis.HasNetworkSplit(), diagnosis.Conditions)
 		require.False(s.t, diagnosis.IsAllWell())
@@ -52,7 +52,7 @@ func TestNodeWithAnExpiredCertificateIsNotSafeToStop(t *testing.T) {
 		s.waitForIdleDisks()
 		require.True(s.t, s.checkStop(s.c).OK)
 		s.GetLeader().SetCertificateExpiry(getName(s.c), time.Unix(1, 0))
-		s.waitForCondition(admin.ConditionCertificateExpired, getName(s.c))
+		s.waitForCondition(api.ConditionCertificateExpired, getName(s.c))
 		check := s.checkStop(s.c)
 		require.False(s.t, check.OK)
 		require.Equal(s.t, getNames(s.c), check.ExpiredCertificates)

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -90,7 +90,7 @@ func TestRetiredCopyOfAnApprovedBlockIsQuarantined(t *testing.T) {
 		require.Zero(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
 		items := s.listQuarantine()
 		require.Len(s.t, items, 1)
-		require.True(s.t, slices.ContainsFunc(s.exportFirstPage(items[0]).Writes, func(write admin.QuarantinedWrite) bool {
+		require.True(s.t, slices.ContainsFunc(s.exportFirstPage(items[0]).Writes, func(write api.QuarantinedWrite) bool {
 			return string(write.Key) == writes[0].Key
 		}))
 	})

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
@@ -134,7 +134,7 @@ func TestReportWithoutAWarningIsRefusedOnceNoNodeFindsTheDirectory(t *testing.T)
 		require.ErrorContains(s.t, err, "the archive was NOT found")
 		diagnosis := s.diagnosePartition(0)
 		require.Contains(s.t, diagnosis.Reason, "the archive was NOT found")
-		require.Equal(s.t, loss.Token+admin.ArchiveWaiverSuffix, diagnosis.Loss.Token)
+		require.Equal(s.t, loss.Token+api.ArchiveWaiverSuffix, diagnosis.Loss.Token)
 		s.setStoreContents(contents)
 		s.verifyApprovedKeysAreKept()
 	})

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -204,7 +204,7 @@ func TestApprovalDuringASalvageFromASlowStore(t *testing.T) {
 }
 
 // reportBlockWithoutWarning loses a block while the store fails, and returns a report made once all but its tables are readable again.
-func (s *scenario) reportBlockWithoutWarning() *admin.Loss {
+func (s *scenario) reportBlockWithoutWarning() *api.Loss {
 	s.t.Helper()
 	s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
 	s.loseUnarchivedBlock()
@@ -225,8 +225,8 @@ func (s *scenario) requireEndedApproval() {
 	s.Run(70 * time.Second)
 	require.Empty(s.t, s.GetRecord(0).Deletions)
 	require.Empty(s.t, s.GetRecord(0).AcceptedBlocks)
-	var recovery *admin.Recovery
-	s.GetLeader().Recover(new(model.PartitionID), func(answer admin.Recovery, _ error) { recovery = &answer })
+	var recovery *api.Recovery
+	s.GetLeader().Recover(new(model.PartitionID), func(answer api.Recovery, _ error) { recovery = &answer })
 	s.waitUntil("the leader answers", func() bool { return recovery != nil })
 	require.True(s.t, recovery.ApprovalEnded)
 	require.False(s.t, recovery.IsComplete())

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
@@ -134,7 +134,7 @@ func TestArchiveRepairsAnEntryThatIsBadOnEveryCopy(t *testing.T) {
 		}
 		s.startNodes(s.Nodes...)
 		s.verifyLosslessRecovery()
-		require.True(s.t, slices.ContainsFunc(s.getLastSeal().Evidence, func(survivor admin.Survivor) bool { return survivor.Node == model.ArchiveName }))
+		require.True(s.t, slices.ContainsFunc(s.getLastSeal().Evidence, func(survivor api.Survivor) bool { return survivor.Node == model.ArchiveName }))
 	})
 }
 
@@ -190,7 +190,7 @@ func TestArchiveIsNeverAWitness(t *testing.T) {
 		s.cutPower(s.Nodes...)
 		s.startNodes(s.a)
 		diagnosis := s.requireUnproven(s.b, s.c)
-		require.Equal(s.t, admin.Survivor{
+		require.Equal(s.t, api.Survivor{
 			Node: model.ArchiveName, Ballot: last.Response.Ballot, Committed: last.Response.Decree, Prepared: last.Response.Decree,
 		}, diagnosis.Survivors[1])
 	})
@@ -237,12 +237,12 @@ func TestArchiveThatShrinksDuringARestoreGetsAnotherReport(t *testing.T) {
 		s.waitUntilRestorable(last)
 		s.wipeReplicas()
 		s.startNodes(s.Nodes...)
-		_, err := s.SetRebuild(admin.RebuildChange{Paused: new(true)})
+		_, err := s.SetRebuild(api.RebuildChange{Paused: new(true)})
 		require.NoError(s.t, err)
 		s.approveFromArchive(last)
 		s.requireNever(observationPeriod, "the restore ignores the pause", func() bool { return s.getServer() != nil })
 		require.NoError(s.t, s.Store.Delete(slices.DeleteFunc(s.Store.ListNames(), func(name string) bool { return slices.Contains(names, name) })))
-		_, err = s.SetRebuild(admin.RebuildChange{Paused: new(false)})
+		_, err = s.SetRebuild(api.RebuildChange{Paused: new(false)})
 		require.NoError(s.t, err)
 		s.Run(5 * time.Second)
 		loss := s.diagnosePartition(0).Loss

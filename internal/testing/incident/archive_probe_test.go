@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
@@ -49,7 +49,7 @@ func TestApprovalIsRefusedWhileOneNodeReadsTheStore(t *testing.T) {
 // approveOnce sends one approval request, and does not repeat it after meta.ErrNotLeader.
 func (s *scenario) approveOnce(token string) error {
 	isDone, result := false, error(nil)
-	s.GetLeader().Approve(0, token, "operator", func(_ admin.Recovery, err error) { isDone, result = true, err })
+	s.GetLeader().Approve(0, token, "operator", func(_ api.Recovery, err error) { isDone, result = true, err })
 	s.waitUntil("the approval is answered", func() bool { return isDone })
 	return result
 }
@@ -126,9 +126,9 @@ func TestTokenIsNotStaleWhileANewLeaderReadsTheArchive(t *testing.T) {
 		s.setStoreFate(sim.StoreIsSlow, 2*time.Second, isStoreRead)
 		s.electLeaders(1)
 		_, err := s.Approve(0, token)
-		require.ErrorContains(s.t, err, admin.ArchiveReadOverdueMessage)
+		require.ErrorContains(s.t, err, api.ArchiveReadOverdueMessage)
 		for deadline := s.Now() + 5*time.Minute; err != nil && s.Now() < deadline; _, err = s.Approve(0, token) {
-			require.ErrorContains(s.t, err, admin.ArchiveReadOverdueMessage)
+			require.ErrorContains(s.t, err, api.ArchiveReadOverdueMessage)
 		}
 		require.NoError(s.t, err)
 	})

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -21,7 +21,7 @@ func (s *scenario) newEmptyCluster() *scenario {
 	return target
 }
 
-func (s *scenario) planRestore(maxTime int64) *admin.RestoreRequest {
+func (s *scenario) planRestore(maxTime int64) *api.RestoreRequest {
 	request, gaps, err := s.openArchive().PlanRestore(maxTime)
 	require.NoError(s.t, err)
 	require.Empty(s.t, gaps)

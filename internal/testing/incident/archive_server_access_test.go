@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -32,8 +32,8 @@ func (s *scenario) hangStoreReads(hung *sim.Node, latency time.Duration) {
 func (s *scenario) requireRefusedApproval() {
 	s.t.Helper()
 	diagnosis := s.diagnosePartition(0)
-	token := strings.TrimSuffix(diagnosis.Loss.Token, admin.ArchiveWaiverSuffix)
-	for _, suffix := range []string{admin.ArchiveWaiverSuffix, ""} {
+	token := strings.TrimSuffix(diagnosis.Loss.Token, api.ArchiveWaiverSuffix)
+	for _, suffix := range []string{api.ArchiveWaiverSuffix, ""} {
 		_, err := s.Approve(0, token+suffix)
 		require.ErrorContains(s.t, err, "which serves the partition")
 	}
@@ -60,7 +60,7 @@ func TestLateReadOfAnotherNodeRevokesAWaiver(t *testing.T) {
 		s.hangStoreReads(s.a, time.Second)
 		s.loseUnarchivedBlock()
 		loss := s.diagnosePartition(0).Loss
-		require.True(s.t, strings.HasSuffix(loss.Token, admin.ArchiveWaiverSuffix))
+		require.True(s.t, strings.HasSuffix(loss.Token, api.ArchiveWaiverSuffix))
 		s.approveLoss(0, loss)
 		s.requireEndedApproval()
 		s.verifyApprovedKeysAreKept()

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/archives"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
@@ -82,7 +82,7 @@ func (s *scenario) verifyArchive(removesDamaged bool) *archives.Verification {
 	return result
 }
 
-func (s *scenario) getArchiveReport() admin.Archive {
+func (s *scenario) getArchiveReport() api.Archive {
 	report, err := s.GetLeader().GetArchive()
 	require.NoError(s.t, err)
 	return report

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/node"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
@@ -27,7 +27,7 @@ func TestIncident60BootstrapStoresNothingWithoutEveryNode(t *testing.T) {
 			target.Start()
 		}
 		_, err := s.Bootstrap()
-		require.ErrorIs(s.t, err, admin.ErrBootstrapIncomplete)
+		require.ErrorIs(s.t, err, api.ErrBootstrapIncomplete)
 		require.ErrorContains(s.t, err, "4 did not answer")
 		s.requireNever(time.Minute, "the empty service stored an entry", func() bool { return s.GetLogLength() > 0 })
 	})
@@ -43,7 +43,7 @@ func TestIncident60BootstrapDoesNotUseAnEarlierAnswer(t *testing.T) {
 		s.b.Start()
 		s.c.Start()
 		_, err := s.Bootstrap()
-		require.ErrorIs(s.t, err, admin.ErrBootstrapIncomplete)
+		require.ErrorIs(s.t, err, api.ErrBootstrapIncomplete)
 
 		s.c.Restore(intact)
 		s.a.Start()

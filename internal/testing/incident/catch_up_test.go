@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -154,7 +154,7 @@ func TestIncident71CopyFinishesUnderOverwrites(t *testing.T) {
 		start := s.Now()
 		s.writeAndFlush(keys[:filledKeyCount/4])
 		rate := int64(1.5 * filledSize / 4 / (s.Now() - start).Seconds())
-		_, err := s.SetRebuild(admin.RebuildChange{FixedRate: &rate})
+		_, err := s.SetRebuild(api.RebuildChange{FixedRate: &rate})
 		require.NoError(s.t, err)
 		s.dropReplica(s.c)
 		s.c.Wipe()
@@ -166,7 +166,7 @@ func TestIncident71CopyFinishesUnderOverwrites(t *testing.T) {
 			s.writeAndFlush(keys[index:][:flushedKeyCount])
 			s.Run(max(partEnd-s.Now(), 0))
 		}
-		_, err = s.SetRebuild(admin.RebuildChange{FixedRate: new(int64(1 << 30))})
+		_, err = s.SetRebuild(api.RebuildChange{FixedRate: new(int64(1 << 30))})
 		require.NoError(s.t, err)
 		s.verifySoleCopy(s.c)
 	})

@@ -9,16 +9,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-func (s *scenario) waitForCondition(kind admin.ConditionKind, subject string) (found admin.Condition) {
+func (s *scenario) waitForCondition(kind api.ConditionKind, subject string) (found api.Condition) {
 	s.t.Helper()
 	s.waitUntil(fmt.Sprint("the status has the condition ", kind, " of ", subject), func() bool {
-		return slices.ContainsFunc(s.GetLeader().GetStatus().Conditions, func(condition admin.Condition) bool {
+		return slices.ContainsFunc(s.GetLeader().GetStatus().Conditions, func(condition api.Condition) bool {
 			found = condition
 			return condition.Kind == kind && condition.Subject == subject
 		})
@@ -48,7 +48,7 @@ func TestDiskIsReportedBeforeAndWhileItIsFull(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		s.waitForNoCondition()
 		s.c.Disk.SetFreeBytes(new(int64(s.Config.Settings.LogSize / 2)))
-		s.waitForCondition(admin.ConditionDiskSpaceLow, getName(s.c))
+		s.waitForCondition(api.ConditionDiskSpaceLow, getName(s.c))
 		require.Positive(s.t, s.GetLeader().GetStatus().Nodes[s.c.ID].FreeBytes)
 
 		freeDisk := s.keepDiskFull(s.c)
@@ -58,9 +58,9 @@ func TestDiskIsReportedBeforeAndWhileItIsFull(t *testing.T) {
 			require.Less(s.t, writeCount, 5000, "writes to a full disk without an alarm")
 			s.sendWrite(s.a)
 		}
-		full := s.waitForCondition(admin.ConditionDiskUnusable, getName(s.c))
+		full := s.waitForCondition(api.ConditionDiskUnusable, getName(s.c))
 		require.Contains(s.t, s.GetLeader().GetStatus().Alarms, full.String())
-		check, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.StopCheck, error)) {
+		check, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.StopCheck, error)) {
 			leader.CheckStop(getNames(s.b), done)
 		})
 		require.NoError(s.t, err)
@@ -76,23 +76,23 @@ func TestStatusTellsWhetherTheSurvivorsHaveSpaceForARebuild(t *testing.T) {
 		s.runTask(wire.TaskCheckpoint)
 		s.Run(3 * time.Second)
 		s.dropReplica(s.c)
-		s.waitForCondition(admin.ConditionNodeDown, getName(s.c))
+		s.waitForCondition(api.ConditionNodeDown, getName(s.c))
 		status := s.GetLeader().GetStatus().Rebuild
 		require.Positive(s.t, status.MissingBytes)
 		require.Greater(s.t, status.SpareBytes, status.MissingBytes)
 		for _, node := range s.Nodes {
 			s.keepDiskFull(node)
 		}
-		s.waitForCondition(admin.ConditionRebuildLacksSpace, admin.SubjectCluster)
+		s.waitForCondition(api.ConditionRebuildLacksSpace, api.SubjectCluster)
 	})
 }
 
 func TestCancelledDrainReturnsTheNodeToItsWriteSets(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		_, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.DrainState, error)) { leader.Drain(getName(s.c), done) })
+		_, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.DrainState, error)) { leader.Drain(getName(s.c), done) })
 		require.NoError(s.t, err)
 		s.waitForWriteSet(s.a, s.b)
-		require.Equal(s.t, "salvor drain --cancel "+getName(s.c), s.waitForCondition(admin.ConditionNodeDraining, getName(s.c)).Next)
+		require.Equal(s.t, "salvor drain --cancel "+getName(s.c), s.waitForCondition(api.ConditionNodeDraining, getName(s.c)).Next)
 
 		_, err = sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(struct{}, error)) {
 			leader.CancelDrain(getName(s.c), func(err error) { done(struct{}{}, err) })

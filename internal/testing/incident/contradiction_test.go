@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -31,16 +31,16 @@ func (s *scenario) loseWritesOnTwoDisks() []*sim.Call {
 }
 
 // requireStopped requires that every node refuses clients, and that the loss report has exactly the keys of writes.
-func (s *scenario) requireStopped(writes []*sim.Call) *admin.Loss {
+func (s *scenario) requireStopped(writes []*sim.Call) *api.Loss {
 	s.t.Helper()
 	s.waitUntil("the partition is stopped", func() bool { return s.GetRecord(0).IsStopped() })
 	s.waitForWriteSet(s.a, s.b, s.c)
 	diagnosis := s.requireUnproven()
 	require.Equal(s.t, wire.RouteUnavailable, s.GetRoute(0).State)
 	require.Contains(s.t, diagnosis.Reason, getName(s.c)+" returned with the committed decrees")
-	var keys []admin.Text
+	var keys []api.Text
 	for _, write := range writes {
-		keys = append(keys, admin.Text(write.Key))
+		keys = append(keys, api.Text(write.Key))
 	}
 	require.ElementsMatch(s.t, keys, diagnosis.Loss.Keys)
 	alarms := s.listOtherAlarms()
@@ -50,7 +50,7 @@ func (s *scenario) requireStopped(writes []*sim.Call) *admin.Loss {
 }
 
 // requireReportedDecrees requires that loss is exactly the decrees of writes.
-func (s *scenario) requireReportedDecrees(loss *admin.Loss, writes []*sim.Call) {
+func (s *scenario) requireReportedDecrees(loss *api.Loss, writes []*sim.Call) {
 	s.t.Helper()
 	first, last := writes[0].Response, writes[len(writes)-1].Response
 	require.Equal(s.t, []any{first.Decree, last.Decree - 1, last.Decree, last.Ballot, recovery.SourceWitness},
@@ -112,7 +112,7 @@ func TestIncident65DigestConflictStopsThePartitionAfterItsSealIsPruned(t *testin
 		s.waitForWriteSet(s.a, s.b, s.c)
 		loss := s.requireUnproven().Loss
 		require.Equal(s.t, lost[1].Response.Decree, loss.CommittedThrough)
-		require.Subset(s.t, loss.Keys, []admin.Text{admin.Text(lost[0].Key), admin.Text(lost[1].Key)})
+		require.Subset(s.t, loss.Keys, []api.Text{api.Text(lost[0].Key), api.Text(lost[1].Key)})
 		s.approveLoss(0, loss)
 		s.requireValues(s.writeKey())
 	})

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -43,7 +43,7 @@ func TestCopyJoinsUnderWritesDespiteDiskLatency(t *testing.T) {
 		runScenario(t, filledOptions, func(s *scenario) {
 			s.description = name
 			keys := s.fillWithRuns()
-			s.setRebuild(admin.RebuildChange{FixedRate: new(int64(3e6))})
+			s.setRebuild(api.RebuildChange{FixedRate: new(int64(3e6))})
 			s.dropReplica(s.c)
 			s.c.Wipe()
 			s.startNodes(s.c)
@@ -54,7 +54,7 @@ func TestCopyJoinsUnderWritesDespiteDiskLatency(t *testing.T) {
 			for _, node := range s.Nodes {
 				node.EndSlowness()
 			}
-			s.setRebuild(admin.RebuildChange{FixedRate: new(int64(1 << 30))})
+			s.setRebuild(api.RebuildChange{FixedRate: new(int64(1 << 30))})
 			s.Run(time.Second)
 			s.verifySoleCopy(s.c)
 		})
@@ -66,7 +66,7 @@ func TestWipedNodeInACrashLoopIsReplaced(t *testing.T) {
 	variants := map[string]func(*sim.Node){"wiped once": (*sim.Node).Kill, "wiped by each crash": (*sim.Node).Wipe}
 	runVariants(t, sim.Options{Nodes: 4, Configure: keepEntriesInLog}, variants, func(s *scenario, crash func(*sim.Node)) {
 		s.fillTables(16 * rebuildKeyCount)
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate / 8))})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate / 8))})
 		s.b.Wipe()
 		for deadline := s.Now() + 2*s.Config.Settings.ReplaceLoneAfter; len(s.GetRecord(0).Copies) == model.ReplicaCount; {
 			require.Less(s.t, s.Now(), deadline, "no replacement has started")
@@ -89,7 +89,7 @@ func TestPauseSparesAReturningCopyThatIsFarBehind(t *testing.T) {
 		s.SetValueSize(valueSize)
 		s.writeKeys(missedSize / valueSize)
 		s.runTask(wire.TaskCheckpoint)
-		s.setRebuild(admin.RebuildChange{Paused: new(true), FixedRate: new(int64(rate))})
+		s.setRebuild(api.RebuildChange{Paused: new(true), FixedRate: new(int64(rate))})
 		inbound := s.measureBlocks(anyAddress, s.c.Address())
 		s.startNodes(s.c)
 		s.waitUntilHealthy()
@@ -105,7 +105,7 @@ func TestCopyOnASlowerDiskJoinsUnderWrites(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		s.SetValueSize(rebuildValueSize)
 		key := s.writeKeys(rebuildKeyCount)[0].Key
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate))})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate))})
 		s.Run(2 * time.Second)
 		s.dropReplica(s.c)
 		s.c.Wipe()
@@ -121,7 +121,7 @@ func TestCopyOnASlowerDiskJoinsUnderWrites(t *testing.T) {
 // startDivergingCopy rebuilds c at a rate below that of overwriteUntil, so that each fetch is larger than the one before.
 func (s *scenario) startDivergingCopy() (keys []string) {
 	keys = s.fillWithRuns()
-	s.setRebuild(admin.RebuildChange{FixedRate: new(int64(800e3))})
+	s.setRebuild(api.RebuildChange{FixedRate: new(int64(800e3))})
 	s.dropReplica(s.c)
 	s.c.Wipe()
 	s.startNodes(s.c)
@@ -144,7 +144,7 @@ func TestDivergingCopyLeavesTheSpaceToFinish(t *testing.T) {
 		end := s.Now() + 3*waitTimeout
 		s.c.Disk.SetFreeBytes(new(int64(7 * filledSize / 2)))
 		s.overwriteUntil(keys, 500*time.Millisecond, time.Minute, func() bool { return s.Now() >= end })
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(1 << 30))})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(1 << 30))})
 		s.pollUntil(time.Minute, "the copy has joined", s.IsHealthy)
 	})
 }
@@ -172,7 +172,7 @@ func TestCopyOfAGrowingPartitionAsksForNoMerge(t *testing.T) {
 	t.Parallel()
 	runScenario(t, filledOptions, func(s *scenario) {
 		s.fillWithRuns()
-		s.setRebuild(admin.RebuildChange{Paused: new(true), FixedRate: new(int64(1 << 30))})
+		s.setRebuild(api.RebuildChange{Paused: new(true), FixedRate: new(int64(1 << 30))})
 		s.dropReplica(s.c)
 		s.c.Wipe()
 		s.startNodes(s.c)
@@ -183,7 +183,7 @@ func TestCopyOfAGrowingPartitionAsksForNoMerge(t *testing.T) {
 		}
 		s.writeAndFlush(newKeys)
 		s.c.Disk.SetFreeBytes(new(int64(filledSize * 13 / 4)))
-		s.setRebuild(admin.RebuildChange{Paused: new(false)})
+		s.setRebuild(api.RebuildChange{Paused: new(false)})
 		s.waitUntilHealthy()
 	})
 }
@@ -203,14 +203,14 @@ func TestPauseStopsANewCopyAfterItsRestart(t *testing.T) {
 		require.Equal(s.t, hasJoined, getRole(s.c).IsMember())
 		s.stopNodes(s.c)
 		s.waitForWriteSet(s.a, s.b)
-		s.setRebuild(admin.RebuildChange{Paused: new(true)})
+		s.setRebuild(api.RebuildChange{Paused: new(true)})
 		s.fillTables(rebuildKeyCount)
 		traffic := s.measureBlocks(anyAddress, s.c.Address())
 		s.startNodes(s.c)
 		s.Run(2 * observationPeriod)
 		require.Equal(s.t, hasJoined, traffic.total > 0)
 		s.restoreNetwork()
-		s.setRebuild(admin.RebuildChange{Paused: new(false)})
+		s.setRebuild(api.RebuildChange{Paused: new(false)})
 		s.verifyLosslessRecovery()
 	})
 }

@@ -7,17 +7,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
 // exportKeys returns the keys of every page of item.
-func (s *scenario) exportKeys(item admin.QuarantineItem) (keys []string) {
+func (s *scenario) exportKeys(item api.QuarantineItem) (keys []string) {
 	s.t.Helper()
 	for cursor, isDone := []byte(nil), false; !isDone; isDone = len(cursor) == 0 {
-		page, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
+		page, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.QuarantinePage, error)) {
 			leader.ExportQuarantine(item.Node, item.Name, cursor, done)
 		})
 		require.NoError(s.t, err)

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -159,7 +159,7 @@ func TestIncident49OnlyBootstrapCreatesPartitions(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		result, err := s.Bootstrap()
 		require.NoError(s.t, err)
-		require.Equal(s.t, admin.Bootstrap{Partitions: 1, Absent: []string{}}, result)
+		require.Equal(s.t, api.Bootstrap{Partitions: 1, Absent: []string{}}, result)
 
 		for _, node := range s.Nodes {
 			node.Unmount()
@@ -356,7 +356,7 @@ func TestRebuildRefusesAnEmptyOrForeignDisk(t *testing.T) {
 			s.Run(time.Second)
 			result, err := s.RebuildMeta()
 			require.NoError(t, err)
-			require.Equal(t, admin.MetaRebuild{Complete: 1}, result)
+			require.Equal(t, api.MetaRebuild{Complete: 1}, result)
 			s.waitUntilHealthy()
 			s.requireValues(write)
 		})

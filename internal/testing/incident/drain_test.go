@@ -6,23 +6,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-func (s *scenario) checkStop(nodes ...*sim.Node) admin.StopCheck {
-	check, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.StopCheck, error)) {
+func (s *scenario) checkStop(nodes ...*sim.Node) api.StopCheck {
+	check, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.StopCheck, error)) {
 		leader.CheckStop(getNames(nodes...), done)
 	})
 	require.NoError(s.t, err)
 	return check
 }
 
-func (s *scenario) pollDrain(node *sim.Node) admin.DrainState {
-	state, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.DrainState, error)) {
+func (s *scenario) pollDrain(node *sim.Node) api.DrainState {
+	state, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.DrainState, error)) {
 		leader.Drain(getName(node), done)
 	})
 	require.NoError(s.t, err)
@@ -39,7 +39,7 @@ func TestIncident14RestartThatOutrunsCatchUpIsRefused(t *testing.T) {
 		s.startNodes(s.c)
 		s.Run(time.Second)
 		require.Equal(s.t, model.RoleLearner, s.c.GetReplica(0).GetRole())
-		require.Equal(s.t, admin.StopCheck{AtRisk: []model.PartitionID{0}, WaitingFor: getNames(s.c), LocalErrors: []string{}},
+		require.Equal(s.t, api.StopCheck{AtRisk: []model.PartitionID{0}, WaitingFor: getNames(s.c), LocalErrors: []string{}},
 			s.checkStop(s.b))
 
 		s.Heal()
@@ -61,8 +61,8 @@ func TestOnlyOneOfTwoConcurrentDrainsTakesTheSpareReplica(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		var granted []*sim.Node
 		for _, node := range []*sim.Node{s.a, s.b} {
-			sim.StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.DrainState, error)) { leader.Drain(getName(node), done) },
-				func(state admin.DrainState, _ error) {
+			sim.StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.DrainState, error)) { leader.Drain(getName(node), done) },
+				func(state api.DrainState, _ error) {
 					if state.OK {
 						granted = append(granted, node)
 					}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -211,7 +211,7 @@ func TestMergesReclaimExpiredKeysWithoutFurtherRequests(t *testing.T) {
 func TestStatusNamesAWrongWallClock(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		s.b.ShiftWallClock(time.Hour)
-		require.Contains(s.t, s.waitForCondition(admin.ConditionClockWrong, getName(s.b)).Cause, "1h0m0s")
+		require.Contains(s.t, s.waitForCondition(api.ConditionClockWrong, getName(s.b)).Cause, "1h0m0s")
 		s.b.ShiftWallClock(-time.Hour)
 		s.waitForNoCondition()
 	})

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -53,7 +53,7 @@ func TestDeletesFreeAFullCluster(t *testing.T) {
 		require.NotNil(s.t, refusal)
 		require.Regexp(s.t, "the disk of n. is full", refusal.Response.Detail)
 		require.Greater(s.t, keyCount, maxFillingKeyCount/2)
-		require.Regexp(s.t, admin.ConditionDisksFull, fmt.Sprintf("%#v", s.GetLeader().GetStatus().Conditions))
+		require.Regexp(s.t, api.ConditionDisksFull, fmt.Sprintf("%#v", s.GetLeader().GetStatus().Conditions))
 
 		deleteKeys := func(firstIndex, stride int) {
 			for index := firstIndex; index < keyCount; index += stride {

@@ -5,18 +5,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // pollRecovery is one request of `salvor recover --partition 0`.
-func (s *scenario) pollRecovery() admin.Recovery {
+func (s *scenario) pollRecovery() api.Recovery {
 	s.t.Helper()
-	result, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Recovery, error)) {
+	result, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.Recovery, error)) {
 		leader.Recover(new(model.PartitionID), done)
 	})
 	require.NoError(s.t, err)
@@ -32,7 +32,7 @@ func TestIncident66ApprovalIsPendingUntilItsKeysAreAbsent(t *testing.T) {
 		}
 		require.Zero(s.t, s.GetLeader().GetStatus().Partitions.Damaged)
 		require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
-		require.Equal(s.t, admin.PartitionCounts{Healthy: 1, Damaged: 1}, s.GetLeader().GetStatus().Partitions)
+		require.Equal(s.t, api.PartitionCounts{Healthy: 1, Damaged: 1}, s.GetLeader().GetStatus().Partitions)
 		require.True(s.t, s.GetLeader().ListPartitions().Partitions[0].Damaged)
 
 		s.stopNodes(s.b, s.c)

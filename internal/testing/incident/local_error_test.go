@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -27,9 +27,9 @@ func (s *scenario) requireLocalError(messages []string, node *sim.Node, path str
 	require.Contains(s.t, messages[0], path)
 }
 
-func (s *scenario) diagnoseCluster() admin.Diagnosis {
+func (s *scenario) diagnoseCluster() api.Diagnosis {
 	s.t.Helper()
-	diagnosis, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Diagnosis, error)) { leader.Diagnose(nil, done) })
+	diagnosis, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.Diagnosis, error)) { leader.Diagnose(nil, done) })
 	require.NoError(s.t, err)
 	return diagnosis
 }

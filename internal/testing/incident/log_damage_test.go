@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
@@ -113,7 +113,7 @@ func TestIncident21DamagedLastFrameIsNotEndOfLog(t *testing.T) {
 		require.Equal(s.t, write.Response.Decree-1, s.findSurvivor(diagnosis.Survivors, s.a).Prepared)
 		require.Equal(s.t, 1, s.findSurvivor(diagnosis.Survivors, s.b).DamagedEntries)
 		s.requireLossRange(diagnosis.Loss, write.Response.Decree, write.Response.Decree, recovery.SourceWitness)
-		require.Equal(s.t, []admin.Text{admin.Text(write.Key)}, diagnosis.Loss.Keys)
+		require.Equal(s.t, []api.Text{api.Text(write.Key)}, diagnosis.Loss.Keys)
 
 		s.startNodes(s.c)
 		s.waitUntilHealthy()

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -37,7 +37,7 @@ func TestEntryThatIsDamagedOnEveryCopyLosesOnlyItself(t *testing.T) {
 		loss, decree := s.diagnosePartition(0).Loss, damaged.Response.Decree
 		require.Equal(s.t, []model.DecreeRange{{First: decree, Last: decree}}, loss.ListDecreeRanges())
 		require.Equal(s.t, []any{decree, decree, getReceipt(later[4])}, []any{loss.FirstDecree, loss.LastDecree, loss.BestCopy})
-		require.Equal(s.t, []any{[]admin.Text{admin.Text(damaged.Key)}, true}, []any{loss.Keys, loss.HasAllKeys})
+		require.Equal(s.t, []any{[]api.Text{api.Text(damaged.Key)}, true}, []any{loss.Keys, loss.HasAllKeys})
 
 		s.approveLoss(0, loss)
 		s.waitUntilHealthy()

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -36,7 +36,7 @@ func TestManualModeLeavesDeadPartitionToTool(t *testing.T) {
 
 		result, err := s.Recover()
 		require.NoError(s.t, err)
-		require.Equal(s.t, []admin.Recovered{{ID: 0, RecoveryPoint: getReceipt(write)}}, result.Recovered)
+		require.Equal(s.t, []api.Recovered{{ID: 0, RecoveryPoint: getReceipt(write)}}, result.Recovered)
 		require.Empty(s.t, result.Unrecovered)
 		s.verifyLosslessRecovery()
 	})
@@ -88,7 +88,7 @@ func TestDiagnoseChangesNothing(t *testing.T) {
 		requests := interceptMessages[*wire.Fence](s, sim.Meta, anyAddress, sim.Deliver, nil)
 
 		require.Equal(s.t, v.verdict, s.diagnosePartition(0).Verdict)
-		all, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Diagnosis, error)) { leader.Diagnose(nil, done) })
+		all, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.Diagnosis, error)) { leader.Diagnose(nil, done) })
 		require.NoError(s.t, err)
 		require.Len(s.t, all.Partitions, min(v.startedCount, 1))
 		s.Run(observationPeriod)

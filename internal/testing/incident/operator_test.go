@@ -5,15 +5,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-func (s *scenario) diagnosePartition(partition model.PartitionID) admin.PartitionDiagnosis {
+func (s *scenario) diagnosePartition(partition model.PartitionID) api.PartitionDiagnosis {
 	s.t.Helper()
 	diagnosis, err := s.Diagnose(partition)
 	require.NoError(s.t, err)
@@ -22,7 +22,7 @@ func (s *scenario) diagnosePartition(partition model.PartitionID) admin.Partitio
 
 // requireUnproven requires that the partition stays dead, with the verdict unproven and exactly the nodes
 // waitingFor named as the remedy.
-func (s *scenario) requireUnproven(waitingFor ...*sim.Node) admin.PartitionDiagnosis {
+func (s *scenario) requireUnproven(waitingFor ...*sim.Node) api.PartitionDiagnosis {
 	s.t.Helper()
 	s.requireStaysDead()
 	diagnosis := s.diagnosePartition(0)
@@ -33,7 +33,7 @@ func (s *scenario) requireUnproven(waitingFor ...*sim.Node) admin.PartitionDiagn
 }
 
 // requireLossRange requires that loss keeps every decree before first, and ends at last for the reason source.
-func (s *scenario) requireLossRange(loss *admin.Loss, first, last model.Decree, source string) {
+func (s *scenario) requireLossRange(loss *api.Loss, first, last model.Decree, source string) {
 	s.t.Helper()
 	require.NotNil(s.t, loss)
 	require.Equal(s.t, []any{first - 1, first, last, source}, []any{
@@ -42,20 +42,20 @@ func (s *scenario) requireLossRange(loss *admin.Loss, first, last model.Decree, 
 }
 
 // requireUnboundedLoss requires a loss from the decree first to the decree limit.
-func (s *scenario) requireUnboundedLoss(loss *admin.Loss, first model.Decree) {
+func (s *scenario) requireUnboundedLoss(loss *api.Loss, first model.Decree) {
 	s.t.Helper()
 	s.requireLossRange(loss, first, s.GetRecord(0).DecreeLimit, recovery.SourceDecreeLimit)
 }
 
-func (s *scenario) findSurvivor(survivors []admin.Survivor, node *sim.Node) admin.Survivor {
+func (s *scenario) findSurvivor(survivors []api.Survivor, node *sim.Node) api.Survivor {
 	s.t.Helper()
-	index := slices.IndexFunc(survivors, func(survivor admin.Survivor) bool { return survivor.Node == getName(node) })
+	index := slices.IndexFunc(survivors, func(survivor api.Survivor) bool { return survivor.Node == getName(node) })
 	require.GreaterOrEqual(s.t, index, 0, "%s is not among the survivors %+v", getName(node), survivors)
 	return survivors[index]
 }
 
 // approveLoss approves loss, and requires that the history records it.
-func (s *scenario) approveLoss(partition model.PartitionID, loss *admin.Loss) {
+func (s *scenario) approveLoss(partition model.PartitionID, loss *api.Loss) {
 	s.t.Helper()
 	_, err := s.Approve(partition, loss.Token)
 	require.NoError(s.t, err)
@@ -66,7 +66,7 @@ func (s *scenario) approveLoss(partition model.PartitionID, loss *admin.Loss) {
 }
 
 // getLastSeal returns the newest seal that `salvor history` shows.
-func (s *scenario) getLastSeal() admin.Event {
+func (s *scenario) getLastSeal() api.Event {
 	s.t.Helper()
 	s.waitUntil("the leader has applied the log", func() bool { return s.GetLeader().GetState().Applied == s.GetState().Applied })
 	seals := s.GetLeader().GetHistory(0).Seals
@@ -75,15 +75,15 @@ func (s *scenario) getLastSeal() admin.Event {
 }
 
 // requireSealAt requires that the newest seal is proven by rule, and ends the history with write.
-func (s *scenario) requireSealAt(rule recovery.Rule, write *sim.Call) admin.Event {
+func (s *scenario) requireSealAt(rule recovery.Rule, write *sim.Call) api.Event {
 	s.t.Helper()
 	seal := s.getLastSeal()
 	require.Equal(s.t, []any{"seal", string(rule), getReceipt(write)}, []any{seal.Kind, seal.Rule, *seal.RecoveryPoint})
 	return seal
 }
 
-func getReceipt(write *sim.Call) admin.Point {
-	return admin.Point{Ballot: write.Response.Ballot, Decree: write.Response.Decree}
+func getReceipt(write *sim.Call) api.Point {
+	return api.Point{Ballot: write.Response.Ballot, Decree: write.Response.Decree}
 }
 
 // listAlarms returns the alarms of `salvor status` after every live node's next heartbeat.
@@ -92,7 +92,7 @@ func (s *scenario) listAlarms() []string {
 	return s.GetLeader().GetStatus().Alarms
 }
 
-func (s *scenario) runTask(kind wire.TaskKind) admin.TaskState {
+func (s *scenario) runTask(kind wire.TaskKind) api.TaskState {
 	s.t.Helper()
 	state, err := s.RunTask(kind)
 	require.NoError(s.t, err)
@@ -100,16 +100,16 @@ func (s *scenario) runTask(kind wire.TaskKind) admin.TaskState {
 	return state
 }
 
-func (s *scenario) listQuarantine() []admin.QuarantineItem {
+func (s *scenario) listQuarantine() []api.QuarantineItem {
 	s.t.Helper()
 	list, err := sim.RunCommand(s.Cluster, (*meta.Leader).ListQuarantine)
 	require.NoError(s.t, err)
 	return list.Items
 }
 
-func (s *scenario) exportFirstPage(item admin.QuarantineItem) admin.QuarantinePage {
+func (s *scenario) exportFirstPage(item api.QuarantineItem) api.QuarantinePage {
 	s.t.Helper()
-	page, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
+	page, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.QuarantinePage, error)) {
 		leader.ExportQuarantine(item.Node, item.Name, nil, done)
 	})
 	require.NoError(s.t, err)

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -33,7 +33,7 @@ var operatorCommands = map[string]func(s *scenario, token string) any{
 	"partitions": func(s *scenario, _ string) any { return askLeader(s, (*meta.Leader).ListPartitions) },
 	"settings":   func(s *scenario, _ string) any { return askLeader(s, (*meta.Leader).GetSettings) },
 	"history": func(s *scenario, _ string) any {
-		return askLeader(s, func(leader *meta.Leader) admin.History { return leader.GetHistory(0) })
+		return askLeader(s, func(leader *meta.Leader) api.History { return leader.GetHistory(0) })
 	},
 	"diagnose": func(s *scenario, _ string) any {
 		diagnosis := s.diagnosePartition(0)
@@ -72,17 +72,17 @@ var operatorCommands = map[string]func(s *scenario, token string) any{
 		return []any{s.SetSettings("replace_after=20m"), s.GetState().Definition.Settings}
 	},
 	"rebuild pause": func(s *scenario, _ string) any {
-		status, err := s.SetRebuild(admin.RebuildChange{Paused: new(true)})
+		status, err := s.SetRebuild(api.RebuildChange{Paused: new(true)})
 		return []any{status.Paused, err, s.GetState().Policy.Paused}
 	},
 	"bootstrap": func(s *scenario, _ string) any { return fmt.Sprint(s.Bootstrap()) },
 	"quarantine export": func(s *scenario, _ string) any {
-		return fmt.Sprint(sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
+		return fmt.Sprint(sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.QuarantinePage, error)) {
 			leader.ExportQuarantine(getName(s.c), "missing", nil, done)
 		}))
 	},
 	"quarantine purge": func(s *scenario, _ string) any {
-		_, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.TaskState, error)) {
+		_, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.TaskState, error)) {
 			leader.PollPurge(1, getName(s.c), nil, done)
 		})
 		return err
@@ -92,10 +92,10 @@ var operatorCommands = map[string]func(s *scenario, token string) any{
 		return fmt.Sprint(s.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)))
 	},
 	"meta rebuild --dry-run": func(s *scenario, _ string) any {
-		return fmt.Sprint(s.RunMetaRebuild(admin.MetaRebuildRequest{Gone: getNames(s.a, s.b), DryRun: true}))
+		return fmt.Sprint(s.RunMetaRebuild(api.MetaRebuildRequest{Gone: getNames(s.a, s.b), DryRun: true}))
 	},
 	"meta rebuild": func(s *scenario, _ string) any {
-		result, err := s.RunMetaRebuild(admin.MetaRebuildRequest{Gone: getNames(s.a, s.b), WasHalted: true})
+		result, err := s.RunMetaRebuild(api.MetaRebuildRequest{Gone: getNames(s.a, s.b), WasHalted: true})
 		require.NoError(s.t, err)
 		return result
 	},

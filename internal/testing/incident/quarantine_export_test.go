@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/server"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
@@ -20,7 +20,7 @@ import (
 )
 
 // quarantineFlushedDelete approves the loss of a delete that a and b have flushed, and returns its key.
-func (s *scenario) quarantineFlushedDelete() (string, *admin.Loss) {
+func (s *scenario) quarantineFlushedDelete() (string, *api.Loss) {
 	key := s.writeTable(2)[0].Key
 	s.dropReplica(s.c)
 	s.deleteKey(key)
@@ -41,8 +41,8 @@ func TestQuarantineExportsAFlushedDelete(t *testing.T) {
 		require.Len(s.t, items, 2)
 		for _, item := range items {
 			require.Less(s.t, item.GetLastErasedDecree(), loss.FirstDecree)
-			require.True(s.t, slices.ContainsFunc(s.exportFirstPage(item).Writes, func(write admin.QuarantinedWrite) bool {
-				return string(write.Key) == key && write.Operation == admin.OperationDelete && write.TableDecree >= loss.FirstDecree
+			require.True(s.t, slices.ContainsFunc(s.exportFirstPage(item).Writes, func(write api.QuarantinedWrite) bool {
+				return string(write.Key) == key && write.Operation == api.OperationDelete && write.TableDecree >= loss.FirstDecree
 			}))
 		}
 	})
@@ -66,9 +66,9 @@ func TestQuarantineOfASlowDiskIsPolledUntilItIsRead(t *testing.T) {
 	const stallDuration = 4 * time.Second
 	runScript(t, sim.Options{}, func(s *scenario) {
 		s.quarantineCheckpoint()
-		request := &admin.Request{TaskID: 1 << 40, Nodes: getNames(s.a), Partition: new(model.PartitionID(0))}
-		pollList := func() admin.QuarantineList {
-			list, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.QuarantineList, error)) {
+		request := &api.Request{TaskID: 1 << 40, Nodes: getNames(s.a), Partition: new(model.PartitionID(0))}
+		pollList := func() api.QuarantineList {
+			list, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.QuarantineList, error)) {
 				leader.PollQuarantineList(request, done)
 			})
 			require.NoError(s.t, err)
@@ -81,10 +81,10 @@ func TestQuarantineOfASlowDiskIsPolledUntilItIsRead(t *testing.T) {
 		*request.Partition = 1
 		require.Empty(s.t, pollList().Items)
 
-		request = &admin.Request{TaskID: 2 << 40, Node: items[0].Node, Name: items[0].Name}
+		request = &api.Request{TaskID: 2 << 40, Node: items[0].Node, Name: items[0].Name}
 		s.a.StallDisk(stallDuration)
 		for _, isPending := range []bool{true, false} {
-			page, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
+			page, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.QuarantinePage, error)) {
 				leader.PollQuarantinePage(request, done)
 			})
 			require.NoError(s.t, err)
@@ -101,10 +101,10 @@ func TestExportOfClusterVersion2FailsAfterAnOmittedBlock(t *testing.T) {
 			s.damageSector(node, s.listSectors(node, "tables/")[0], fault.ModeZero)
 		}
 		item, writeCount := s.listQuarantine()[0], 0
-		var page admin.QuarantinePage
+		var page api.QuarantinePage
 		var err error
 		for isDone := false; !isDone; isDone = err != nil || len(page.Cursor) == 0 {
-			page, err = sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
+			page, err = sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.QuarantinePage, error)) {
 				leader.ExportQuarantine(item.Node, item.Name, page.Cursor, done)
 			})
 			writeCount += len(page.Writes)

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
@@ -74,7 +74,7 @@ func (s *scenario) quarantineCheckpoint() {
 }
 
 func (s *scenario) purgeItem(node, name string) error {
-	_, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.TaskState, error)) {
+	_, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.TaskState, error)) {
 		leader.PollPurge(1<<40, node, []string{name}, done)
 	})
 	return err
@@ -99,7 +99,7 @@ func TestPurgedItemFreesItsTablesAndDoesNotReturnFromTheLog(t *testing.T) {
 
 func TestPurgeNeedsClusterVersion3(t *testing.T) {
 	runScript(t, sim.Options{Version: 2}, func(s *scenario) {
-		require.ErrorIs(s.t, s.purgeItem(getName(s.a), "p0-1-1"), admin.ErrQuarantineVersion)
+		require.ErrorIs(s.t, s.purgeItem(getName(s.a), "p0-1-1"), api.ErrQuarantineVersion)
 	})
 }
 

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -70,11 +70,11 @@ func TestProvisionalStatusFollowsWhatClientsGet(t *testing.T) {
 		s.DeposeLeader(0)
 		s.Run(s.Config.Settings.IsolationTimeout / 2)
 		write := s.writeKey()
-		require.Equal(s.t, admin.PartitionCounts{Healthy: 1}, s.observeWithoutQuorum(hasMember).GetStatus().Partitions)
+		require.Equal(s.t, api.PartitionCounts{Healthy: 1}, s.observeWithoutQuorum(hasMember).GetStatus().Partitions)
 
 		s.Run(s.Config.Settings.IsolationTimeout)
 		s.requireRefusal(s.a, write.Key)
-		require.Equal(s.t, admin.PartitionCounts{Dead: 1}, s.observeWithoutQuorum(hasMember).GetStatus().Partitions)
+		require.Equal(s.t, api.PartitionCounts{Dead: 1}, s.observeWithoutQuorum(hasMember).GetStatus().Partitions)
 	})
 }
 
@@ -85,7 +85,7 @@ func TestPrimaryWithoutALeaderRefusesWritesThatCannotCommit(t *testing.T) {
 		s.b.Pause()
 		s.sendWrite(s.a)
 		s.Run(5 * time.Second)
-		require.Equal(s.t, admin.PartitionCounts{Dead: 1}, s.observeWithoutQuorum(true).GetStatus().Partitions)
+		require.Equal(s.t, api.PartitionCounts{Dead: 1}, s.observeWithoutQuorum(true).GetStatus().Partitions)
 		lastDecree := s.a.GetReplica(0).GetLastDecree()
 		refused := s.sendWrite(s.a)
 		s.Run(quietPeriod)

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -20,7 +20,7 @@ const (
 	rebuildKeyCount, rebuildValueSize = 16, 8 << 10
 )
 
-func (s *scenario) setRebuild(change admin.RebuildChange) {
+func (s *scenario) setRebuild(change api.RebuildChange) {
 	s.t.Helper()
 	_, err := s.SetRebuild(change)
 	require.NoError(s.t, err)
@@ -76,12 +76,12 @@ func (s *scenario) countCopies(node *sim.Node) (count int) {
 	return count
 }
 
-func (s *scenario) getRebuildStatus() admin.RebuildStatus { return s.GetLeader().GetStatus().Rebuild }
+func (s *scenario) getRebuildStatus() api.RebuildStatus { return s.GetLeader().GetStatus().Rebuild }
 
 func TestIncident12ManySourcesKeepOneTargetWithinItsBudget(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 6, Partitions: 12, Configure: keepEntriesInLog}, func(s *scenario) {
 		writes := s.fillTables(rebuildKeyCount)
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate))})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate))})
 		inbound := s.measureBlocks(anyAddress, s.b.Address())
 		var bySource []*trafficMeter
 		for _, node := range s.Nodes {
@@ -100,13 +100,13 @@ func TestIncident12ManySourcesKeepOneTargetWithinItsBudget(t *testing.T) {
 func TestOneSourceKeepsItsBudgetAndServesTheSecondCopyFirst(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 5, Configure: keepEntriesInLog}, func(s *scenario) {
 		writes := s.fillTables(6 * rebuildKeyCount)
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate)), Paused: new(true)})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate)), Paused: new(true)})
 		s.killNodes(s.b, s.c)
 		s.waitForReader(s.a)
 		s.decommissionNode(s.b)
 		s.decommissionNode(s.c)
 		outbound, size := s.measureBlocks(s.a.Address(), anyAddress), int(s.a.GetReplica(0).GetManifest().GetSize())
-		s.setRebuild(admin.RebuildChange{Paused: new(false)})
+		s.setRebuild(api.RebuildChange{Paused: new(false)})
 		s.waitUntil("the partition is writable", func() bool { return !s.GetRecord(0).Sealed })
 		require.Less(s.t, outbound.total, size*13/10)
 		s.waitUntil("the partition has three members", func() bool { return len(s.GetRecord(0).WriteSet) == model.ReplicaCount })
@@ -125,7 +125,7 @@ func TestRebuildSurvivesAFailureWithoutCopyingBlocksAgain(t *testing.T) {
 	}
 	runVariants(t, sim.Options{Configure: keepEntriesInLog}, variants, func(s *scenario, injectFailure func(*scenario, *sim.Node)) {
 		s.fillTables(8 * rebuildKeyCount)
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate))})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate))})
 		inbound, size := s.measureBlocks(anyAddress, s.c.Address()), int(s.a.GetReplica(0).GetManifest().GetSize())
 		s.c.Wipe()
 		s.startNodes(s.c)
@@ -140,7 +140,7 @@ func TestRebuildSurvivesAFailureWithoutCopyingBlocksAgain(t *testing.T) {
 func TestPauseOutlivesTheLeaderAndSparesAReturningCopy(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		s.fillTables(rebuildKeyCount)
-		s.setRebuild(admin.RebuildChange{Paused: new(true), Deadline: new(2 * time.Minute)})
+		s.setRebuild(api.RebuildChange{Paused: new(true), Deadline: new(2 * time.Minute)})
 		s.DeposeLeader(0)
 		s.ElectLeader()
 		s.dropReplica(s.b)
@@ -153,7 +153,7 @@ func TestPauseOutlivesTheLeaderAndSparesAReturningCopy(t *testing.T) {
 		s.requireNever(3*time.Second, "a paused rebuild copies", func() bool { return inbound.total > 0 })
 		status := s.getRebuildStatus()
 		require.True(s.t, status.Paused && status.BytesRemaining > 0 && status.DeadlineSeconds == 120, "%+v", status)
-		s.setRebuild(admin.RebuildChange{Paused: new(false)})
+		s.setRebuild(api.RebuildChange{Paused: new(false)})
 		s.waitUntilHealthy()
 	})
 }
@@ -164,7 +164,7 @@ func TestReturningCopyCancelsItsReplacement(t *testing.T) {
 	}
 	runScript(t, options, func(s *scenario) {
 		s.fillTables(8 * rebuildKeyCount)
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate))})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate))})
 		traffic, size := s.measureBlocks(anyAddress, anyAddress), int(s.a.GetReplica(0).GetManifest().GetSize())
 		s.dropReplica(s.b)
 		s.waitUntil("the replacement has begun", func() bool { return traffic.total > 0 })

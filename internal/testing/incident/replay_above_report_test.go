@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/replay"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -19,8 +19,8 @@ import (
 // simulatedQuarantine is the replay.Quarantine of a scenario.
 type simulatedQuarantine struct{ *scenario }
 
-func (q simulatedQuarantine) GetQuarantinePage(_ context.Context, node, name string, cursor []byte) (*admin.QuarantinePage, error) {
-	page, err := sim.RunCommand(q.Cluster, func(leader *meta.Leader, done func(admin.QuarantinePage, error)) {
+func (q simulatedQuarantine) GetQuarantinePage(_ context.Context, node, name string, cursor []byte) (*api.QuarantinePage, error) {
+	page, err := sim.RunCommand(q.Cluster, func(leader *meta.Leader, done func(api.QuarantinePage, error)) {
 		leader.ExportQuarantine(node, name, cursor, done)
 	})
 	return &page, err

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -352,7 +352,7 @@ func TestWipedDisksThatARestoredServiceRegistersAreNotHeard(t *testing.T) {
 		s.waitForRelocationQuorum(3)
 		variant := restoreVariant{isWiped: s.seed%2 == 0}
 		length := s.backUpMetadata(variant)
-		s.setRebuild(admin.RebuildChange{Paused: new(false)}) // Every node sees this entry.
+		s.setRebuild(api.RebuildChange{Paused: new(false)}) // Every node sees this entry.
 		s.Run(time.Second)
 		wiped := movePartition(s)
 		s.DeposeLeader(0)

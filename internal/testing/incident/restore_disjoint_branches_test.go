@@ -6,15 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
 // rebuildWithout loses the metadata, rebuilds it without the nodes in gone, and returns the report of partition 0.
-func (s *scenario) rebuildWithout(gone ...*sim.Node) *admin.Loss {
+func (s *scenario) rebuildWithout(gone ...*sim.Node) *api.Loss {
 	s.t.Helper()
 	s.loseMetadata(gone...)
 	s.rebuildMetadata(gone...)
@@ -23,7 +23,7 @@ func (s *scenario) rebuildWithout(gone ...*sim.Node) *admin.Loss {
 }
 
 // approveAndWrite approves loss, and returns a write of partition 0 that follows the approval.
-func (s *scenario) approveAndWrite(loss *admin.Loss) *sim.Call {
+func (s *scenario) approveAndWrite(loss *api.Loss) *sim.Call {
 	s.t.Helper()
 	s.approveLoss(0, loss)
 	s.Run(2 * s.Config.Settings.IsolationTimeout)
@@ -106,7 +106,7 @@ func TestReportCoversAnUnseenRebuildWithHigherTerms(t *testing.T) {
 		pending := s.rebuildWithout(s.a, s.b)
 		require.Greater(s.t, lost.Decree, pending.LastDecree)
 		later := s.approveAndWrite(pending).Response
-		for _, loss := range []*admin.Loss{pending, s.GetLeader().GetHistory(0).Approvals[0].Loss} {
+		for _, loss := range []*api.Loss{pending, s.GetLeader().GetHistory(0).Approvals[0].Loss} {
 			require.True(s.t, loss.HasReceipt(lost.Ballot, lost.Decree))
 			require.False(s.t, loss.HasReceipt(later.Ballot, later.Decree))
 		}

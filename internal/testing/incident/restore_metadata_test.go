@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
@@ -54,14 +54,14 @@ func (s *scenario) loseMetadata(absent ...*sim.Node) {
 	s.Run(time.Second)
 }
 
-func (s *scenario) rebuildMetadata(gone ...*sim.Node) admin.MetaRebuild {
+func (s *scenario) rebuildMetadata(gone ...*sim.Node) api.MetaRebuild {
 	s.t.Helper()
 	result, err := s.RebuildMeta(getNames(gone...)...)
 	require.NoError(s.t, err)
 	return result
 }
 
-func (s *scenario) requireNeedsApproval(result admin.MetaRebuild) {
+func (s *scenario) requireNeedsApproval(result api.MetaRebuild) {
 	s.t.Helper()
 	require.Equal(s.t, []model.PartitionID{0}, result.Unproven)
 	s.requireStaysDead()
@@ -133,7 +133,7 @@ func TestIncident59RebuildWaitsForTheNodesOfEveryFile(t *testing.T) {
 		file.Nodes = append(slices.Clone(file.Nodes), config.Node{Name: "member-file", Rack: "r0"})
 		s.SetMemberFile(&file)
 		s.loseMetadata()
-		request := admin.MetaRebuildRequest{Listed: []string{"operator-file"}}
+		request := api.MetaRebuildRequest{Listed: []string{"operator-file"}}
 		_, err := s.RunMetaRebuild(request)
 		require.ErrorContains(s.t, err, "member-file, operator-file did not answer")
 
@@ -211,7 +211,7 @@ func TestIncident59TwoGoneNodesCostOnlyTheirOwnPartitions(t *testing.T) {
 		}
 		s.loseMetadata(s.a, s.b)
 		logLength := s.GetLogLength()
-		preview, err := s.RunMetaRebuild(admin.MetaRebuildRequest{Gone: getNames(s.a, s.b), DryRun: true})
+		preview, err := s.RunMetaRebuild(api.MetaRebuildRequest{Gone: getNames(s.a, s.b), DryRun: true})
 		require.NoError(s.t, err)
 		s.Run(time.Second)
 		require.Equal(s.t, logLength, s.GetLogLength())
@@ -228,7 +228,7 @@ func (s *scenario) requireStaysSealed() {
 
 func TestIncident59LoneReaderFollowsItsRelocation(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 6}, func(s *scenario) {
-		s.setRebuild(admin.RebuildChange{Paused: new(true)})
+		s.setRebuild(api.RebuildChange{Paused: new(true)})
 		s.dropReplica(s.c)
 		s.writeKey()
 		s.cutPower(s.a, s.b)

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
@@ -82,7 +82,7 @@ func TestReturnedImageLacksTheRunOfTheHaltedService(t *testing.T) {
 			s.startNodes(gone...)
 			s.waitForWriteSet(gone...)
 		}
-		s.setRebuild(admin.RebuildChange{Paused: new(false)}) // The node without a copy sees this entry.
+		s.setRebuild(api.RebuildChange{Paused: new(false)}) // The node without a copy sees this entry.
 		s.restoreMetadata(restoreVariant{}, length)
 		s.haltMetadata(restoreVariant{}, s.a, s.b, s.c)
 		s.haltMetadata(restoreVariant{}, gone...)

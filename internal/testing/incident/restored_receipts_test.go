@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
@@ -15,16 +15,16 @@ import (
 
 // matchReceipt returns the answer of `diagnose --keys --since` for the receipt of write, in a cluster without a pending loss report.
 func (s *scenario) matchReceipt(write *sim.Call, since time.Time) triage.Match {
-	events := s.GetLeader().ListEvents(admin.EventQuery{Since: since})
-	index := triage.NewLossIndex(&admin.Diagnosis{}, events.Approvals)
+	events := s.GetLeader().ListEvents(api.EventQuery{Since: since})
+	index := triage.NewLossIndex(&api.Diagnosis{}, events.Approvals)
 	for _, missing := range events.MissingReports {
 		index.AddMissingReports(missing)
 	}
 	for _, restored := range events.Restores {
 		index.AddRestoredHistory(restored)
 	}
-	receipt := &admin.Point{Ballot: write.Response.Ballot, Decree: write.Response.Decree}
-	return index.AssessKey(triage.KeyQuery{Key: admin.Text(write.Key), Partition: write.Partition, Receipt: receipt}).Match
+	receipt := &api.Point{Ballot: write.Response.Ballot, Decree: write.Response.Decree}
+	return index.AssessKey(triage.KeyQuery{Key: api.Text(write.Key), Partition: write.Partition, Receipt: receipt}).Match
 }
 
 // failOverInNewTerm replaces the metadata leader and the primary, and returns a write of the new primary.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -14,7 +14,7 @@ func TestRebuildKeepsDecommissionsAndThePolicy(t *testing.T) {
 	runVariants(t, sim.Options{Nodes: 4}, map[string]bool{"heard": false, "gone": true}, func(s *scenario, isGone bool) {
 		spare := s.listNodesExcept(s.a, s.b, s.c)[0]
 		s.decommissionNode(spare)
-		s.setRebuild(admin.RebuildChange{Paused: new(true)})
+		s.setRebuild(api.RebuildChange{Paused: new(true)})
 		s.Run(time.Second)
 		policy := s.GetState().Policy
 		var gone []*sim.Node

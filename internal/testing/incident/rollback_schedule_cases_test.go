@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -151,7 +151,7 @@ func TestSecondRebuildRequestAwaitsTheCommitOfTheFirst(t *testing.T) {
 		s.haltMetadata(restoreVariant{isWiped: true})
 		s.HoldCommits(true)
 		for range 2 {
-			s.GetLeader().RestoreMetadata(admin.MetaRebuildRequest{}, func(admin.MetaRebuild, error) {})
+			s.GetLeader().RestoreMetadata(api.MetaRebuildRequest{}, func(api.MetaRebuild, error) {})
 			s.Run(quietPeriod)
 		}
 		require.Equal(s.t, 1, s.CountProposals())

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
@@ -124,7 +124,7 @@ func TestApprovedKeyStaysAbsentWithoutTheApprovedTables(t *testing.T) {
 		s.Run(s.Config.Settings.IsolationTimeout + 5*time.Second)
 		s.waitUntilHealthy()
 		s.requireValues(kept)
-		require.True(s.t, slices.ContainsFunc(s.listQuarantine(), func(item admin.QuarantineItem) bool { return item.Node == getName(s.c) }))
+		require.True(s.t, slices.ContainsFunc(s.listQuarantine(), func(item api.QuarantineItem) bool { return item.Node == getName(s.c) }))
 		if !hasTable && !hasKeySet {
 			require.Equal(s.t, wire.StatusDamaged, s.Get(lost.Key).Response.Status)
 			s.approveLoss(0, s.diagnosePartition(0).Loss)

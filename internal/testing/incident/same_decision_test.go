@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -20,7 +20,7 @@ type outage struct {
 	// token is the approval that the recovery needs, or "".
 	token string
 	// point is the recovery point that the diagnosis announced.
-	point admin.Point
+	point api.Point
 	// lostCount is the number of acknowledged writes beyond point.
 	lostCount int
 	tool      *recoveryTool

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -127,7 +127,7 @@ func TestSecondCopiesStartWithTheMostRefusedWrites(t *testing.T) {
 	runVariants(t, options, variants, func(s *scenario, demand struct{ before, during func(*scenario) }) {
 		s.magnifySizes()
 		s.fillTables(4)
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate))})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate))})
 		if demand.before != nil {
 			demand.before(s)
 		}
@@ -153,7 +153,7 @@ func TestSecondCopiesStartWithTheMostRefusedWrites(t *testing.T) {
 func TestEstimateIsWithinAQuarterAfterTheFirstFifth(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 6, Partitions: 60, Configure: keepEntriesInLog}, func(s *scenario) {
 		s.fillTables(rebuildKeyCount)
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate / 2))})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate / 2))})
 		s.killNodes(s.b, s.c)
 		s.decommissionNode(s.b)
 		s.decommissionNode(s.c)
@@ -172,7 +172,7 @@ func TestEstimateIsWithinAQuarterAfterTheFirstFifth(t *testing.T) {
 func TestReturningCopyDoesNotWaitForItsReplacement(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 4, Configure: keepEntriesInLog}, func(s *scenario) {
 		s.fillTables(8 * rebuildKeyCount)
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate))})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate))})
 		traffic := s.measureBlocks(anyAddress, anyAddress)
 		s.cutPower(s.a, s.b, s.c)
 		s.Run(time.Minute)
@@ -302,7 +302,7 @@ func TestIncident68ReturningCopiesCatchUpWithinTheirDisk(t *testing.T) {
 func TestCopyOnAFullDiskIsDeletedAndMadeElsewhere(t *testing.T) {
 	runVariants(t, sim.Options{Nodes: 5, Configure: replaceSoon}, map[string]bool{"another node": true, "none": false}, func(s *scenario, hasOther bool) {
 		s.fillTables(8 * rebuildKeyCount)
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate))})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate))})
 		target := s.startReplacement(func(target *sim.Node) bool { return s.countTableFiles(target) > 0 })
 		s.Run(time.Second)
 		for _, node := range s.Nodes {
@@ -359,7 +359,7 @@ func TestIncident70StalledCopyIsOvertaken(t *testing.T) {
 	variants := map[string]bool{"third copy": false, "second copy": true}
 	runVariants(t, sim.Options{Nodes: 6, Configure: replaceSoon}, variants, func(s *scenario, isSecond bool) {
 		s.fillTables(8 * rebuildKeyCount)
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate))})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate))})
 		target := s.startReplacement(func(target *sim.Node) bool { return s.countTableFiles(target) > 0 })
 		// The node's heartbeats and its other messages still arrive.
 		interceptMessages[*wire.BlockReply](s, anyAddress, target.Address(), sim.Drop, nil)
@@ -389,7 +389,7 @@ func TestIncident70NodeThatIsCutOffFromItsPeersKeepsNoPartitionDegraded(t *testi
 func TestNewCopyOnADeadNodeIsNotAwaitedForReplaceAfter(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 5, Configure: keepEntriesInLog}, func(s *scenario) {
 		s.fillTables(8 * rebuildKeyCount)
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate))})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate))})
 		s.dropReplica(s.b)
 		s.decommissionNode(s.b)
 		s.startReplacement(func(target *sim.Node) bool { return s.countTableFiles(target) > 0 }).Kill()
@@ -432,7 +432,7 @@ func TestIncident71CopyThatIsSlowerThanTheWritesRaisesAnAlarm(t *testing.T) {
 func TestOverdueRebuildRaisesAnAlarm(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		s.fillTables(8 * rebuildKeyCount)
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate)), Deadline: new(2 * time.Second)})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate)), Deadline: new(2 * time.Second)})
 		s.c.Wipe()
 		s.startNodes(s.c)
 		s.waitForAlarm("passed its deadline of 2s")
@@ -472,7 +472,7 @@ func TestLossOfOneOfThreeZonesLeavesEveryPartitionWritable(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, sim.Options{Nodes: 8, Zones: zoneCount, Partitions: 16, Configure: keepEntriesInLog}, func(s *scenario) {
 				writes := s.fillTables(rebuildKeyCount / 2)
-				s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate))})
+				s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate))})
 				inbound := s.measureBlocks(anyAddress, s.Nodes[2].Address())
 				require.NoError(s.t, s.Config.SpreadOverZones(3))
 				require.Equal(s.t, zoneCount == 0, s.countRecords(s.isMisplaced) > 0)
@@ -503,7 +503,7 @@ func TestIncident72SmallPartitionsDoNotWaitForLargeOnes(t *testing.T) {
 	runVariants(t, sim.Options{Nodes: 5, Partitions: 48, Configure: keepEntriesInLog}, variants, func(s *scenario, replace func(*scenario)) {
 		s.fillTables(1)
 		s.fillPartition(0, 32*rebuildKeyCount)
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate))})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate))})
 		s.b.Wipe()
 		s.c.Wipe()
 		s.waitForReader(s.a)
@@ -520,7 +520,7 @@ func TestCopiesWithoutASourceLeaveTheirTargetToOthers(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 6, Partitions: 96, Configure: keepEntriesInLog}, func(s *scenario) {
 		s.magnifySizes()
 		s.fillTables(1)
-		s.setRebuild(admin.RebuildChange{Paused: new(true)})
+		s.setRebuild(api.RebuildChange{Paused: new(true)})
 		s.c.Wipe()
 		s.startNodes(s.c)
 		s.Run(time.Second)
@@ -532,7 +532,7 @@ func TestCopiesWithoutASourceLeaveTheirTargetToOthers(t *testing.T) {
 		s.killNodes(s.Nodes[first.WriteSet[0].Node], s.Nodes[first.WriteSet[1].Node])
 		s.Run(10 * time.Second)
 		require.GreaterOrEqual(s.t, s.countRecords(isAdmitted), admittedCount)
-		s.setRebuild(admin.RebuildChange{Paused: new(false)})
+		s.setRebuild(api.RebuildChange{Paused: new(false)})
 		s.pollUntil(time.Minute, "the leader sees no further work", func() bool {
 			return s.GetLeader().GetStatus().Partitions.ReadOnly == 0 && s.getRebuildStatus().LimitingNode == ""
 		})
@@ -542,7 +542,7 @@ func TestCopiesWithoutASourceLeaveTheirTargetToOthers(t *testing.T) {
 func TestCopyOnAFarSlowerNodeIsOvertaken(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 5, Configure: replaceSoon}, func(s *scenario) {
 		s.fillTables(40 * rebuildKeyCount)
-		s.setRebuild(admin.RebuildChange{FixedRate: new(int64(rebuildRate / 16))})
+		s.setRebuild(api.RebuildChange{FixedRate: new(int64(rebuildRate / 16))})
 		target := s.startReplacement(func(*sim.Node) bool { return true })
 		// The source reports that it sends to other nodes too, and only the first target keeps the low rate.
 		interceptMessages(s, anyAddress, sim.Meta, sim.Deliver, func(heartbeat *wire.Heartbeat) bool {
@@ -564,7 +564,7 @@ func TestCopyOnAFarSlowerNodeIsOvertaken(t *testing.T) {
 
 func TestDrainedNodeRaisesNoAlarm(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
-		_, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(admin.DrainState, error)) { leader.Drain(getName(s.b), done) })
+		_, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.DrainState, error)) { leader.Drain(getName(s.b), done) })
 		require.NoError(s.t, err)
 		s.Run(time.Minute)
 		require.Empty(s.t, s.listAlarms())

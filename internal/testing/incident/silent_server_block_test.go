@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -19,14 +19,14 @@ func TestSilenceOfAServerEndsNoReportOfALostBlock(t *testing.T) {
 		for _, node := range s.Nodes {
 			node.Pause()
 		}
-		var counts admin.PartitionCounts
+		var counts api.PartitionCounts
 		for range 3000 {
-			sim.StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Diagnosis, error)) {
+			sim.StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.Diagnosis, error)) {
 				counts = leader.GetStatus().Partitions
 				require.Positive(s.t, counts.Damaged+counts.Dead)
 				require.True(s.t, counts.Dead > 0 || leader.ListPartitions().Partitions[0].Damaged)
 				leader.Diagnose(nil, done)
-			}, func(diagnosis admin.Diagnosis, err error) { require.False(s.t, err == nil && diagnosis.IsAllWell()) })
+			}, func(diagnosis api.Diagnosis, err error) { require.False(s.t, err == nil && diagnosis.IsAllWell()) })
 			s.Run(time.Millisecond)
 		}
 		require.Positive(s.t, counts.Dead)

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -36,7 +36,7 @@ func (tool *recoveryTool) sendRequest() {
 	if tool.hasEnded {
 		return
 	}
-	sim.StartCommand(tool.cluster, func(leader *meta.Leader, done func(admin.Recovery, error)) {
+	sim.StartCommand(tool.cluster, func(leader *meta.Leader, done func(api.Recovery, error)) {
 		if tool.token != "" {
 			leader.Approve(0, tool.token, "operator", done)
 		} else {
@@ -45,7 +45,7 @@ func (tool *recoveryTool) sendRequest() {
 	}, tool.handleAnswer)
 }
 
-func (tool *recoveryTool) handleAnswer(answer admin.Recovery, err error) {
+func (tool *recoveryTool) handleAnswer(answer api.Recovery, err error) {
 	if err == nil {
 		tool.token = ""
 	}

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -16,10 +16,10 @@ import (
 // diagnoseUntilLossReport diagnoses the cluster repeatedly, and requires that no diagnosis before the loss report is all well.
 func (s *scenario) diagnoseUntilLossReport() {
 	s.t.Helper()
-	var diagnoses []admin.Diagnosis
+	var diagnoses []api.Diagnosis
 	for range 500 {
-		sim.StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Diagnosis, error)) { leader.Diagnose(nil, done) },
-			func(diagnosis admin.Diagnosis, err error) {
+		sim.StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.Diagnosis, error)) { leader.Diagnose(nil, done) },
+			func(diagnosis api.Diagnosis, err error) {
 				if err == nil {
 					diagnoses = append(diagnoses, diagnosis)
 				}
@@ -73,7 +73,7 @@ func TestServingPartitionWithASilentPrimaryHasNoReportOfDecrees(t *testing.T) {
 				s.loseBlock(1)
 				s.Run(observationPeriod)
 				servingCount := 0
-				checkDiagnosis := func(diagnosis admin.Diagnosis, err error) {
+				checkDiagnosis := func(diagnosis api.Diagnosis, err error) {
 					for _, found := range diagnosis.Partitions {
 						if err == nil && found.State != "dead" {
 							servingCount++
@@ -87,7 +87,7 @@ func TestServingPartitionWithASilentPrimaryHasNoReportOfDecrees(t *testing.T) {
 				s.b.Start()
 				for range 500 {
 					for _, partition := range []*model.PartitionID{nil, new(model.PartitionID)} {
-						sim.StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Diagnosis, error)) { leader.Diagnose(partition, done) }, checkDiagnosis)
+						sim.StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.Diagnosis, error)) { leader.Diagnose(partition, done) }, checkDiagnosis)
 					}
 					s.Run(10 * time.Millisecond)
 				}

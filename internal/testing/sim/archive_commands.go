@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/archives"
 )
 
@@ -14,7 +14,7 @@ import (
 func (c *Cluster) SyncArchive() error {
 	id := c.random.Uint64()
 	for deadline := c.now + operatorTimeout; ; c.Run(50 * time.Millisecond) {
-		state, err := RunCommand(c, func(leader *meta.Leader, done func(admin.TaskState, error)) { leader.PollArchiveSync(id, done) })
+		state, err := RunCommand(c, func(leader *meta.Leader, done func(api.TaskState, error)) { leader.PollArchiveSync(id, done) })
 		if err != nil || state.Done && len(state.Errors) == 0 {
 			return err
 		} else if state.Done || c.now >= deadline {
@@ -29,7 +29,7 @@ func (c *Cluster) OpenArchive() (*archives.Source, error) {
 }
 
 // RestoreArchive is the request of `salvor restore`. The cluster first gets a copy of every object in the store of source.
-func (c *Cluster) RestoreArchive(source *Cluster, request *admin.RestoreRequest) error {
+func (c *Cluster) RestoreArchive(source *Cluster, request *api.RestoreRequest) error {
 	for _, name := range source.Store.ListNames() {
 		c.Store.SetContent(name, source.Store.GetContent(name))
 	}

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 )
 
@@ -57,7 +57,7 @@ func (s *schedule) destroyCopies(spared *Node) {
 }
 
 // ignoresArchive reports whether loss gives up a decree that the archive can restore.
-func (c *Cluster) ignoresArchive(partition model.PartitionID, loss *admin.Loss) bool {
+func (c *Cluster) ignoresArchive(partition model.PartitionID, loss *api.Loss) bool {
 	return loss.FirstDecree > 0 && loss.FirstDecree <= c.findArchivedEnd(partition)
 }
 

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 )
 
@@ -27,9 +27,9 @@ func RunArchiveSchedule(seed uint64, trace func(string)) ScheduleResult {
 }
 
 func (s *schedule) setSettingsUntilStored(assignments []string) {
-	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Settings, error)) {
+	StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.Settings, error)) {
 		leader.SetSettings(assignments, done)
-	}, func(_ admin.Settings, err error) {
+	}, func(_ api.Settings, err error) {
 		if err != nil {
 			s.runDuringFaults(50*time.Millisecond, func() { s.setSettingsUntilStored(assignments) })
 		}
@@ -138,8 +138,8 @@ func (s *schedule) checkRestore() error {
 }
 
 // ListArchiveConditions returns those of the status.
-func (c *Cluster) ListArchiveConditions() []admin.Condition {
-	return slices.DeleteFunc(c.GetLeader().GetStatus().Conditions, func(condition admin.Condition) bool {
-		return condition.Kind != admin.ConditionArchiveBehind
+func (c *Cluster) ListArchiveConditions() []api.Condition {
+	return slices.DeleteFunc(c.GetLeader().GetStatus().Conditions, func(condition api.Condition) bool {
+		return condition.Kind != api.ConditionArchiveBehind
 	})
 }

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
@@ -69,7 +69,7 @@ func (t *partitionTruth) observeCopy(record *model.Record, node model.NodeID, r 
 }
 
 // isBlockLost reports whether the injected damage leaves no copy of record able to repair or salvage block.
-func (s *schedule) isBlockLost(record *model.Record, block admin.KeyRange) bool {
+func (s *schedule) isBlockLost(record *model.Record, block api.KeyRange) bool {
 	if slices.ContainsFunc(s.Store.corruptTables, func(name string) bool { return path.Base(path.Dir(name)) == fmt.Sprint(record.Partition) }) {
 		return true
 	}

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/report"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
 
@@ -51,7 +51,7 @@ type partitionTruth struct {
 	// hasDamagedTable ends the rise of committedByNode, which therefore describes copies without a lost block.
 	hasDamagedTable bool
 	// reports holds every approved report, also one that a rebuild of the metadata has erased.
-	reports []admin.Loss
+	reports []api.Loss
 	// approvedRanges holds the keys of the approved blocks.
 	approvedRanges []model.KeyRange
 }

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -190,14 +190,14 @@ func (c *Cluster) VerifyHistory() (*history.Result, error) {
 	return c.verifyHistoryWithReports(c.listStoredReports)
 }
 
-func (c *Cluster) listStoredReports(partition model.PartitionID) (reports []admin.Loss) {
+func (c *Cluster) listStoredReports(partition model.PartitionID) (reports []api.Loss) {
 	for _, approval := range c.GetLeader().GetHistory(partition).Approvals {
 		reports = append(reports, *approval.Loss)
 	}
 	return reports
 }
 
-func (c *Cluster) verifyHistoryWithReports(listReports func(model.PartitionID) []admin.Loss) (*history.Result, error) {
+func (c *Cluster) verifyHistoryWithReports(listReports func(model.PartitionID) []api.Loss) (*history.Result, error) {
 	read := make(map[string]bool)
 	for _, written := range c.clients.calls {
 		if written.Operation.IsWrite() && !read[written.Key] {

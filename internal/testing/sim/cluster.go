@@ -12,9 +12,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -107,7 +107,7 @@ func NewCluster(options Options) *Cluster {
 	if options.Version != 0 {
 		c.GetLeader().SetMemberSoftware("m0", model.Software{Min: options.Version, Max: options.Version})
 	}
-	c.meta.leader.handle(func() { c.GetLeader().Bootstrap(c.Config, func(admin.Bootstrap, error) {}) })
+	c.meta.leader.handle(func() { c.GetLeader().Bootstrap(c.Config, func(api.Bootstrap, error) {}) })
 	for _, node := range c.Nodes {
 		node.Start()
 	}

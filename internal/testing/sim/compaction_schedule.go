@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -26,7 +26,7 @@ func RunCompactionSchedule(seed uint64, trace func(string)) ScheduleResult {
 		s.faults = append(s.faults, (*schedule).approveLoss)
 	}
 	isDamaged := make(map[string]bool)
-	s.listReports = func(partition model.PartitionID) []admin.Loss {
+	s.listReports = func(partition model.PartitionID) []api.Loss {
 		return narrowReports(s.listStoredReports(partition), isDamaged)
 	}
 	return s.runWithFaults(func() {
@@ -111,12 +111,12 @@ func (s *schedule) readStoredKeys() (reads []*Call) {
 }
 
 // narrowReports replaces the key ranges of reports with those keys of isDamaged that they contain.
-func narrowReports(reports []admin.Loss, isDamaged map[string]bool) []admin.Loss {
+func narrowReports(reports []api.Loss, isDamaged map[string]bool) []api.Loss {
 	for index, report := range slices.Clone(reports) {
 		reports[index].KeyRanges = nil
 		for key := range isDamaged {
 			if report.IsInLostBlock([]byte(key)) {
-				reports[index].KeyRanges = append(reports[index].KeyRanges, admin.KeyRange{Start: admin.Text(key), End: admin.Text(key)})
+				reports[index].KeyRanges = append(reports[index].KeyRanges, api.KeyRange{Start: api.Text(key), End: api.Text(key)})
 			}
 		}
 	}

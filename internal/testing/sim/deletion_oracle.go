@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -54,7 +54,7 @@ func (s *schedule) canSupplyBlock(record *model.Record, node model.NodeID, block
 	}
 	reduced := *record
 	reduced.Copies = []model.Copy{*holder}
-	return !s.isBlockLost(&reduced, admin.KeyRange{Start: block.Keys.Start, End: block.Keys.End, File: name, Block: block.Block})
+	return !s.isBlockLost(&reduced, api.KeyRange{Start: block.Keys.Start, End: block.Keys.End, File: name, Block: block.Block})
 }
 
 // checkDeletionsAreNeeded updates blockApprovals for a message that is sent on l, and checks the deletions that it requests.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -220,9 +220,9 @@ func (s *schedule) cutFromMeta(spared *Node) {
 func (s *schedule) drainNode(node *Node) {
 	s.countFault("drain", node.Address())
 	s.machines[node.ID].needsRestart = true
-	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.DrainState, error)) {
+	StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.DrainState, error)) {
 		leader.Drain(node.Address().String(), done)
-	}, func(admin.DrainState, error) {})
+	}, func(api.DrainState, error) {})
 	s.runDuringFaults(s.drawPause(), node.Stop)
 }
 
@@ -239,11 +239,11 @@ func (s *schedule) decommissionNode(node *Node) {
 
 // changeRebuild pauses or resumes the rebuild, and sets a rate that is slow enough for faults to interrupt copies.
 func (s *schedule) changeRebuild(*Node) {
-	change := admin.RebuildChange{Paused: new(s.random.IntN(3) == 0), FixedRate: new(int64(s.random.IntN(2)) << 16)}
+	change := api.RebuildChange{Paused: new(s.random.IntN(3) == 0), FixedRate: new(int64(s.random.IntN(2)) << 16)}
 	s.countFault("rebuild change", *change.Paused)
-	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.RebuildStatus, error)) {
+	StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.RebuildStatus, error)) {
 		leader.SetRebuild(change, done)
-	}, func(admin.RebuildStatus, error) {})
+	}, func(api.RebuildStatus, error) {})
 }
 
 func (s *schedule) shiftWallClock(node *Node) {
@@ -267,16 +267,16 @@ func (s *schedule) pauseLeader(*Node) {
 
 // approveLoss is an operator who approves, after a pause, whatever a diagnosis reports.
 func (s *schedule) approveLoss(*Node) {
-	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Diagnosis, error)) {
+	StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.Diagnosis, error)) {
 		leader.Diagnose(nil, done)
-	}, func(diagnosis admin.Diagnosis, _ error) {
-		for _, partition := range slices.DeleteFunc(diagnosis.Partitions, func(p admin.PartitionDiagnosis) bool { return p.Loss == nil }) {
+	}, func(diagnosis api.Diagnosis, _ error) {
+		for _, partition := range slices.DeleteFunc(diagnosis.Partitions, func(p api.PartitionDiagnosis) bool { return p.Loss == nil }) {
 			s.runDuringFaults(s.drawPause()/4, func() {
 				s.checker.approvedTokens = append(s.checker.approvedTokens, partition.Loss.Token)
 				s.handleTransition(transitionApprovalRequest, s.drawNode())
-				StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Recovery, error)) {
+				StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.Recovery, error)) {
 					leader.Approve(partition.ID, partition.Loss.Token, "operator", done)
-				}, func(admin.Recovery, error) {})
+				}, func(api.Recovery, error) {})
 			})
 		}
 	})
@@ -284,13 +284,13 @@ func (s *schedule) approveLoss(*Node) {
 
 func (s *schedule) runOperatorCommand(*Node) {
 	if choice := s.random.IntN(3); choice == 0 {
-		StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Recovery, error)) {
+		StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.Recovery, error)) {
 			leader.Recover(nil, done)
-		}, func(admin.Recovery, error) {})
+		}, func(api.Recovery, error) {})
 	} else {
 		kind, id := [...]wire.TaskKind{1: wire.TaskCheckpoint, 2: wire.TaskScrub}[choice], s.random.Uint64()
-		StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.TaskState, error)) {
+		StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.TaskState, error)) {
 			leader.PollTask(kind, id, done)
-		}, func(admin.TaskState, error) {})
+		}, func(api.TaskState, error) {})
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -53,7 +53,7 @@ func (s *schedule) checkLiveness() error {
 			s.startOrAcceptLostFiles(node)
 		}
 		if s.GetState().Policy.Paused {
-			_, _ = s.SetRebuild(admin.RebuildChange{Paused: new(false)})
+			_, _ = s.SetRebuild(api.RebuildChange{Paused: new(false)})
 		}
 		if s.options.Manual {
 			_, _ = s.Recover()

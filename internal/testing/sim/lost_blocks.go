@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
@@ -112,9 +112,9 @@ func (s *schedule) hasMissedDeletion(node *Node) bool {
 
 func (s *schedule) startScrub() {
 	id := s.random.Uint64()
-	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.TaskState, error)) {
+	StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.TaskState, error)) {
 		leader.PollTask(wire.TaskScrub, id, done)
-	}, func(admin.TaskState, error) {})
+	}, func(api.TaskState, error) {})
 }
 
 // isApplyingApproval reports whether the partition's server has an approved lost block, or lacks a deletion. A cache may

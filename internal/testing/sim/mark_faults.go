@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
@@ -43,9 +43,9 @@ func (s *schedule) leaveLoneSurvivor(survivor *Node) {
 func (s *schedule) changeHolderCount(*Node) {
 	assignment := fmt.Sprint("mark_holders=", s.random.IntN(model.MaxHolderCount+1))
 	s.countFault("holder count change", assignment)
-	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Settings, error)) {
+	StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.Settings, error)) {
 		leader.SetSettings([]string{assignment}, done)
-	}, func(admin.Settings, error) {})
+	}, func(api.Settings, error) {})
 }
 
 // HasMarkAlarm reports whether alarm is that of node's log having ended below a remote mark.

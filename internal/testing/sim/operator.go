@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -44,62 +44,62 @@ func RunCommand[Result any](c *Cluster, start func(*meta.Leader, func(Result, er
 }
 
 // Diagnose is `salvor diagnose --partition`.
-func (c *Cluster) Diagnose(partition model.PartitionID) (admin.PartitionDiagnosis, error) {
-	diagnosis, err := RunCommand(c, func(leader *meta.Leader, done func(admin.Diagnosis, error)) { leader.Diagnose(&partition, done) })
+func (c *Cluster) Diagnose(partition model.PartitionID) (api.PartitionDiagnosis, error) {
+	diagnosis, err := RunCommand(c, func(leader *meta.Leader, done func(api.Diagnosis, error)) { leader.Diagnose(&partition, done) })
 	if err != nil {
-		return admin.PartitionDiagnosis{}, err
+		return api.PartitionDiagnosis{}, err
 	}
 	return diagnosis.Partitions[0], nil
 }
 
 // Recover is one request of `salvor recover`.
-func (c *Cluster) Recover() (admin.Recovery, error) {
-	return RunCommand(c, func(leader *meta.Leader, done func(admin.Recovery, error)) { leader.Recover(nil, done) })
+func (c *Cluster) Recover() (api.Recovery, error) {
+	return RunCommand(c, func(leader *meta.Leader, done func(api.Recovery, error)) { leader.Recover(nil, done) })
 }
 
 // Approve is `salvor recover --partition --accept-loss`.
-func (c *Cluster) Approve(partition model.PartitionID, token string) (admin.Recovery, error) {
+func (c *Cluster) Approve(partition model.PartitionID, token string) (api.Recovery, error) {
 	c.checker.approvedTokens = append(c.checker.approvedTokens, token)
-	return RunCommand(c, func(leader *meta.Leader, done func(admin.Recovery, error)) {
+	return RunCommand(c, func(leader *meta.Leader, done func(api.Recovery, error)) {
 		leader.Approve(partition, token, "operator", done)
 	})
 }
 
 // SetRebuild is `salvor rebuild pause`, `resume` and `set`.
-func (c *Cluster) SetRebuild(change admin.RebuildChange) (admin.RebuildStatus, error) {
-	return RunCommand(c, func(leader *meta.Leader, done func(admin.RebuildStatus, error)) { leader.SetRebuild(change, done) })
+func (c *Cluster) SetRebuild(change api.RebuildChange) (api.RebuildStatus, error) {
+	return RunCommand(c, func(leader *meta.Leader, done func(api.RebuildStatus, error)) { leader.SetRebuild(change, done) })
 }
 
 // Bootstrap is `salvor bootstrap`.
-func (c *Cluster) Bootstrap() (admin.Bootstrap, error) {
+func (c *Cluster) Bootstrap() (api.Bootstrap, error) {
 	c.meta.ignoredErr = meta.ErrNotBootstrapped
 	defer func() { c.meta.ignoredErr = nil }()
-	return RunCommand(c, func(leader *meta.Leader, done func(admin.Bootstrap, error)) { leader.Bootstrap(c.Config, done) })
+	return RunCommand(c, func(leader *meta.Leader, done func(api.Bootstrap, error)) { leader.Bootstrap(c.Config, done) })
 }
 
 // SetSettings is `salvor settings set`.
 func (c *Cluster) SetSettings(assignments ...string) error {
-	_, err := RunCommand(c, func(leader *meta.Leader, done func(admin.Settings, error)) { leader.SetSettings(assignments, done) })
+	_, err := RunCommand(c, func(leader *meta.Leader, done func(api.Settings, error)) { leader.SetSettings(assignments, done) })
 	return err
 }
 
 // RebuildMeta is `salvor meta rebuild`.
-func (c *Cluster) RebuildMeta(goneNodes ...string) (admin.MetaRebuild, error) {
-	return c.RunMetaRebuild(admin.MetaRebuildRequest{Gone: goneNodes})
+func (c *Cluster) RebuildMeta(goneNodes ...string) (api.MetaRebuild, error) {
+	return c.RunMetaRebuild(api.MetaRebuildRequest{Gone: goneNodes})
 }
 
 // RunMetaRebuild is RebuildMeta with all its parameters.
-func (c *Cluster) RunMetaRebuild(request admin.MetaRebuildRequest) (admin.MetaRebuild, error) {
+func (c *Cluster) RunMetaRebuild(request api.MetaRebuildRequest) (api.MetaRebuild, error) {
 	c.meta.ignoredErr = meta.ErrRolledBack
 	defer func() { c.meta.ignoredErr = nil }()
-	return RunCommand(c, func(leader *meta.Leader, done func(admin.MetaRebuild, error)) { leader.RestoreMetadata(request, done) })
+	return RunCommand(c, func(leader *meta.Leader, done func(api.MetaRebuild, error)) { leader.RestoreMetadata(request, done) })
 }
 
 // RunTask is `salvor checkpoint` or `salvor scrub`.
-func (c *Cluster) RunTask(kind wire.TaskKind) (state admin.TaskState, err error) {
+func (c *Cluster) RunTask(kind wire.TaskKind) (state api.TaskState, err error) {
 	id := c.random.Uint64()
 	for deadline := c.now + operatorTimeout; c.now < deadline; c.Run(20 * time.Millisecond) {
-		state, err = RunCommand(c, func(leader *meta.Leader, done func(admin.TaskState, error)) { leader.PollTask(kind, id, done) })
+		state, err = RunCommand(c, func(leader *meta.Leader, done func(api.TaskState, error)) { leader.PollTask(kind, id, done) })
 		if err != nil || state.Done {
 			return state, err
 		}

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
@@ -52,9 +52,9 @@ func (s *schedule) changeSettings(*Node) {
 	lease := s.drawDuration(400*time.Millisecond, 3*time.Second)
 	assignments := []string{fmt.Sprint("lease=", lease), fmt.Sprint("isolation_timeout=", s.drawDuration(lease, 6*time.Second))}
 	s.countFault("settings change", assignments)
-	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.Settings, error)) {
+	StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.Settings, error)) {
 		leader.SetSettings(assignments, done)
-	}, func(admin.Settings, error) {})
+	}, func(api.Settings, error) {})
 }
 
 // recommissionNode decommissions node by mistake, and undoes that.
@@ -70,5 +70,5 @@ func (s *schedule) recommissionNode(node *Node) {
 
 func (s *schedule) finalizeUpgrade() {
 	s.countFault("upgrade finalize", "")
-	StartCommand(s.Cluster, (*meta.Leader).FinalizeUpgrade, func(admin.Upgrade, error) {})
+	StartCommand(s.Cluster, (*meta.Leader).FinalizeUpgrade, func(api.Upgrade, error) {})
 }

@@ -4,18 +4,18 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // isLossExplained reports whether what really happened to the machines leaves partition without a proof. It
 // does not use the decision under test.
-func (s *schedule) isLossExplained(partition model.PartitionID, loss *admin.Loss) bool {
+func (s *schedule) isLossExplained(partition model.PartitionID, loss *api.Loss) bool {
 	record := s.GetRecord(partition)
 	if loss.LastDecreeSource == recovery.SourceBlock {
-		return !slices.ContainsFunc(loss.KeyRanges, func(block admin.KeyRange) bool { return !s.isBlockLost(record, block) })
+		return !slices.ContainsFunc(loss.KeyRanges, func(block api.KeyRange) bool { return !s.isBlockLost(record, block) })
 	}
 	if record.Rebuilt && slices.ContainsFunc(s.machines, machineTruth.mayBeUnheard) || s.checker.isOutsideModel {
 		return true

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -65,7 +65,7 @@ func RunRollbackSchedule(seed uint64, trace func(string)) ScheduleResult {
 	// Without any disk that knows the earlier terms and decrees, a rebuild starts a new cluster.
 	s.retainedNode = s.Nodes[(int(s.lossyNode.ID)+1)%len(s.Nodes)]
 	s.meta.electionEntryCount, s.meta.onCommit = 2, s.observeCommit
-	s.listReports = func(partition model.PartitionID) []admin.Loss { return s.checker.partitions[partition].reports }
+	s.listReports = func(partition model.PartitionID) []api.Loss { return s.checker.partitions[partition].reports }
 	return s.runWithFaults(func() {
 		s.RunUntil(operatorTimeout, s.IsHealthy)
 		s.disableRedundantEvidence()
@@ -326,9 +326,9 @@ func (s *rollbackSchedule) rebuildRepeatedly(gone []string) {
 func (s *rollbackSchedule) startRebuild(gone []string) {
 	s.meta.ignoredErr = meta.ErrRolledBack
 	defer func() { s.meta.ignoredErr = nil }()
-	StartCommand(s.Cluster, func(leader *meta.Leader, done func(admin.MetaRebuild, error)) {
-		leader.RestoreMetadata(admin.MetaRebuildRequest{Gone: gone}, done)
-	}, func(result admin.MetaRebuild, err error) {
+	StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.MetaRebuild, error)) {
+		leader.RestoreMetadata(api.MetaRebuildRequest{Gone: gone}, done)
+	}, func(result api.MetaRebuild, err error) {
 		s.tracef("meta rebuild without %v: %+v, %v", gone, result, err)
 		var empty []string
 		for _, node := range s.Nodes {

@@ -6,9 +6,9 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -45,7 +45,7 @@ type schedule struct {
 	unroutedNode *Node
 	triggers     []trigger
 	// listReports returns the losses that the history of a partition may have.
-	listReports func(model.PartitionID) []admin.Loss
+	listReports func(model.PartitionID) []api.Loss
 	// hasRestoredLog is set once a log may name tables that its disk has deleted.
 	hasRestoredLog bool
 	// badSectors lists the table sectors that have been damaged on any node.

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
@@ -26,7 +26,7 @@ type DemoOptions struct {
 	Executable string
 	// PrintTriage and PrintPartition print as `salvor diagnose` does.
 	PrintTriage    func(*triage.Summary)
-	PrintPartition func(admin.PartitionDiagnosis)
+	PrintPartition func(api.PartitionDiagnosis)
 }
 
 // demo follows one partition through a power event.
@@ -149,7 +149,7 @@ func (d *demo) cutPower(ctx context.Context) error {
 }
 
 // showDiagnosis prints the partition's diagnosis once it has evidence from all of nodes.
-func (d *demo) showDiagnosis(ctx context.Context, nodes ...string) (diagnosed admin.PartitionDiagnosis, err error) {
+func (d *demo) showDiagnosis(ctx context.Context, nodes ...string) (diagnosed api.PartitionDiagnosis, err error) {
 	err = d.waitUntil(ctx, pollInterval, func(ctx context.Context) error {
 		diagnosis, err := d.admin.Diagnose(ctx, &d.partition)
 		if err != nil {
@@ -157,7 +157,7 @@ func (d *demo) showDiagnosis(ctx context.Context, nodes ...string) (diagnosed ad
 		}
 		diagnosed = diagnosis.Partitions[0]
 		for _, name := range nodes {
-			if !slices.ContainsFunc(diagnosed.Survivors, func(survivor admin.Survivor) bool { return survivor.Node == name }) {
+			if !slices.ContainsFunc(diagnosed.Survivors, func(survivor api.Survivor) bool { return survivor.Node == name }) {
 				return fmt.Errorf("the diagnosis of partition %d has no evidence from %s", d.partition, name)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/client"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
@@ -79,7 +80,7 @@ type drill struct {
 	wrongClocks []string
 	worstClocks history.Clocks
 	// approvals holds the drill's approvals, each with the report that preceded it.
-	approvals []admin.Approval
+	approvals []api.Approval
 }
 
 // Run runs a scenario. An error means that the drill could not start, clean up or finish; a drill that ran

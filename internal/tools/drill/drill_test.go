@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
 
@@ -104,7 +104,7 @@ func testDemo(t *testing.T, executable string) {
 	report, err := RunDemo(t.Context(), DemoOptions{
 		Output: t.Output(), Executable: executable,
 		PrintTriage:    func(summary *triage.Summary) { require.Positive(t, summary.BlockedCount) },
-		PrintPartition: func(partition admin.PartitionDiagnosis) { verdicts = append(verdicts, partition.Verdict) },
+		PrintPartition: func(partition api.PartitionDiagnosis) { verdicts = append(verdicts, partition.Verdict) },
 	})
 	require.NoError(t, err)
 	require.True(t, report.Passed, report.Failures)

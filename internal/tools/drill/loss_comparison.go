@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
@@ -49,7 +49,7 @@ type partitionWrites struct {
 	finalValues  map[history.ValueID]bool
 }
 
-func (c *lossComparer) compareReports(approvals []admin.Approval, operations []history.Operation) {
+func (c *lossComparer) compareReports(approvals []api.Approval, operations []history.Operation) {
 	c.ImpactCounts = map[string]int{}
 	partitions := groupWrites(operations, c.partitionCount)
 	for _, approval := range approvals {
@@ -92,14 +92,14 @@ func groupWrites(operations []history.Operation, partitionCount int) []partition
 
 // compareReceipts requires that the key lookup names exactly the receipts that the stored seal has removed, and that
 // each lies in the time window.
-func (c *lossComparer) compareReceipts(approval *admin.Approval, writes *partitionWrites) (err error) {
-	index, loss := triage.NewLossIndex(&admin.Diagnosis{}, []admin.Approval{*approval}), approval.Loss
+func (c *lossComparer) compareReceipts(approval *api.Approval, writes *partitionWrites) (err error) {
+	index, loss := triage.NewLossIndex(&api.Diagnosis{}, []api.Approval{*approval}), approval.Loss
 	var firstLost *history.Operation
 	for _, write := range writes.acknowledged {
-		receipt := admin.Point{Ballot: write.Receipt.Ballot, Decree: write.Receipt.Decree}
+		receipt := api.Point{Ballot: write.Receipt.Ballot, Decree: write.Receipt.Decree}
 		isLost := approval.RecoveryPoint != nil && receipt.Ballot < approval.Ballot && receipt.Decree > approval.RecoveryPoint.Decree ||
 			model.ContainsDecree(loss.DamagedDecrees, receipt.Decree)
-		risk := index.AssessKey(triage.KeyQuery{Key: admin.Text(write.Key), Partition: approval.Partition, Receipt: &receipt})
+		risk := index.AssessKey(triage.KeyQuery{Key: api.Text(write.Key), Partition: approval.Partition, Receipt: &receipt})
 		switch isReported := risk.Match == triage.MatchReceipt; {
 		case isLost && !isReported:
 			err = cmp.Or(err, fmt.Errorf("omits the lost %s", write))
@@ -119,7 +119,7 @@ func (c *lossComparer) compareReceipts(approval *admin.Approval, writes *partiti
 
 // checkExcess requires that the report ends within two isolation timeouts of traffic, or the least lead for that traffic,
 // of the last decree that was used, and calls no unused decree committed.
-func (c *lossComparer) checkExcess(approval *admin.Approval, writes *partitionWrites) error {
+func (c *lossComparer) checkExcess(approval *api.Approval, writes *partitionWrites) error {
 	loss := approval.Loss
 	earlier := slices.DeleteFunc(slices.Clone(writes.acknowledged), func(write *history.Operation) bool {
 		return write.Receipt.Ballot >= approval.Ballot

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
 
@@ -20,22 +20,22 @@ func TestLossComparisonRefusesEachWrongReport(t *testing.T) {
 		}
 	}
 	for _, test := range []struct {
-		change   func(loss *admin.Loss, finalRead *history.Operation)
+		change   func(loss *api.Loss, finalRead *history.Operation)
 		expected string
 	}{
-		{func(*admin.Loss, *history.Operation) {}, ""},
-		{func(loss *admin.Loss, _ *history.Operation) { loss.FirstDecree++ }, "omits the lost"},
-		{func(loss *admin.Loss, _ *history.Operation) { loss.LastDecree = 9 }, "omits the lost"},
-		{func(loss *admin.Loss, _ *history.Operation) { loss.FirstDecree-- }, "includes the surviving"},
-		{func(loss *admin.Loss, _ *history.Operation) { loss.LastDecree = 2000 }, "includes the surviving"},
-		{func(_ *admin.Loss, read *history.Operation) { read.Value.Sequence = 7 }, "includes the surviving"},
-		{func(loss *admin.Loss, _ *history.Operation) { loss.FromTime = origin.Add(6 * time.Second) }, "time window"},
-		{func(loss *admin.Loss, _ *history.Operation) { loss.ToTime = origin.Add(9 * time.Second) }, "time window"},
-		{func(loss *admin.Loss, _ *history.Operation) { loss.CommittedThrough = 20 }, "calls decree 20 committed"},
-		{func(loss *admin.Loss, _ *history.Operation) { loss.LastDecree = 1024 }, "too wide"},
+		{func(*api.Loss, *history.Operation) {}, ""},
+		{func(loss *api.Loss, _ *history.Operation) { loss.FirstDecree++ }, "omits the lost"},
+		{func(loss *api.Loss, _ *history.Operation) { loss.LastDecree = 9 }, "omits the lost"},
+		{func(loss *api.Loss, _ *history.Operation) { loss.FirstDecree-- }, "includes the surviving"},
+		{func(loss *api.Loss, _ *history.Operation) { loss.LastDecree = 2000 }, "includes the surviving"},
+		{func(_ *api.Loss, read *history.Operation) { read.Value.Sequence = 7 }, "includes the surviving"},
+		{func(loss *api.Loss, _ *history.Operation) { loss.FromTime = origin.Add(6 * time.Second) }, "time window"},
+		{func(loss *api.Loss, _ *history.Operation) { loss.ToTime = origin.Add(9 * time.Second) }, "time window"},
+		{func(loss *api.Loss, _ *history.Operation) { loss.CommittedThrough = 20 }, "calls decree 20 committed"},
+		{func(loss *api.Loss, _ *history.Operation) { loss.LastDecree = 1024 }, "too wide"},
 	} {
-		loss := &admin.Loss{
-			BestCopy: admin.Point{Ballot: 1, Decree: 4}, FirstDecree: 5, LastDecree: 74, CommittedThrough: 8, LikelyLastDecree: 9,
+		loss := &api.Loss{
+			BestCopy: api.Point{Ballot: 1, Decree: 4}, FirstDecree: 5, LastDecree: 74, CommittedThrough: 8, LikelyLastDecree: 9,
 			FromTime: origin.Add(4 * time.Second), ToTime: origin.Add(40 * time.Second),
 		}
 		finalRead := history.Operation{Key: "parcel", Kind: history.Get, Outcome: history.OK, Final: true, Value: newWrite(3, 2000).Value}
@@ -45,7 +45,7 @@ func TestLossComparisonRefusesEachWrongReport(t *testing.T) {
 			operations = append(operations, newWrite(1, decree+1))
 		}
 		comparer := lossComparer{origin: origin, isolationTimeout: 30 * time.Second, partitionCount: 1}
-		comparer.compareReports([]admin.Approval{{Event: admin.Event{Ballot: 2, RecoveryPoint: &admin.Point{Decree: 4}, Loss: loss}}}, operations)
+		comparer.compareReports([]api.Approval{{Event: api.Event{Ballot: 2, RecoveryPoint: &api.Point{Decree: 4}, Loss: loss}}}, operations)
 		require.EqualValues(t, 6, comparer.LostCount)
 		if test.expected == "" {
 			require.Empty(t, comparer.Mismatches)

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
 
@@ -21,7 +21,7 @@ const (
 
 // approveLosses approves loss reports, each with its own token, until no partition is dead or damaged.
 func (d *drill) approveLosses(ctx context.Context) error {
-	reportsByToken := map[string]*admin.Loss{}
+	reportsByToken := map[string]*api.Loss{}
 	waitErr := d.waitUntil(ctx, approvalInterval, func(ctx context.Context) error {
 		if _, err := d.waitUntilSettled(ctx); err != nil {
 			return err

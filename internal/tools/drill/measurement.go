@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
@@ -30,7 +30,7 @@ var stateDead, stateReadOnly = wire.StateDead.String(), wire.StateReadOnly.Strin
 type measurement struct {
 	beginTime time.Time
 	// partitions is the state at beginTime, indexed by ID.
-	partitions  []admin.Partition
+	partitions  []api.Partition
 	bytesCopied int64
 	// savedDecrees holds the lazily saved committed point of each dead partition without a live copy.
 	savedDecrees map[model.PartitionID]model.Decree
@@ -40,13 +40,13 @@ type measurement struct {
 	background  sync.WaitGroup
 	healthyTime time.Time
 	// timings is taken when every partition is healthy.
-	timings *admin.Timings
+	timings *api.Timings
 	// healthObserved is closed once healthyTime and timings have their final values.
 	healthObserved chan struct{}
 }
 
 // waitUntilSettled returns the partitions once the metadata service has acted on every stopped node.
-func (d *drill) waitUntilSettled(ctx context.Context) (partitions []admin.Partition, err error) {
+func (d *drill) waitUntilSettled(ctx context.Context) (partitions []api.Partition, err error) {
 	// Until a stopped primary's lease has expired, its partitions are dead even if a backup survives.
 	if err := sleep.ForDuration(ctx, time.Until(d.lastStopTime.Add(d.cluster.Config.Settings.Lease*5/4))); err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func (d *drill) waitUntilSettled(ctx context.Context) (partitions []admin.Partit
 					partition.ID, partition.State, partition.Replicas)
 			}
 		}
-		if !slices.EqualFunc(previous, partitions, func(a, b admin.Partition) bool { return a.State == b.State }) {
+		if !slices.EqualFunc(previous, partitions, func(a, b api.Partition) bool { return a.State == b.State }) {
 			return errors.New("the partition states keep changing")
 		}
 		return nil

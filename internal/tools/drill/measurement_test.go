@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/client"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // refusingClient refuses the first two writes to each partition.
@@ -44,7 +44,7 @@ func TestRecoveryTimesCountFromTheSecondUsableCopy(t *testing.T) {
 		measurement: &measurement{
 			beginTime: begin,
 			prober:    newProber(refusingClient{make([]int, 3)}, 3, listPartitionIDs(3)),
-			partitions: []admin.Partition{
+			partitions: []api.Partition{
 				{State: stateDead, Replicas: []string{"third", "first", "second"}},
 				{State: stateReadOnly, Replicas: []string{"live"}, Copies: []string{"live", "first", "down"}},
 				{State: stateDead, Replicas: []string{"first", "down", "gone"}},

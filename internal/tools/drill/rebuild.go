@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 	"github.com/pinecrest-freight/salvor/internal/tools/load"
 )
@@ -77,7 +77,7 @@ func (d *drill) decommissionNodes(ctx context.Context, unresolved targets) error
 }
 
 func (d *drill) pauseRebuild(ctx context.Context) error {
-	_, err := d.admin.SetRebuild(ctx, admin.RebuildChange{Paused: new(true)})
+	_, err := d.admin.SetRebuild(ctx, api.RebuildChange{Paused: new(true)})
 	return err
 }
 
@@ -99,15 +99,15 @@ func (d *drill) measureRebuild(ctx context.Context, s *rebuildStep) error {
 		BandwidthFactor: float64(s.Bandwidth) / fullBandwidth, SizeFactor: float64(d.partitionSize) / fullPartitionSize,
 		DeadlineFactor: s.Deadline.Seconds() / fullDeadline.Seconds(),
 	}
-	fixedRates := map[string]int64{ThrottleFixed: int64(fullFixedRate * result.BandwidthFactor), ThrottleNone: admin.MaxFixedRate}
+	fixedRates := map[string]int64{ThrottleFixed: int64(fullFixedRate * result.BandwidthFactor), ThrottleNone: api.MaxFixedRate}
 	rate := fixedRates[result.Throttle]
 	d.session.StartPhase(phaseRebuild)
 	start := time.Now()
-	if _, err := d.admin.SetRebuild(ctx, admin.RebuildChange{Paused: new(false), Deadline: &s.Deadline, FixedRate: &rate}); err != nil {
+	if _, err := d.admin.SetRebuild(ctx, api.RebuildChange{Paused: new(false), Deadline: &s.Deadline, FixedRate: &rate}); err != nil {
 		return err
 	}
 	err = d.runWithTimeout(ctx, func(ctx context.Context) error {
-		return d.admin.WaitForStatus(ctx, func(status *admin.Status) bool {
+		return d.admin.WaitForStatus(ctx, func(status *api.Status) bool {
 			result.Seconds = time.Since(start).Seconds()
 			if result.WritableSeconds == 0 && status.Partitions.ReadOnly == 0 {
 				result.WritableSeconds = result.Seconds
@@ -131,7 +131,7 @@ func (d *drill) measureRebuild(ctx context.Context, s *rebuildStep) error {
 	return err
 }
 
-func (r *Rebuild) countBytes(before, after *admin.Status) {
+func (r *Rebuild) countBytes(before, after *api.Status) {
 	r.BytesMoved = after.Rebuild.BytesCopied - before.Rebuild.BytesCopied
 	for index, node := range after.Nodes {
 		old := before.Nodes[index]

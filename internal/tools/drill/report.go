@@ -7,7 +7,7 @@ import (
 	"regexp"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/tools/load"
@@ -45,11 +45,11 @@ type Report struct {
 	BytesMoved   int64 `json:"bytes_moved"`
 	BytesDamaged int64 `json:"bytes_damaged"`
 	// TableBytes is the size of all nodes' tables at the end.
-	TableBytes int64             `json:"table_bytes"`
-	Scrubs     []admin.TaskState `json:"scrubs"`
-	Alarms     []string          `json:"alarms"`
-	Load       *load.Report      `json:"load"`
-	Check      *history.Result   `json:"check"`
+	TableBytes int64           `json:"table_bytes"`
+	Scrubs     []api.TaskState `json:"scrubs"`
+	Alarms     []string        `json:"alarms"`
+	Load       *load.Report    `json:"load"`
+	Check      *history.Result `json:"check"`
 }
 
 // Recovery describes the partitions that were not writable at the probe step. Times are in seconds from it.

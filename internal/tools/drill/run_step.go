@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
 
@@ -80,8 +80,8 @@ func (d *drill) runStep(ctx context.Context, s step) error {
 }
 
 func (d *drill) runTask(
-	ctx context.Context, task func(context.Context, func(*admin.TaskState)) (*admin.TaskState, error),
-) (state *admin.TaskState, err error) {
+	ctx context.Context, task func(context.Context, func(*api.TaskState)) (*api.TaskState, error),
+) (state *api.TaskState, err error) {
 	err = d.runWithTimeout(ctx, func(ctx context.Context) error {
 		state, err = task(ctx, nil)
 		return err
@@ -143,7 +143,7 @@ func (d *drill) checkExpectation(ctx context.Context, expected *expectStep) erro
 		return nil
 	}
 	partitions, err := d.waitUntilSettled(ctx)
-	dead := slices.DeleteFunc(partitions, func(partition admin.Partition) bool { return partition.State != stateDead })
+	dead := slices.DeleteFunc(partitions, func(partition api.Partition) bool { return partition.State != stateDead })
 	if err == nil && len(dead) < minDead {
 		err = fmt.Errorf("%d partitions are dead, expected at least %d", len(dead), minDead)
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
@@ -43,7 +43,7 @@ func (d *drill) countVerdicts() error {
 // stallWatch is the state at a watch step.
 type stallWatch struct {
 	nodes      []string
-	partitions []admin.Partition
+	partitions []api.Partition
 	// beginTime is on the clock of the history.
 	beginTime int64
 }

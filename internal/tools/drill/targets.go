@@ -3,7 +3,7 @@ package drill
 import (
 	"context"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
 
@@ -87,7 +87,7 @@ func (d *drill) selectRacks(ctx context.Context, selection *selectStep) error {
 }
 
 // countContained counts the partitions whose replicas are all on the named nodes.
-func countContained(partitions []admin.Partition, names []string) int {
+func countContained(partitions []api.Partition, names []string) int {
 	count := 0
 	for _, partition := range partitions {
 		if len(local.ExcludeNames(partition.Replicas, names)) == 0 {

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 const testKey = "parcel:1"
@@ -104,7 +104,7 @@ func TestCheckFindsEachViolation(t *testing.T) {
 }
 
 func TestOnlyAHigherBallotReusesAContradictedDecree(t *testing.T) {
-	options := Options{PartitionCount: 1, Losses: []Loss{{Report: admin.Loss{FirstDecree: 7, LastDecree: 7, LastBallot: 1}}}}
+	options := Options{PartitionCount: 1, Losses: []Loss{{Report: api.Loss{FirstDecree: 7, LastDecree: 7, LastBallot: 1}}}}
 	for name, test := range map[string]struct {
 		first, second Receipt
 		expectedCount int

@@ -7,12 +7,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 func TestLostBlockExcusesNoLaterWrite(t *testing.T) {
-	report := admin.Loss{BestCopy: admin.Point{Ballot: 1, Decree: 10}, KeyRanges: []admin.KeyRange{{Start: admin.Text("parcel:0")}}}
+	report := api.Loss{BestCopy: api.Point{Ballot: 1, Decree: 10}, KeyRanges: []api.KeyRange{{Start: api.Text("parcel:0")}}}
 	before, other, after := setDecree(newPut(1, 0, 1), 9), setKey(setDecree(newPut(3, 10, 11), 11), "other"), newPut(2, 20, 21)
 	for name, test := range map[string]struct {
 		expected   string

@@ -10,23 +10,23 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // Loss is one partition's loss report.
 type Loss struct {
 	Partition model.PartitionID
-	Report    admin.Loss
+	Report    api.Loss
 }
 
 // ParseLossReport returns the losses in the JSON of `salvor diagnose`, or the approved losses in the JSON
 // of `salvor history`.
 func ParseLossReport(document []byte) ([]Loss, error) {
 	var report struct {
-		admin.Diagnosis
+		api.Diagnosis
 		Partition *model.PartitionID `json:"partition"`
-		Approvals []admin.Event      `json:"approvals"`
+		Approvals []api.Event        `json:"approvals"`
 	}
 	if err := json.Unmarshal(bytes.TrimPrefix(document, byteOrderMark), &report); err != nil {
 		return nil, fmt.Errorf("parse loss report: %w", err)
@@ -50,7 +50,7 @@ func ParseLossReport(document []byte) ([]Loss, error) {
 
 // lossBounds is a loss report, and the times that put a write without a receipt outside its decrees.
 type lossBounds struct {
-	admin.Loss
+	api.Loss
 	// start is the last call of an acknowledged write at or below FirstDecree. A write that took effect
 	// before start has a lower decree.
 	start int64

@@ -6,18 +6,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 func TestLossReportToleratesExactlyItsLosses(t *testing.T) {
-	decrees := admin.Loss{FirstDecree: 10, LastDecree: 20}
-	block := admin.Loss{KeyRanges: []admin.KeyRange{{Start: admin.Text("parcel:0"), End: admin.Text(testKey)}}}
-	otherBlock := admin.Loss{KeyRanges: []admin.KeyRange{{Start: admin.Text("parcel:2")}}}
+	decrees := api.Loss{FirstDecree: 10, LastDecree: 20}
+	block := api.Loss{KeyRanges: []api.KeyRange{{Start: api.Text("parcel:0"), End: api.Text(testKey)}}}
+	otherBlock := api.Loss{KeyRanges: []api.KeyRange{{Start: api.Text("parcel:2")}}}
 	before, inside, after := setDecree(newPut(1, 10, 11), 9), setDecree(newPut(2, 20, 21), 10), setDecree(newPut(3, 40, 41), 21)
 	for name, test := range map[string]struct {
-		report         admin.Loss
+		report         api.Loss
 		operations     []Operation
 		expectedKind   string
 		expectedResend []string
@@ -75,13 +75,13 @@ func TestLossReportToleratesExactlyItsLosses(t *testing.T) {
 
 func TestLossReportOfAnotherPartitionToleratesNothing(t *testing.T) {
 	operations := []Operation{setDecree(newPut(1, 0, 1), 10), newFinalGet(0, 2)}
-	losses := []Loss{{Partition: 1, Report: admin.Loss{FirstDecree: 1, LastDecree: 20}}}
+	losses := []Loss{{Partition: 1, Report: api.Loss{FirstDecree: 1, LastDecree: 20}}}
 	require.Equal(t, 1, Check(operations, Options{PartitionCount: 1, Losses: losses}).LostWriteCount)
 }
 
 // checkWithOwnBallots checks operations against a report of the decrees 10 to 20, whose own ballots are 100 to 199.
 func checkWithOwnBallots(operations ...Operation) *Result {
-	report := admin.Loss{FirstDecree: 10, LastDecree: 20, OwnBallots: &admin.BallotRange{First: 100, Last: 199}}
+	report := api.Loss{FirstDecree: 10, LastDecree: 20, OwnBallots: &api.BallotRange{First: 100, Last: 199}}
 	return Check(operations, Options{PartitionCount: 1, Losses: []Loss{{Report: report}}})
 }
 
@@ -104,10 +104,10 @@ func TestSavedReportToleratesTheLossesOfALaterHistory(t *testing.T) {
 }
 
 func TestParseLossReportReadsDiagnosisAndHistory(t *testing.T) {
-	report := admin.Loss{FirstDecree: 3, LastDecree: 9}
+	report := api.Loss{FirstDecree: 3, LastDecree: 9}
 	for _, document := range []any{
-		admin.Diagnosis{Partitions: []admin.PartitionDiagnosis{{ID: 2}, {ID: 7, Loss: &report}}},
-		admin.History{Partition: 7, Approvals: []admin.Event{{Loss: &report}}},
+		api.Diagnosis{Partitions: []api.PartitionDiagnosis{{ID: 2}, {ID: 7, Loss: &report}}},
+		api.History{Partition: 7, Approvals: []api.Event{{Loss: &report}}},
 	} {
 		encoded, err := json.Marshal(document)
 		require.NoError(t, err)
@@ -134,7 +134,7 @@ func TestUnansweredDeleteMayBeLostByTheSecondOfTwoReports(t *testing.T) {
 	operations := []Operation{
 		setOutcome(newDelete(1, 2), NoReply), setDecree(newPut(2, 5, 6), 6), setDecree(newPut(1, 10, 11), 7), newGet(0, 20, 21), newFinalGet(1, 50),
 	}
-	losses := []Loss{{Report: admin.Loss{FirstDecree: 1, LastDecree: 5}}, {Report: admin.Loss{FirstDecree: 8, LastDecree: 9}}}
+	losses := []Loss{{Report: api.Loss{FirstDecree: 1, LastDecree: 5}}, {Report: api.Loss{FirstDecree: 8, LastDecree: 9}}}
 	require.ErrorContains(t, Check(operations, Options{PartitionCount: 1, Losses: losses[:1]}).GetError(), NotLinearizable)
 	require.NoError(t, Check(operations, Options{PartitionCount: 1, Losses: losses}).GetError())
 }
@@ -143,6 +143,6 @@ func TestLossReportToleratesAnAlternatingValue(t *testing.T) {
 	operations := []Operation{
 		setDecree(newPut(1, 10, 11), 9), setDecree(newPut(2, 20, 21), 10), newGet(1, 30, 31), newGet(2, 32, 33), newFinalGet(1, 50),
 	}
-	result := Check(operations, Options{PartitionCount: 1, Losses: []Loss{{Report: admin.Loss{FirstDecree: 10, LastDecree: 20}}}})
+	result := Check(operations, Options{PartitionCount: 1, Losses: []Loss{{Report: api.Loss{FirstDecree: 10, LastDecree: 20}}}})
 	knownbug.ExpectSymptom(t, 465, result.GetError() == nil, "the check passes a value that is lost twice under one report")
 }

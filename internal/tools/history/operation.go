@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
 
 // Kind is the type of an operation.
@@ -144,7 +144,7 @@ func (o *Operation) String() string {
 	return text + ")"
 }
 
-func (o *Operation) getKeyText() admin.Text { return admin.Text(o.Key) }
+func (o *Operation) getKeyText() api.Text { return api.Text(o.Key) }
 
 func (o *Operation) hasReceipt() bool { return o.Receipt.Decree != 0 }
 

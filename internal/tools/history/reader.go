@@ -15,7 +15,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 const (
@@ -46,7 +46,7 @@ type record struct {
 	Return    uint64     `json:"return"`
 	Checksum  *uint32    `json:"crc32"`
 	Kind      string     `json:"op"`
-	Key       admin.Text `json:"key"`
+	Key       api.Text   `json:"key"`
 	Final     bool       `json:"final"`
 	Outcome   string     `json:"outcome"`
 	Time      *int64     `json:"time"`

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 // Verdicts. Only VerdictPassed is a success.
@@ -46,8 +46,8 @@ const maxFindingCount = 100
 
 // Finding is a violation, or the reason why a key could not be checked.
 type Finding struct {
-	Kind string     `json:"kind"`
-	Key  admin.Text `json:"key"`
+	Kind string   `json:"kind"`
+	Key  api.Text `json:"key"`
 	// Operations describes the operations that show the finding.
 	Operations []string `json:"operations"`
 }
@@ -67,7 +67,7 @@ func (f Finding) String() string {
 
 // Resend is a key's last acknowledged write, which a loss report covers.
 type Resend struct {
-	Key admin.Text `json:"key"`
+	Key api.Text `json:"key"`
 	// Operation is "put" or "delete".
 	Operation string `json:"operation"`
 	// Value is the ValueID of a put.

@@ -140,13 +140,13 @@ func (b *Buffer) Flush() error {
 	return b.writer.writeLines(b.spare)
 }
 
-// appendKey appends the key as a JSON string that holds its admin.Text form.
+// appendKey appends the key as a JSON string that holds its api.Text form.
 func appendKey(lines []byte, operation *Operation) []byte {
 	needsEscape := func(r rune) bool { return r < ' ' || r > '~' || r == '"' || r == '\\' }
 	if !strings.ContainsFunc(operation.Key, needsEscape) {
 		return append(append(append(lines, '"'), operation.Key...), '"')
 	}
-	// Marshaling an admin.Text cannot fail.
+	// Marshaling an api.Text cannot fail.
 	quoted, _ := json.Marshal(operation.getKeyText())
 	return append(lines, quoted...)
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/client"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
@@ -30,7 +30,7 @@ func (s *Session) WriteKeys(ctx context.Context, keys []string, retryTimeout tim
 	failed, err := s.applyToKeys(ctx, history.Operation{Kind: history.Put}, keys, retryTimeout)
 	if err == nil && len(failed) > 0 {
 		err = fmt.Errorf("%d of %d keys could not be written within %v; key %s: %w",
-			len(failed), len(keys), retryTimeout, admin.Text(failed[0].Key), failed[0].err)
+			len(failed), len(keys), retryTimeout, api.Text(failed[0].Key), failed[0].err)
 	}
 	return err
 }

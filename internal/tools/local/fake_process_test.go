@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
@@ -104,19 +104,19 @@ func serveFakeLeader(cluster *config.Cluster, index int, startsDead bool) {
 	var isRecovered atomic.Bool
 	address := cluster.Metas[index].AdminAddress
 	fmt.Println(http.ListenAndServe(address, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		status := admin.Status{Leader: cluster.Metas[index].Name, Partitions: admin.PartitionCounts{Healthy: cluster.Partitions}}
+		status := api.Status{Leader: cluster.Metas[index].Name, Partitions: api.PartitionCounts{Healthy: cluster.Partitions}}
 		status.Recovery = cluster.Recovery
-		if request.URL.Path == admin.PathBootstrap {
-			_ = json.NewEncoder(writer).Encode(admin.Bootstrap{})
+		if request.URL.Path == api.PathBootstrap {
+			_ = json.NewEncoder(writer).Encode(api.Bootstrap{})
 			return
 		}
-		if request.URL.Path == admin.PathRecover {
+		if request.URL.Path == api.PathRecover {
 			isRecovered.Store(true)
-			_ = json.NewEncoder(writer).Encode(admin.Recovery{})
+			_ = json.NewEncoder(writer).Encode(api.Recovery{})
 			return
 		}
 		if startsDead && !isRecovered.Load() {
-			status.Partitions = admin.PartitionCounts{Dead: cluster.Partitions}
+			status.Partitions = api.PartitionCounts{Dead: cluster.Partitions}
 		}
 		_ = json.NewEncoder(writer).Encode(status)
 	})))

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
@@ -57,9 +58,9 @@ func (c *Cluster) waitUntilServing(parent context.Context, isRestart bool) error
 	defer cancel(nil)
 	var background errgroup.Group
 	background.Go(func() error { return c.watchForExit(ctx, cancel) })
-	isServing := func(status *admin.Status) bool {
+	isServing := func(status *api.Status) bool {
 		reportedName = status.Leader
-		index := slices.IndexFunc(status.Nodes, func(node admin.NodeStatus) bool { return !node.Alive && !node.Decommissioned })
+		index := slices.IndexFunc(status.Nodes, func(node api.NodeStatus) bool { return !node.Alive && !node.Decommissioned })
 		if index >= 0 {
 			reportedName = status.Nodes[index].Name
 			return false
@@ -91,7 +92,7 @@ func (c *Cluster) waitUntilServing(parent context.Context, isRestart bool) error
 func bootstrapCluster(ctx context.Context, client *admin.Client) error {
 	for {
 		_, err := client.Bootstrap(ctx)
-		if err == nil || !errors.Is(err, admin.ErrNoLeader) && !strings.HasPrefix(err.Error(), admin.ErrBootstrapIncomplete.Error()) {
+		if err == nil || !errors.Is(err, admin.ErrNoLeader) && !strings.HasPrefix(err.Error(), api.ErrBootstrapIncomplete.Error()) {
 			return err
 		}
 	}

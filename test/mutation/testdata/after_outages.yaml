@@ -18,7 +18,7 @@
   test: TestPrimaryReplacesADamagedTableThatOnlyItsBackupsHave
 - name: older_leader_refuses_missing_command
   file: operator/admin/client.go
-  text: 'response.StatusCode == http.StatusNotFound && path != PathStatus'
+  text: 'response.StatusCode == http.StatusNotFound && path != api.PathStatus'
   replacement: 'false'
   package: operator/admin
   test: TestOnlyAnOlderLeaderRefusesACommandThatItLacks

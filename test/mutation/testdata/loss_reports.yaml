@@ -90,7 +90,7 @@
   test: TestContradictionYieldsToEveryWriteSinceItsFirstDecree
 - name: replay_infers_no_delete_from_a_lost_block
   file: operator/replay/checkpoint.go
-  text: 'admin.ContainsKey(c.omitted, key)'
+  text: 'api.ContainsKey(c.omitted, key)'
   replacement: 'false'
   package: operator/replay
   test: TestCheckpointSuppliesItsSetsAndNamesItsErasedDeletes

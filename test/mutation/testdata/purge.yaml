@@ -1,5 +1,5 @@
 - name: checkpoint_after_a_damaged_entry_is_replayed
-  file: operator/admin/quarantine.go
+  file: api/quarantine.go
   text: 'i.CheckpointDecree <= loss.BestCopy.Decree'
   replacement: 'false'
   package: operator/replay

@@ -42,7 +42,7 @@
   package: testing/incident
   test: TestSecondRebuildReportsTheDecreesAboveTheFirstApproval
 - name: report_covers_the_ballots_of_an_unseen_rebuild
-  file: operator/admin/loss.go
+  file: api/loss.go
   text: 'ballot < own.First || ballot > own.Last'
   replacement: 'ballot < own.First'
   package: testing/incident

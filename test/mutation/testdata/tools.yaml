@@ -17,7 +17,7 @@
   package: operator/cli
   test: TestIncident66FinalizeFailsBelowTheVersionOfTheCommand
 - name: diagnosis_requires_evidence
-  file: operator/admin/diagnosis.go
+  file: api/diagnosis.go
   text: ' && len(d.Unresponsive) == 0'
   replacement: ''
   package: operator/cli

@@ -1,10 +1,12 @@
-// Package admin defines the operator API of the metadata leader: JSON over HTTP.
+// Package api defines the operator API of the metadata leader: JSON over HTTP.
 //
 // A member that is not the leader answers 503, a refusal is 409, a malformed request is 400, and each
 // has an Error body. Every request may be repeated after a failure.
-package admin
+package api
 
 import (
+	"fmt"
+
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -262,4 +264,18 @@ type TaskState struct {
 	Errors []string `json:"errors"`
 	// Unreachable names the nodes that are down or did not answer.
 	Unreachable []string `json:"unreachable"`
+}
+
+// String lists the counts.
+func (c PartitionCounts) String() string {
+	text := fmt.Sprintf("%d healthy, %d degraded, %d read-only, %d dead", c.Healthy, c.Degraded, c.ReadOnly, c.Dead)
+	if c.Damaged > 0 {
+		text += fmt.Sprintf("; %d of them DAMAGED", c.Damaged)
+	}
+	return text
+}
+
+// IsComplete reports whether no partition is dead, and no approval is pending or has ended without effect.
+func (r *Recovery) IsComplete() bool {
+	return len(r.Unrecovered) == 0 && !r.ApprovalPending && !r.ApprovalEnded
 }

@@ -1,7 +1,6 @@
-package admin
+package api
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -61,14 +60,4 @@ type RebuildEstimate struct {
 // SetRate makes the estimate assume rate, which is positive.
 func (e *RebuildEstimate) SetRate(rate int64, source string) {
 	e.Rate, e.RateSource, e.Seconds = rate, source, float64(e.LimitingBytes)/float64(rate)
-}
-
-// SetRebuild changes the rebuild's settings, and returns once they are stored.
-func (c *Client) SetRebuild(ctx context.Context, change RebuildChange) (*RebuildStatus, error) {
-	return callLeader[RebuildStatus](ctx, c, PathSetRebuild, Request{Rebuild: change})
-}
-
-// EstimateRebuild tells what a rebuild would copy if nodes, and those that are down now, were lost.
-func (c *Client) EstimateRebuild(ctx context.Context, nodes []string) (*RebuildEstimate, error) {
-	return callLeader[RebuildEstimate](ctx, c, PathEstimateRebuild, Request{Nodes: nodes})
 }

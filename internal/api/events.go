@@ -1,8 +1,6 @@
-package admin
+package api
 
 import (
-	"context"
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -89,25 +87,4 @@ func (g *EventGroup) Add(other EventGroup) {
 type Approval struct {
 	Partition model.PartitionID `json:"partition"`
 	Event
-}
-
-// ListEvents returns all pages of the events at or after since, as one page.
-func (c *Client) ListEvents(ctx context.Context, since time.Time) (*EventPage, error) {
-	all := &EventPage{NextPartition: new(model.PartitionID)}
-	for all.NextPartition != nil {
-		cursor, err := json.Marshal(EventQuery{Since: since, FirstPartition: *all.NextPartition})
-		if err != nil {
-			return nil, err
-		}
-		page, err := callLeader[EventPage](ctx, c, PathEvents, Request{Cursor: cursor})
-		if err != nil {
-			return nil, err
-		}
-		all.Groups = append(all.Groups, page.Groups...)
-		all.Approvals = append(all.Approvals, page.Approvals...)
-		all.MissingReports = append(all.MissingReports, page.MissingReports...)
-		all.Restores = append(all.Restores, page.Restores...)
-		all.NextPartition = page.NextPartition
-	}
-	return all, nil
 }

@@ -1,7 +1,6 @@
-package admin
+package api
 
 import (
-	"context"
 	"errors"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -38,24 +37,4 @@ type Software struct {
 	Build string               `json:"version"`
 	Min   model.ClusterVersion `json:"min_cluster_version"`
 	Max   model.ClusterVersion `json:"max_cluster_version"`
-}
-
-// Bootstrap stores the definition in the client's cluster file, and returns once the partitions exist.
-func (c *Client) Bootstrap(ctx context.Context) (*Bootstrap, error) {
-	return callLeader[Bootstrap](ctx, c, PathBootstrap, Request{Cluster: c.cluster})
-}
-
-// GetSettings returns the stored settings.
-func (c *Client) GetSettings(ctx context.Context) (*Settings, error) {
-	return callLeader[Settings](ctx, c, PathSettings, Request{})
-}
-
-// SetSettings stores assignments of the form NAME=VALUE, all or none.
-func (c *Client) SetSettings(ctx context.Context, assignments []string) (*Settings, error) {
-	return callLeader[Settings](ctx, c, PathSetSettings, Request{Assignments: assignments})
-}
-
-// FinalizeUpgrade raises the cluster version to the highest that every process supports.
-func (c *Client) FinalizeUpgrade(ctx context.Context) (*Upgrade, error) {
-	return callLeader[Upgrade](ctx, c, PathFinalizeUpgrade, Request{})
 }

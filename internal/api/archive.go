@@ -1,7 +1,6 @@
-package admin
+package api
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -64,24 +63,6 @@ type RestoredPartition struct {
 	Record []byte `json:"record"`
 }
 
-// GetArchive fails if the cluster has no archive.
-func (c *Client) GetArchive(ctx context.Context) (*Archive, error) {
-	return callLeader[Archive](ctx, c, PathArchive, Request{})
-}
-
-// SyncArchive polls until the archive holds every earlier write and the current tables, or ctx ends. It is like Checkpoint.
-func (c *Client) SyncArchive(ctx context.Context, progress func(*TaskState)) (*TaskState, error) {
-	return runTask(ctx, func(ctx context.Context, taskID uint64) (*TaskState, error) {
-		return callLeader[TaskState](ctx, c, PathSyncArchive, Request{TaskID: taskID})
-	}, progress)
-}
-
-// Restore returns once every partition is sealed at its position.
-func (c *Client) Restore(ctx context.Context, request *RestoreRequest) error {
-	_, err := callLeader[struct{}](ctx, c, PathRestore, Request{Restore: request})
-	return err
-}
-
 func listArchiveConditions(name string, stats *wire.ArchiveStats) []Condition {
 	if stats == nil || stats.Error == "" && time.Duration(stats.Lag) <= maxArchiveLag {
 		return nil
@@ -92,3 +73,6 @@ func listArchiveConditions(name string, stats *wire.ArchiveStats) []Condition {
 	}
 	return []Condition{NewCondition(ConditionArchiveBehind, name, cause)}
 }
+
+// ArchiveReadOverdueMessage is part of the refusal of an approval that awaits a read of the archive.
+const ArchiveReadOverdueMessage = "a read of the archive has had no answer yet"

@@ -1,9 +1,6 @@
-package admin
+package api
 
 import (
-	"context"
-	"slices"
-
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
@@ -30,23 +27,4 @@ type MetaRebuild struct {
 	Unheard []string `json:"unheard,omitempty"`
 	// MaxUnheardCount is the length of Unheard above which no partition is proven. It is 0 if Unheard is empty.
 	MaxUnheardCount int `json:"max_unheard,omitempty"`
-}
-
-// RebuildMeta restores a lost or rolled-back metadata service from the records of every node except goneNodes. With
-// isDryRun it only returns the result.
-func (c *Client) RebuildMeta(ctx context.Context, goneNodes []string, isDryRun bool) (*MetaRebuild, error) {
-	path, request := PathRebuildMeta, Request{Nodes: goneNodes}
-	if isDryRun {
-		path = PathPreviewMetaRebuild
-	} else {
-		status, err := c.GetStatus(ctx)
-		if err != nil {
-			return nil, err
-		}
-		request.WasHalted = slices.ContainsFunc(status.Conditions, func(condition Condition) bool { return condition.Kind == ConditionMetadataLost })
-	}
-	for _, node := range c.cluster.Nodes {
-		request.ListedNodes = append(request.ListedNodes, node.Name)
-	}
-	return callLeader[MetaRebuild](ctx, c, path, request)
 }

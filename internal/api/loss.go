@@ -1,4 +1,4 @@
-package admin
+package api
 
 import (
 	"slices"
@@ -66,8 +66,8 @@ func (l *Loss) CompleteEstimate() {
 	}
 }
 
-// completeEstimates supplies what a leader of cluster version 2 does not send during a rolling upgrade.
-func (d *Diagnosis) completeEstimates() {
+// CompleteEstimates supplies what a leader of cluster version 2 does not send during a rolling upgrade.
+func (d *Diagnosis) CompleteEstimates() {
 	for _, partition := range d.Partitions {
 		if partition.Loss != nil {
 			partition.Loss.CompleteEstimate()
@@ -75,7 +75,7 @@ func (d *Diagnosis) completeEstimates() {
 	}
 }
 
-func (h *History) completeEstimates() {
+func (h *History) CompleteEstimates() {
 	for _, event := range slices.Concat(h.Events, h.Seals, h.Approvals) {
 		if event.Loss != nil {
 			event.Loss.CompleteEstimate()

@@ -1,0 +1,63 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+)
+
+// GetMemberReport asks one member, once.
+func (c *Client) GetMemberReport(ctx context.Context, member config.Meta, timeout time.Duration) (*api.MemberReport, error) {
+	body, err := c.askProcess(ctx, c.transport, member.AdminAddress, api.PathMember, api.Request{}, timeout)
+	if err != nil {
+		return nil, err
+	}
+	report := &api.MemberReport{}
+	return report, json.Unmarshal(body, report)
+}
+
+// GetMemberView returns the answer of one member to PathView. timeout ends when the answer begins.
+func (c *Client) GetMemberView(ctx context.Context, member config.Meta, partition *model.PartitionID, timeout time.Duration) ([]byte, error) {
+	return c.askProcess(ctx, c.transport, member.AdminAddress, api.PathView, api.Request{Partition: partition}, timeout)
+}
+
+// GetNodeView is GetMemberView for a node.
+func (c *Client) GetNodeView(ctx context.Context, node config.Node, partition *model.PartitionID, timeout time.Duration) ([]byte, error) {
+	return c.askProcess(ctx, c.nodeTransport, node.Address, api.PathView, api.Request{Partition: partition}, timeout)
+}
+
+func (c *Client) askProcess(
+	ctx context.Context, transport *http.Transport, address, path string, parameters api.Request, headerTimeout time.Duration,
+) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.RequestTimeout)
+	defer cancel()
+	body, _ := json.Marshal(parameters) // It has no value that can fail.
+	request, err := c.newRequest(ctx, address, path, body)
+	if err != nil {
+		return nil, err
+	}
+	timer := time.AfterFunc(headerTimeout, cancel)
+	response, err := transport.RoundTrip(request)
+	timer.Stop()
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+		return io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
+	case http.StatusNotFound, http.StatusForbidden: // An unknown path needs the operator role.
+		if path == PathRevoke && response.StatusCode == http.StatusForbidden { // So does PathRevoke, in every program.
+			return nil, decodeFailure(response, path)
+		}
+		return nil, api.ErrUnsupported
+	default:
+		return nil, decodeFailure(response, path)
+	}
+}
