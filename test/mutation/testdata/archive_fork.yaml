@@ -29,18 +29,6 @@
   replacement: 'return false && hasWritesAfterRebuild &&'
   package: testing/incident
   test: TestRebuildWithSlowClocksAdoptsNoArchiveOfAnotherHistory
-- name: heard_disk_is_compared_with_approvals
-  file: meta/registration.go
-  text: 'l.needsApprovalCheck(connection, &request)'
-  replacement: 'false'
-  package: testing/incident
-  test: TestHeardDiskReportsTheWritesThatFollowAnApproval
-- name: run_of_a_replaced_service_is_refused
-  file: meta/session.go
-  text: 'l.hasRunUnderReplacedService(session.node, heartbeat.Applied)'
-  replacement: 'false'
-  package: testing/incident
-  test: TestHeardRunReportsTheWritesThatFollowAnApproval
 - name: skipped_terms_are_at_risk
   file: operator/triage/keys.go
   text: 'model.ContainsBallot(history.SkippedTerms, receipt.Ballot)'

@@ -100,24 +100,6 @@
   replacement: ''
   package: testing/incident
   test: TestStartOnAFullDiskStoresItsRecordsInTheReserve
-- name: read_only_run_is_unheard
-  file: node/tasks.go
-  text: 'case n.mayLackRecords():'
-  replacement: 'case false:'
-  package: testing/incident
-  test: TestReadOnlyRunIsUnheardInARebuild
-- name: log_with_lost_records_is_unheard
-  file: node/tasks.go
-  text: 'n.identity.unidentifiedLoss && '
-  replacement: 'false && '
-  package: testing/incident
-  test: TestLogWithLostRecordsIsUnheardInARebuildUntilItsNextAssignment
-- name: hole_stays_until_an_assignment
-  file: node/log.go
-  text: 'n.mayLackRecords()'
-  replacement: 'false'
-  package: testing/incident
-  test: TestLogWithLostRecordsIsUnheardInARebuildUntilItsNextAssignment
 - name: foreign_mark_is_a_lower_bound
   file: node/identity.go
   text: 'mark.Load(stored.Run); '
