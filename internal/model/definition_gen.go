@@ -11,11 +11,11 @@ func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 15
 	o = append(o, 0x9f)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Revision.Term)
-	o = msgp.AppendUint64(o, z.Revision.Index)
-	o = msgp.AppendUint64(o, z.Revision.Stamp)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
 	o = msgp.AppendUint8(o, uint8(z.Version))
 	o = msgp.AppendInt(o, z.Partitions)
 	o = msgp.AppendString(o, z.Recovery)
@@ -68,56 +68,22 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Revision.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Revision")
 			return
-		}
-		for zb0002 > 0 {
-			z.Revision.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Revision", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Revision.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Revision", "Index")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Revision.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Revision", "Stamp")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = SkipZeroField(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0003 uint8
-			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Version")
 				return
 			}
-			z.Version = ClusterVersion(zb0003)
+			z.Version = ClusterVersion(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -146,16 +112,16 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "NodeNames")
 			return
 		}
-		if cap(z.NodeNames) >= int(zb0004) {
-			z.NodeNames = (z.NodeNames)[:zb0004]
+		if cap(z.NodeNames) >= int(zb0003) {
+			z.NodeNames = (z.NodeNames)[:zb0003]
 		} else {
-			z.NodeNames = make([]string, zb0004)
+			z.NodeNames = make([]string, zb0003)
 		}
 		for za0001 := range z.NodeNames {
 			z.NodeNames[za0001], bts, err = msgp.ReadStringBytes(bts)
@@ -191,16 +157,16 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Relocations")
 			return
 		}
-		if cap(z.Relocations) >= int(zb0005) {
-			z.Relocations = (z.Relocations)[:zb0005]
+		if cap(z.Relocations) >= int(zb0004) {
+			z.Relocations = (z.Relocations)[:zb0004]
 		} else {
-			z.Relocations = make([]Relocation, zb0005)
+			z.Relocations = make([]Relocation, zb0004)
 		}
 		for za0002 := range z.Relocations {
 			bts, err = z.Relocations[za0002].UnmarshalMsg(bts)
@@ -277,7 +243,7 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Definition) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Recovery) + z.Settings.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Revision.Msgsize() + msgp.Uint8Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Recovery) + z.Settings.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.NodeNames {
 		s += msgp.StringPrefixSize + len(z.NodeNames[za0001])
 	}

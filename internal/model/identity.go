@@ -44,6 +44,8 @@ type Identity struct {
 	StartRevisions []Revision
 	// Leaderships lists, oldest first, the newest logged revision of each of the last leaderships. It may omit any, and needs cluster version 3.
 	Leaderships []Revision
+	// ServiceEpoch is the highest epoch that the node has accepted. It needs LineageVersion.
+	ServiceEpoch ServiceEpoch
 }
 
 // MaxEarlierRunCount bounds Identity.EarlierRuns and Identity.StartRevisions.

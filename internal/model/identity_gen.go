@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendInt(o, z.Version)
 	o = msgp.AppendString(o, z.ClusterID)
 	o = msgp.AppendString(o, z.Name)
@@ -44,20 +44,24 @@ func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.StartRevisions)))
 	for za0002 := range z.StartRevisions {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.StartRevisions[za0002].Term)
-		o = msgp.AppendUint64(o, z.StartRevisions[za0002].Index)
-		o = msgp.AppendUint64(o, z.StartRevisions[za0002].Stamp)
+		o, err = z.StartRevisions[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "StartRevisions", za0002)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaderships)))
 	for za0003 := range z.Leaderships {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Leaderships[za0003].Term)
-		o = msgp.AppendUint64(o, z.Leaderships[za0003].Index)
-		o = msgp.AppendUint64(o, z.Leaderships[za0003].Stamp)
+		o, err = z.Leaderships[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaderships", za0003)
+			return
+		}
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.ServiceEpoch.Number)
+	o = msgp.AppendUint32(o, z.ServiceEpoch.TieBreaker)
 	return
 }
 
@@ -290,44 +294,31 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.StartRevisions = make([]Revision, zb0009)
 		}
 		for za0002 := range z.StartRevisions {
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.StartRevisions[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "StartRevisions", za0002)
 				return
 			}
-			for zb0010 > 0 {
-				z.StartRevisions[za0002].Term, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "StartRevisions", za0002, "Term")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				z.StartRevisions[za0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "StartRevisions", za0002, "Index")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				z.StartRevisions[za0002].Stamp, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "StartRevisions", za0002, "Stamp")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				for ; zb0010 > 0; zb0010-- {
-					bts, err = SkipZeroField(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaderships")
+			return
+		}
+		if cap(z.Leaderships) >= int(zb0010) {
+			z.Leaderships = (z.Leaderships)[:zb0010]
+		} else {
+			z.Leaderships = make([]Revision, zb0010)
+		}
+		for za0003 := range z.Leaderships {
+			bts, err = z.Leaderships[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leaderships", za0003)
+				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -336,52 +327,31 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0011 uint32
 		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Leaderships")
+			err = msgp.WrapError(err, "ServiceEpoch")
 			return
 		}
-		if cap(z.Leaderships) >= int(zb0011) {
-			z.Leaderships = (z.Leaderships)[:zb0011]
-		} else {
-			z.Leaderships = make([]Revision, zb0011)
-		}
-		for za0003 := range z.Leaderships {
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for zb0011 > 0 {
+			z.ServiceEpoch.Number, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Leaderships", za0003)
+				err = msgp.WrapError(err, "ServiceEpoch", "Number")
 				return
 			}
-			for zb0012 > 0 {
-				z.Leaderships[za0003].Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			z.ServiceEpoch.TieBreaker, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ServiceEpoch", "TieBreaker")
+				return
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			for ; zb0011 > 0; zb0011-- {
+				bts, err = SkipZeroField(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Leaderships", za0003, "Term")
+					err = msgp.WrapError(err)
 					return
-				}
-				if zb0012--; zb0012 == 0 {
-					break
-				}
-				z.Leaderships[za0003].Index, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leaderships", za0003, "Index")
-					return
-				}
-				if zb0012--; zb0012 == 0 {
-					break
-				}
-				z.Leaderships[za0003].Stamp, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leaderships", za0003, "Stamp")
-					return
-				}
-				if zb0012--; zb0012 == 0 {
-					break
-				}
-				for ; zb0012 > 0; zb0012-- {
-					bts, err = SkipZeroField(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
 				}
 			}
 		}
@@ -408,6 +378,14 @@ func (z *Identity) Msgsize() (s int) {
 	} else {
 		s += z.Definition.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.StartRevisions) * (18 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Leaderships) * (18 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size))
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.StartRevisions {
+		s += z.StartRevisions[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Leaderships {
+		s += z.Leaderships[za0003].Msgsize()
+	}
+	s += 1 + msgp.Uint32Size + msgp.Uint32Size
 	return
 }

@@ -37,7 +37,7 @@ type (
 	PartitionID uint32
 	// NodeID is a storage node's index in Definition.NodeNames.
 	NodeID uint32
-	// Ballot orders a partition's primaries and fences: Raft term * BallotsPerTerm + a counter.
+	// Ballot orders a partition's primaries and fences: Leadership.BallotBase + a counter.
 	Ballot uint64
 	// Decree numbers the entries of one partition, from 1.
 	Decree uint64
@@ -75,16 +75,21 @@ type Revision struct {
 	Index uint64
 	// Stamp is random for each leadership, so a log that was rolled back cannot repeat a Revision.
 	Stamp uint64
+	// Epoch needs LineageVersion.
+	Epoch ServiceEpoch
 }
 
 // IsAfter reports whether r is newer than other.
 func (r Revision) IsAfter(other Revision) bool {
+	if r.Epoch != other.Epoch {
+		return r.Epoch.IsAfter(other.Epoch)
+	}
 	return r.Term > other.Term || r.Term == other.Term && r.Index > other.Index
 }
 
 // HasSameLeadership reports whether one leadership wrote r and other.
 func (r Revision) HasSameLeadership(other Revision) bool {
-	return r.Term == other.Term && r.Stamp == other.Stamp
+	return r.Epoch == other.Epoch && r.Term == other.Term && r.Stamp == other.Stamp
 }
 
 // Member names one continuous disk of one node.

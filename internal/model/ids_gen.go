@@ -330,13 +330,17 @@ func (z *Position) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Revision) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Revision) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendUint64(o, z.Stamp)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Epoch.Number)
+	o = msgp.AppendUint32(o, z.Epoch.TieBreaker)
 	return
 }
 
@@ -373,6 +377,40 @@ func (z *Revision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		for zb0002 > 0 {
+			z.Epoch.Number, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch", "Number")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Epoch.TieBreaker, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch", "TieBreaker")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = SkipZeroField(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -386,8 +424,8 @@ func (z *Revision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Revision) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *Revision) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 

@@ -98,6 +98,9 @@ type Record struct {
 	FormerRuns []FormerRun
 	// AwaitsArchive forbids the deletion of AcceptedBlocks unless the archive has answered the primary. It needs cluster version 3.
 	AwaitsArchive bool
+	// Adopted is the revision of the foreign record that a forced rebuild has kept for lack of another, or nil. A copy with that
+	// record is not foreign. It needs LineageVersion.
+	Adopted *Revision
 }
 
 // FormerRun is a run that the disk Member has stored. Registration is the entry that registered it, or a later one.

@@ -135,11 +135,11 @@ func (z *FormerRun) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.Run))
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Registration.Term)
-	o = msgp.AppendUint64(o, z.Registration.Index)
-	o = msgp.AppendUint64(o, z.Registration.Stamp)
+	o, err = z.Registration.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Registration")
+		return
+	}
 	o = msgp.AppendUint64(o, uint64(z.Ballot))
 	o = msgp.AppendUint64(o, uint64(z.Decree))
 	return
@@ -174,44 +174,22 @@ func (z *FormerRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Registration.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Registration")
 			return
 		}
-		for zb0003 > 0 {
-			z.Registration.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Registration", "Term")
+				err = msgp.WrapError(err, "Ballot")
 				return
 			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Registration.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Registration", "Index")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Registration.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Registration", "Stamp")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = SkipZeroField(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
+			z.Ballot = Ballot(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -220,22 +198,10 @@ func (z *FormerRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0004 uint64
 			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Ballot")
-				return
-			}
-			z.Ballot = Ballot(zb0004)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
 				err = msgp.WrapError(err, "Decree")
 				return
 			}
-			z.Decree = Decree(zb0005)
+			z.Decree = Decree(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -254,7 +220,7 @@ func (z *FormerRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FormerRun) Msgsize() (s int) {
-	s = 1 + z.Member.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Member.Msgsize() + msgp.Uint64Size + z.Registration.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -331,15 +297,15 @@ func (z *LeaseHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Revision.Term)
-	o = msgp.AppendUint64(o, z.Revision.Index)
-	o = msgp.AppendUint64(o, z.Revision.Stamp)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
 	o = msgp.AppendUint64(o, uint64(z.Ballot))
 	o = msgp.AppendBool(o, z.Sealed)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Seals)))
@@ -438,6 +404,15 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.AwaitsArchive)
+	if z.Adopted == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Adopted.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Adopted")
+			return
+		}
+	}
 	return
 }
 
@@ -474,56 +449,22 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Revision.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Revision")
 			return
-		}
-		for zb0004 > 0 {
-			z.Revision.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Revision", "Term")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			z.Revision.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Revision", "Index")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			z.Revision.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Revision", "Stamp")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			for ; zb0004 > 0; zb0004-- {
-				bts, err = SkipZeroField(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ballot")
 				return
 			}
-			z.Ballot = Ballot(zb0005)
+			z.Ballot = Ballot(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -536,16 +477,16 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Seals")
 			return
 		}
-		if cap(z.Seals) >= int(zb0006) {
-			z.Seals = (z.Seals)[:zb0006]
+		if cap(z.Seals) >= int(zb0005) {
+			z.Seals = (z.Seals)[:zb0005]
 		} else {
-			z.Seals = make([]Seal, zb0006)
+			z.Seals = make([]Seal, zb0005)
 		}
 		for za0001 := range z.Seals {
 			bts, err = z.Seals[za0001].UnmarshalMsg(bts)
@@ -557,16 +498,16 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "WriteSet")
 			return
 		}
-		if cap(z.WriteSet) >= int(zb0007) {
-			z.WriteSet = (z.WriteSet)[:zb0007]
+		if cap(z.WriteSet) >= int(zb0006) {
+			z.WriteSet = (z.WriteSet)[:zb0006]
 		} else {
-			z.WriteSet = make([]Member, zb0007)
+			z.WriteSet = make([]Member, zb0006)
 		}
 		for za0002 := range z.WriteSet {
 			bts, err = z.WriteSet[za0002].UnmarshalMsg(bts)
@@ -578,16 +519,16 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Copies")
 			return
 		}
-		if cap(z.Copies) >= int(zb0008) {
-			z.Copies = (z.Copies)[:zb0008]
+		if cap(z.Copies) >= int(zb0007) {
+			z.Copies = (z.Copies)[:zb0007]
 		} else {
-			z.Copies = make([]Copy, zb0008)
+			z.Copies = make([]Copy, zb0007)
 		}
 		for za0003 := range z.Copies {
 			bts, err = z.Copies[za0003].UnmarshalMsg(bts)
@@ -600,39 +541,39 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0009 uint64
-			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DecreeLimit")
 				return
 			}
-			z.DecreeLimit = Decree(zb0009)
+			z.DecreeLimit = Decree(zb0008)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0010 uint64
-			zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0009 uint64
+			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LostThrough")
 				return
 			}
-			z.LostThrough = Decree(zb0010)
+			z.LostThrough = Decree(zb0009)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "LeaseHolders")
 			return
 		}
-		if cap(z.LeaseHolders) >= int(zb0011) {
-			z.LeaseHolders = (z.LeaseHolders)[:zb0011]
+		if cap(z.LeaseHolders) >= int(zb0010) {
+			z.LeaseHolders = (z.LeaseHolders)[:zb0010]
 		} else {
-			z.LeaseHolders = make([]LeaseHolder, zb0011)
+			z.LeaseHolders = make([]LeaseHolder, zb0010)
 		}
 		for za0004 := range z.LeaseHolders {
 			bts, err = z.LeaseHolders[za0004].UnmarshalMsg(bts)
@@ -644,16 +585,16 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0012 uint32
-		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "AcceptedBlocks")
 			return
 		}
-		if cap(z.AcceptedBlocks) >= int(zb0012) {
-			z.AcceptedBlocks = (z.AcceptedBlocks)[:zb0012]
+		if cap(z.AcceptedBlocks) >= int(zb0011) {
+			z.AcceptedBlocks = (z.AcceptedBlocks)[:zb0011]
 		} else {
-			z.AcceptedBlocks = make([]LostBlock, zb0012)
+			z.AcceptedBlocks = make([]LostBlock, zb0011)
 		}
 		for za0005 := range z.AcceptedBlocks {
 			bts, err = z.AcceptedBlocks[za0005].UnmarshalMsg(bts)
@@ -682,27 +623,27 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0013 uint64
-			zb0013, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0012 uint64
+			zb0012, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Verification")
 				return
 			}
-			z.Verification = Epoch(zb0013)
+			z.Verification = Epoch(zb0012)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0014 uint32
-		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Deletions")
 			return
 		}
-		if cap(z.Deletions) >= int(zb0014) {
-			z.Deletions = (z.Deletions)[:zb0014]
+		if cap(z.Deletions) >= int(zb0013) {
+			z.Deletions = (z.Deletions)[:zb0013]
 		} else {
-			z.Deletions = make([]Deletion, zb0014)
+			z.Deletions = make([]Deletion, zb0013)
 		}
 		for za0006 := range z.Deletions {
 			bts, err = z.Deletions[za0006].UnmarshalMsg(bts)
@@ -714,16 +655,16 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0015 uint32
-		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Contradictions")
 			return
 		}
-		if cap(z.Contradictions) >= int(zb0015) {
-			z.Contradictions = (z.Contradictions)[:zb0015]
+		if cap(z.Contradictions) >= int(zb0014) {
+			z.Contradictions = (z.Contradictions)[:zb0014]
 		} else {
-			z.Contradictions = make([]Contradiction, zb0015)
+			z.Contradictions = make([]Contradiction, zb0014)
 		}
 		for za0007 := range z.Contradictions {
 			bts, err = z.Contradictions[za0007].UnmarshalMsg(bts)
@@ -735,16 +676,16 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0016 uint32
-		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0015 uint32
+		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "VerificationFiles")
 			return
 		}
-		if cap(z.VerificationFiles) >= int(zb0016) {
-			z.VerificationFiles = (z.VerificationFiles)[:zb0016]
+		if cap(z.VerificationFiles) >= int(zb0015) {
+			z.VerificationFiles = (z.VerificationFiles)[:zb0015]
 		} else {
-			z.VerificationFiles = make([]FileID, zb0016)
+			z.VerificationFiles = make([]FileID, zb0015)
 		}
 		for za0008 := range z.VerificationFiles {
 			bts, err = z.VerificationFiles[za0008].UnmarshalMsg(bts)
@@ -775,16 +716,16 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0017 uint32
-		zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0016 uint32
+		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "LostEntries")
 			return
 		}
-		if cap(z.LostEntries) >= int(zb0017) {
-			z.LostEntries = (z.LostEntries)[:zb0017]
+		if cap(z.LostEntries) >= int(zb0016) {
+			z.LostEntries = (z.LostEntries)[:zb0016]
 		} else {
-			z.LostEntries = make([]DecreeRange, zb0017)
+			z.LostEntries = make([]DecreeRange, zb0016)
 		}
 		for za0009 := range z.LostEntries {
 			bts, err = z.LostEntries[za0009].UnmarshalMsg(bts)
@@ -797,27 +738,27 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0018 uint64
-			zb0018, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0017 uint64
+			zb0017, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "FailoversSince")
 				return
 			}
-			z.FailoversSince = Ballot(zb0018)
+			z.FailoversSince = Ballot(zb0017)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0019 uint32
-		zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0018 uint32
+		zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "FormerRuns")
 			return
 		}
-		if cap(z.FormerRuns) >= int(zb0019) {
-			z.FormerRuns = (z.FormerRuns)[:zb0019]
+		if cap(z.FormerRuns) >= int(zb0018) {
+			z.FormerRuns = (z.FormerRuns)[:zb0018]
 		} else {
-			z.FormerRuns = make([]FormerRun, zb0019)
+			z.FormerRuns = make([]FormerRun, zb0018)
 		}
 		for za0010 := range z.FormerRuns {
 			bts, err = z.FormerRuns[za0010].UnmarshalMsg(bts)
@@ -837,6 +778,25 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Adopted = nil
+		} else {
+			if z.Adopted == nil {
+				z.Adopted = new(Revision)
+			}
+			bts, err = z.Adopted.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Adopted")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -851,7 +811,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 3 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint32Size + msgp.Uint64Size + z.Revision.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Seals {
 		s += z.Seals[za0001].Msgsize()
 	}
@@ -897,6 +857,11 @@ func (z *Record) Msgsize() (s int) {
 		s += z.FormerRuns[za0010].Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.Adopted == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Adopted.Msgsize()
+	}
 	return
 }
 

@@ -20,6 +20,8 @@ type LogHeader struct {
 	ClusterTime ClusterTime
 	// Committed needs cluster version 3.
 	Committed *CommittedPoint
+	// Lineage changes the node's lineage. It needs LineageVersion.
+	Lineage *LineageUpdate
 }
 
 // CommittedPoint is a replica's committed point, if no entry has followed to store it.

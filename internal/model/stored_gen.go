@@ -144,8 +144,8 @@ func (z *EntryHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -185,11 +185,11 @@ func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Revision == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Revision.Term)
-		o = msgp.AppendUint64(o, z.Revision.Index)
-		o = msgp.AppendUint64(o, z.Revision.Stamp)
+		o, err = z.Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
 	}
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -217,6 +217,21 @@ func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Committed")
 			return
+		}
+	}
+	if z.Lineage == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Lineage.Offset)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Lineage.Leaderships)))
+		for za0001 := range z.Lineage.Leaderships {
+			o, err = z.Lineage.Leaderships[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage", "Leaderships", za0001)
+				return
+			}
 		}
 	}
 	return
@@ -317,44 +332,10 @@ func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Revision == nil {
 				z.Revision = new(Revision)
 			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Revision.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Revision")
 				return
-			}
-			for zb0002 > 0 {
-				z.Revision.Term, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Revision", "Term")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				z.Revision.Index, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Revision", "Index")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				z.Revision.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Revision", "Stamp")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
-					bts, err = SkipZeroField(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -399,13 +380,13 @@ func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0003 int64
-			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ClusterTime")
 				return
 			}
-			z.ClusterTime = ClusterTime(zb0003)
+			z.ClusterTime = ClusterTime(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -424,6 +405,64 @@ func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "Committed")
 				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Lineage = nil
+		} else {
+			if z.Lineage == nil {
+				z.Lineage = new(LineageUpdate)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
+			for zb0003 > 0 {
+				z.Lineage.Offset, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage", "Offset")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage", "Leaderships")
+					return
+				}
+				if cap(z.Lineage.Leaderships) >= int(zb0004) {
+					z.Lineage.Leaderships = (z.Lineage.Leaderships)[:zb0004]
+				} else {
+					z.Lineage.Leaderships = make([]Leadership, zb0004)
+				}
+				for za0001 := range z.Lineage.Leaderships {
+					bts, err = z.Lineage.Leaderships[za0001].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lineage", "Leaderships", za0001)
+						return
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -467,7 +506,7 @@ func (z *LogHeader) Msgsize() (s int) {
 	if z.Revision == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+		s += z.Revision.Msgsize()
 	}
 	if z.Run == nil {
 		s += msgp.NilSize
@@ -484,6 +523,14 @@ func (z *LogHeader) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Committed.Msgsize()
+	}
+	if z.Lineage == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+		for za0001 := range z.Lineage.Leaderships {
+			s += z.Lineage.Leaderships[za0001].Msgsize()
+		}
 	}
 	return
 }

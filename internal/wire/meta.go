@@ -51,6 +51,8 @@ type Heartbeat struct {
 	// Donations is repeated until a renewal. It needs cluster version 3.
 	Donations []model.Donation
 	Time      TimeReport
+	// Disk is as in Register.
+	Disk *model.DiskRevisions
 }
 
 // Assignment brings a node from revision index After to Revision.
@@ -79,6 +81,8 @@ type Assignment struct {
 	FullNodes []model.NodeID
 	// IsMassRecovery asks the node to defer the disk work that nothing awaits. It needs cluster version 3.
 	IsMassRecovery bool
+	// Lineage is nil unless the node lacks a leadership or a ballot of the lineage. It needs model.LineageVersion.
+	Lineage *model.LineageUpdate
 }
 
 // FenceItem fences one partition at Ballot. Ballot 0 only asks for evidence.
@@ -94,6 +98,8 @@ type Fence struct {
 	// Survey is nonzero for a diagnosis, whose items all have ballot 0.
 	Survey uint64
 	Items  []FenceItem
+	// Epoch is the leader's service epoch.
+	Epoch model.ServiceEpoch
 }
 
 // FenceReply answers a Fence once its promises are durable.

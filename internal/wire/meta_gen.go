@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -90,6 +90,15 @@ func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsMassRecovery)
+	if z.Lineage == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Lineage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+	}
 	return
 }
 
@@ -310,6 +319,25 @@ func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Lineage = nil
+		} else {
+			if z.Lineage == nil {
+				z.Lineage = new(model.LineageUpdate)
+			}
+			bts, err = z.Lineage.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -353,6 +381,11 @@ func (z *Assignment) Msgsize() (s int) {
 		s += z.FullNodes[za0003].Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.Lineage == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Lineage.Msgsize()
+	}
 	return
 }
 
@@ -472,8 +505,8 @@ func (z *CommitReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -499,6 +532,11 @@ func (z *Fence) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Items", za0001, "Ballot")
 			return
 		}
+	}
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
 	}
 	return
 }
@@ -583,6 +621,14 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -601,6 +647,7 @@ func (z *Fence) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += 1 + z.Items[za0001].Partition.Msgsize() + z.Items[za0001].Epoch.Msgsize() + z.Items[za0001].Ballot.Msgsize()
 	}
+	s += z.Epoch.Msgsize()
 	return
 }
 
@@ -780,8 +827,8 @@ func (z *FenceReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -877,6 +924,15 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Time", "Awaited")
 		return
+	}
+	if z.Disk == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Disk.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Disk")
+			return
+		}
 	}
 	return
 }
@@ -1160,6 +1216,25 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Disk = nil
+		} else {
+			if z.Disk == nil {
+				z.Disk = new(model.DiskRevisions)
+			}
+			bts, err = z.Disk.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disk")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1202,6 +1277,11 @@ func (z *Heartbeat) Msgsize() (s int) {
 		s += z.Donations[za0004].Msgsize()
 	}
 	s += 1 + msgp.Int64Size + z.Time.Awaited.Msgsize()
+	if z.Disk == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Disk.Msgsize()
+	}
 	return
 }
 

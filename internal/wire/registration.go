@@ -38,6 +38,8 @@ type Register struct {
 	ShortLSN uint64
 	// IsUnstored is set while the disk has no space for the run, and so may still name LastRun. It needs cluster version 3.
 	IsUnstored bool
+	// Disk is nil unless the disk has a service epoch.
+	Disk *model.DiskRevisions
 }
 
 // Registered answers Register, and a Heartbeat of a run that is not the registered one.
@@ -54,6 +56,8 @@ type Registered struct {
 	IsMassRecovery bool
 	// IsUnstored is set while a disk that names the predecessor of Current still continues Generation.
 	IsUnstored bool
+	// Epoch is the leader's service epoch.
+	Epoch model.ServiceEpoch
 }
 
 // Redirect tells who leads the metadata service. A member sends it to each node when that connects, and

@@ -160,8 +160,8 @@ func (z Redirect) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -203,6 +203,15 @@ func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.ShortLSN)
 	o = msgp.AppendBool(o, z.IsUnstored)
+	if z.Disk == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Disk.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Disk")
+			return
+		}
+	}
 	return
 }
 
@@ -353,6 +362,25 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Disk = nil
+		} else {
+			if z.Disk == nil {
+				z.Disk = new(model.DiskRevisions)
+			}
+			bts, err = z.Disk.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disk")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -368,14 +396,19 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Register) Msgsize() (s int) {
 	s = 1 + z.Address.Msgsize() + z.LastRun.Msgsize() + z.Replaces.Msgsize() + msgp.BoolSize + z.Newest.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size + z.Software.Msgsize() + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.ShortRun.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	if z.Disk == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Disk.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Registered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -403,6 +436,11 @@ func (z *Registered) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsMassRecovery)
 	o = msgp.AppendBool(o, z.IsUnstored)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
 	return
 }
 
@@ -482,6 +520,14 @@ func (z *Registered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -502,7 +548,7 @@ func (z *Registered) Msgsize() (s int) {
 	} else {
 		s += z.Definition.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + z.Epoch.Msgsize()
 	return
 }
 

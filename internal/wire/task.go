@@ -27,6 +27,8 @@ const (
 	TaskSyncArchive
 	// TaskReadArchive returns the archive's evidence for Record. It needs model.ArchiveVersion.
 	TaskReadArchive
+	// TaskReadLineage returns the node's lineage. A node answers it before it is registered. It needs model.LineageVersion.
+	TaskReadLineage
 )
 
 // The first byte of an export's cursor tells whether a key of the item's tables or an index of its entries follows.
@@ -38,6 +40,9 @@ const (
 // DumpWithEvidence, as the Name of a TaskDumpRecords, tells that the leader can decode every field of RecordDump.
 const DumpWithEvidence = "evidence"
 
+// DumpWithLineage is DumpWithEvidence from a leader that supports model.LineageVersion.
+const DumpWithLineage = "lineage"
+
 // Task starts a task or, when its ID is known to the node, asks for its state.
 type Task struct {
 	ID     uint64
@@ -46,6 +51,8 @@ type Task struct {
 	Cursor []byte
 	Names  []string
 	Record *model.Record
+	// Epoch, if nonzero, is the service epoch that the node syncs before it answers a TaskDumpRecords. It keeps a higher one.
+	Epoch model.ServiceEpoch
 }
 
 // ScrubCounts is the progress of a scrub.
@@ -110,6 +117,11 @@ type RecordDump struct {
 	ForgottenThrough model.Revision
 	// Leaderships is as in model.Identity, with Newest. It is empty before cluster version 3.
 	Leaderships []model.Revision
+	// Disk and Lineage are zero unless the disk has a service epoch. Disk.Epoch is durable.
+	Disk    model.DiskRevisions
+	Lineage model.Lineage
+	// HighestBallot is the highest base, promise or ballot of a record on the disk. It is set only for DumpWithLineage.
+	HighestBallot model.Ballot
 }
 
 // TaskReply is the state of a Task.
@@ -137,4 +149,6 @@ type TaskReply struct {
 	CheckpointSize int64
 	// Record is the archived record that has clipped Evidence, if it is newer than that of the task.
 	Record *model.Record
+	// Lineage answers TaskReadLineage.
+	Lineage *model.Lineage
 }

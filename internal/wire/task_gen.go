@@ -172,8 +172,8 @@ func (z *QuarantineItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -263,6 +263,21 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Leaderships", za0005)
 			return
 		}
+	}
+	o, err = z.Disk.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Disk")
+		return
+	}
+	o, err = z.Lineage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
+		return
+	}
+	o, err = z.HighestBallot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "HighestBallot")
+		return
 	}
 	return
 }
@@ -483,6 +498,30 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Disk.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Disk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Lineage.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.HighestBallot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HighestBallot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -497,7 +536,7 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecordDump) Msgsize() (s int) {
-	s = 1 + z.Address.Msgsize() + z.Generation.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + z.Address.Msgsize() + z.Generation.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Records {
 		if z.Records[za0001] == nil {
 			s += msgp.NilSize
@@ -526,6 +565,7 @@ func (z *RecordDump) Msgsize() (s int) {
 	for za0005 := range z.Leaderships {
 		s += z.Leaderships[za0005].Msgsize()
 	}
+	s += z.Disk.Msgsize() + z.Lineage.Msgsize() + z.HighestBallot.Msgsize()
 	return
 }
 
@@ -603,8 +643,8 @@ func (z *ScrubCounts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Task) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendString(o, z.Name)
@@ -621,6 +661,11 @@ func (z *Task) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Record")
 			return
 		}
+	}
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
 	}
 	return
 }
@@ -710,6 +755,14 @@ func (z *Task) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -733,6 +786,7 @@ func (z *Task) Msgsize() (s int) {
 	} else {
 		s += z.Record.Msgsize()
 	}
+	s += z.Epoch.Msgsize()
 	return
 }
 
@@ -767,8 +821,8 @@ func (z TaskKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TaskReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendBool(o, z.Done)
 	o = msgp.AppendString(o, z.Error)
@@ -856,6 +910,15 @@ func (z *TaskReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Record.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Record")
+			return
+		}
+	}
+	if z.Lineage == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Lineage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
 			return
 		}
 	}
@@ -1123,6 +1186,25 @@ func (z *TaskReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Lineage = nil
+		} else {
+			if z.Lineage == nil {
+				z.Lineage = new(model.Lineage)
+			}
+			bts, err = z.Lineage.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1137,7 +1219,7 @@ func (z *TaskReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TaskReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Error) + z.Scrub.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Error) + z.Scrub.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
@@ -1173,6 +1255,11 @@ func (z *TaskReply) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Record.Msgsize()
+	}
+	if z.Lineage == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Lineage.Msgsize()
 	}
 	return
 }

@@ -1,17 +1,11 @@
 package state
 
-import (
-	"slices"
-)
-
 const (
 	// The partitions share totalHistorySize equally, within the two limits for one partition. A failover adds
 	// about 400 bytes.
 	totalHistorySize = 80 << 20
 	minHistorySize   = 1 << 10
 	maxHistorySize   = 32 << 10
-	// maxLeadershipCount bounds State.Leaderships.
-	maxLeadershipCount = 16384
 )
 
 // compactPartition applies the bounds on a partition's seals and history. Every member gets the same result.
@@ -32,17 +26,4 @@ func (s *State) Compact() {
 		s.compactPartition(&s.Partitions[index])
 	}
 	s.compactLeaderships()
-}
-
-// compactLeaderships removes the oldest leaderships beyond maxLeadershipCount.
-func (s *State) compactLeaderships() {
-	if excessCount := len(s.Leaderships) - maxLeadershipCount; excessCount > 0 {
-		s.Leaderships = slices.Clone(s.Leaderships[excessCount:])
-	}
-}
-
-// precedesLeaderships reports whether term is older than every leadership that the state still holds, which leaves
-// no means to check a revision of that term.
-func (s *State) precedesLeaderships(term uint64) bool {
-	return len(s.Leaderships) >= maxLeadershipCount && term < s.Leaderships[0].Term
 }

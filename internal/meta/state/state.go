@@ -28,7 +28,7 @@ func DecodeVersioned(data []byte, value msgp.Unmarshaler) error {
 
 // IsEmpty reports whether the command has nothing to store.
 func (c *Command) IsEmpty() bool {
-	return c.Rollback == "" && c.Rebuild == nil && c.Policy == nil && c.Definition == nil && len(c.Addresses)+len(c.Recommissions)+len(c.Zones) == 0 &&
+	return c.Rollback == "" && c.Rebuild == nil && c.Start == nil && c.Policy == nil && c.Definition == nil && len(c.Addresses)+len(c.Recommissions)+len(c.Zones) == 0 &&
 		len(c.Registrations)+len(c.Decommissions)+len(c.Drains)+len(c.Changes)+len(c.Limits)+len(c.Progress)+len(c.Holders) == 0 &&
 		len(c.Donations)+len(c.Silences)+len(c.Images)+len(c.ReportedImages) == 0 && c.ReturnedDisk == nil && c.Time == 0
 }
@@ -38,15 +38,6 @@ func (s *State) Clone() *State {
 	clone := *s
 	clone.Nodes, clone.Partitions = slices.Clone(s.Nodes), slices.Clone(s.Partitions)
 	return &clone
-}
-
-// Contains reports whether revision is an entry of this log, or precedes the last rebuild.
-func (s *State) Contains(revision model.Revision) bool {
-	count, _ := slices.BinarySearchFunc(s.Leaderships, revision.Index+1, func(first model.Revision, index uint64) int {
-		return cmp.Compare(first.Index, index)
-	})
-	return revision.Term <= s.TermOffset || s.precedesLeaderships(revision.Term) ||
-		revision.Index <= s.Applied.Index && count > 0 && s.Leaderships[count-1].Stamp == revision.Stamp
 }
 
 // GetRebuildEntry returns the Raft term and index of the last rebuild, or zeros.
@@ -86,11 +77,7 @@ func (s *State) applyCommand(revision model.Revision, command *Command, applyCha
 	s.TermOffset = max(s.TermOffset, command.TermOffset)
 	revision.Term += s.TermOffset
 	revision.Stamp = command.Stamp
-	if len(s.Leaderships) == 0 || s.Applied.Stamp != revision.Stamp {
-		// The previous leadership ends with its last command. The entries of an election reuse the indexes of lost ones.
-		s.Leaderships = append(s.Leaderships, model.Revision{Term: revision.Term, Index: s.Applied.Index + 1, Stamp: revision.Stamp})
-		s.compactLeaderships()
-	}
+	revision = s.addRevision(revision, command.Start)
 	s.Applied, s.Rollback = revision, cmp.Or(s.Rollback, command.Rollback)
 	s.Time = max(s.Time, command.Time)
 	if command.Rebuild != nil {
@@ -131,6 +118,9 @@ func (s *State) applyCommand(revision model.Revision, command *Command, applyCha
 		s.applyHolderChange(change)
 	}
 	applyChanges(command.Changes)
+	for _, change := range command.Changes {
+		s.Lineage.AddBallot(change.Record.Ballot)
+	}
 	for _, change := range command.Limits {
 		partition := &s.Partitions[change.Partition]
 		if change.AppliesTo(partition.Record) {

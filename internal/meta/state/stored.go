@@ -176,6 +176,8 @@ type State struct {
 	Unheard UnheardDisks
 	// Time is the committed cluster time. It is 0 before model.OptionsVersion.
 	Time model.ClusterTime
+	// Lineage ends at Applied. It is empty before model.LineageVersion.
+	Lineage model.Lineage
 }
 
 // Change replaces the record whose epoch precedes Record's.
@@ -234,4 +236,6 @@ type Command struct {
 	// cluster version 3.
 	Images         []model.NodeID
 	ReportedImages []model.NodeID
+	// Start makes this the first entry of a model.Leadership. It needs model.LineageVersion.
+	Start *model.LeadershipStart
 }

@@ -145,8 +145,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendString(o, z.Rollback)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Registrations)))
@@ -281,6 +281,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ReportedImages)))
 	for za0014 := range z.ReportedImages {
 		o = msgp.AppendUint32(o, uint32(z.ReportedImages[za0014]))
+	}
+	if z.Start == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Start.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
 	}
 	return
 }
@@ -746,6 +755,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Start = nil
+		} else {
+			if z.Start == nil {
+				z.Start = new(model.LeadershipStart)
+			}
+			bts, err = z.Start.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -821,6 +849,11 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Silences[za0012].Msgsize()
 	}
 	s += msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Images) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.ReportedImages) * (msgp.Uint32Size))
+	if z.Start == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Start.Msgsize()
+	}
 	return
 }
 
@@ -2313,8 +2346,8 @@ func (z *ReturnedDisk) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -2366,6 +2399,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, int64(z.Time))
+	o, err = z.Lineage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
+		return
+	}
 	return
 }
 
@@ -2512,6 +2550,14 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Lineage.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -2544,7 +2590,7 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.Definition.Msgsize()
 	}
-	s += z.Unheard.Msgsize() + msgp.Int64Size
+	s += z.Unheard.Msgsize() + msgp.Int64Size + z.Lineage.Msgsize()
 	return
 }
 

@@ -144,13 +144,13 @@
   package: testing/incident
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_index
-  file: meta/state/state.go
-  text: 'revision.Index <= s.Applied.Index'
+  file: model/lineage.go
+  text: 'revision.Index <= held.LastIndex'
   replacement: 'true'
   package: testing/incident
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_stamp
-  file: meta/state/state.go
+  file: meta/state/leaderships.go
   text: 's.Leaderships[count-1].Stamp == revision.Stamp'
   replacement: 'true'
   package: meta/state

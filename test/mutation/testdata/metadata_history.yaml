@@ -1,6 +1,6 @@
 # Guards against a metadata history that was rolled back or has branched.
 - name: history_leadership_ends_with_its_last_command
-  file: meta/state/state.go
+  file: meta/state/leaderships.go
   text: 'Index: s.Applied.Index + 1, Stamp'
   replacement: 'Index: revision.Index, Stamp'
   package: meta/state

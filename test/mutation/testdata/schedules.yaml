@@ -17,9 +17,3 @@
   replacement: 'return 0'
   package: testing/sim
   test: TestDuplicateSchedules
-- name: schedules_short_rollback_halts
-  file: meta/state/state.go
-  text: 'Index: s.Applied.Index + 1, Stamp'
-  replacement: 'Index: revision.Index, Stamp'
-  package: testing/sim
-  test: TestRollbackSchedules

@@ -1,0 +1,39 @@
+package model
+
+import "sort"
+
+//msgp:ignore BallotRange BallotRanges
+
+const (
+	// BallotsPerLeadership is the number of ballots, from its base, that one leadership can issue for one partition.
+	BallotsPerLeadership = 1_000_000
+	// ballotSpace bounds the ballots, because a client's floating-point numbers are inexact above it.
+	ballotSpace = 1 << 53
+	// The random gap before a ballot base takes at most 1/ballotGapDivisor of the remaining space.
+	ballotGapDivisor = 1 << 17
+)
+
+// GetNextBallotBase returns the base of the leadership with stamp, which follows the one with the base previous. Every
+// leadership adds a random gap, because a restored service cannot know that another branch continues from previous.
+func GetNextBallotBase(previous Ballot, stamp uint64) Ballot {
+	maxGap := max(1, (ballotSpace-min(previous, ballotSpace))/ballotGapDivisor)
+	return previous + BallotsPerLeadership + Ballot(stamp)%maxGap
+}
+
+// GetLegacyBallotBase returns the ballot base of a term before LineageVersion.
+func GetLegacyBallotBase(term uint64) Ballot { return Ballot(term * BallotsPerLeadership) }
+
+// BallotRange is the ballots from First to Last, both included.
+type BallotRange struct {
+	First Ballot `json:"first"`
+	Last  Ballot `json:"last"`
+}
+
+// BallotRanges is a set of ballots. Its elements are disjoint and ascending.
+type BallotRanges []BallotRange
+
+// Contains reports whether an element has ballot.
+func (r BallotRanges) Contains(ballot Ballot) bool {
+	index := sort.Search(len(r), func(index int) bool { return r[index].Last >= ballot })
+	return index < len(r) && r[index].First <= ballot
+}

@@ -1,0 +1,59 @@
+package model
+
+import "fmt"
+
+//msgp:vartuple DiskRevisions
+//msgp:ignore LogContradiction
+
+// DiskRevisions summarizes, in constant size, what one node's disk knows of the metadata log.
+type DiskRevisions struct {
+	// Epoch is the highest epoch that the node has accepted. It refuses lower ones.
+	Epoch ServiceEpoch
+	// Newest is the newest revision that it has applied, and Confirmed the newest that it knows to be confirmed.
+	Newest, Confirmed Revision
+	// LineageEnd is the end of its lineage.
+	LineageEnd Revision
+}
+
+// LogContradiction is the evidence on a disk that a metadata log is outdated.
+type LogContradiction struct {
+	// HigherEpoch is the disk's epoch if that is above the log's, and otherwise zero.
+	HigherEpoch ServiceEpoch
+	// Missing is a revision of the disk that the log should have, or zero. Fork is then the last revision that both have.
+	Missing, Fork Revision
+}
+
+// String describes what the disk has.
+func (c *LogContradiction) String() string {
+	if c.Missing == (Revision{}) {
+		return fmt.Sprintf("service epoch %v, which is above that of the metadata log", c.HigherEpoch)
+	}
+	return fmt.Sprintf("entry %d of term %d, which the metadata log lacks", c.Missing.Index, c.Missing.Term)
+}
+
+// ContainsDisk reports whether l has every revision of disk. If so, FindContradiction needs no lineage of the disk.
+func (l *Lineage) ContainsDisk(disk DiskRevisions) bool {
+	return l.Contains(disk.Newest) && l.Contains(disk.Confirmed) && l.Contains(disk.LineageEnd)
+}
+
+// FindContradiction returns the evidence that disk, whose lineage is diskLineage, contradicts the log with the lineage l, or nil.
+func (l *Lineage) FindContradiction(disk DiskRevisions, diskLineage *Lineage) *LogContradiction {
+	var found LogContradiction
+	if disk.Epoch.IsAfter(l.GetEpoch()) {
+		found.HigherEpoch = disk.Epoch
+	}
+	for _, revision := range []Revision{disk.Confirmed, disk.LineageEnd, disk.Newest} {
+		// Before LineageVersion, a write could depend on any committed entry.
+		isConfirmed := revision == disk.Confirmed || revision.Epoch.IsZero()
+		if l.Contains(revision) || !isConfirmed && l.GetEpoch().IsAfter(revision.Epoch) {
+			continue
+		}
+		if fork := l.FindFork(diskLineage); !l.HasReportedFrom(fork) {
+			found.Missing, found.Fork = revision, fork
+		}
+	}
+	if found == (LogContradiction{}) {
+		return nil
+	}
+	return new(found)
+}
