@@ -17,16 +17,23 @@ type ClusterVersion uint8
 // The cluster versions in which this program can run.
 const (
 	MinClusterVersion ClusterVersion = 2
-	MaxClusterVersion ClusterVersion = 3
+	MaxClusterVersion ClusterVersion = 4
 )
 
-// completeVersion3Suffix ends the Build of a program that knows every field of cluster version 3. It is no field of
-// Software, because older programs must decode that.
+// Each feature that the previous release cannot decode has a gate: a constant that is named for the feature. Code asks
+// HasVersion about a gate, never about a number. Gates may share a version until it is released. A gate is deleted,
+// with the code for its absence, once MinClusterVersion reaches it.
+const (
+	// ConfirmedLogVersion permits the messages and files with which nodes hold and confirm the metadata log.
+	ConfirmedLogVersion ClusterVersion = 4
+)
+
+// completeVersion3Suffix ends the Build of a program whose Max is 3, if it knows every field of that version.
 const completeVersion3Suffix = "/3.1"
 
 // Software identifies the program of one process.
 type Software struct {
-	// Build is the module version, and completeVersion3Suffix.
+	// Build is the module version.
 	Build    string
 	Min, Max ClusterVersion
 }
@@ -52,10 +59,10 @@ func (s Software) GetCompleteVersion() ClusterVersion {
 	return s.Max
 }
 
-// GetSoftware describes the running program. Build begins with what the Go toolchain recorded: a tag, or a pseudo-version.
+// GetSoftware describes the running program. Build is what the Go toolchain recorded: a tag, or a pseudo-version.
 var GetSoftware = sync.OnceValue(func() Software {
 	info, _ := debug.ReadBuildInfo() // Every binary that is built in module mode has it.
-	return Software{Build: info.Main.Version + completeVersion3Suffix, Min: MinClusterVersion, Max: MaxClusterVersion}
+	return Software{Build: info.Main.Version, Min: MinClusterVersion, Max: MaxClusterVersion}
 })
 
 // HasVersion reports whether the cluster may use the entry kinds, fields and formats of version. The receiver may be nil.

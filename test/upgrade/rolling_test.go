@@ -92,7 +92,7 @@ func (c *rollingCluster) verifyUpgrade(firstNames []string) {
 	c.restartProcesses(c.newBinary, slices.Concat(firstNames, c.listProcesses())...)
 	c.binary = c.newBinary
 	c.waitForSuccess("upgrade finalize")
-	c.requireOutputs(map[string]any{"status": map[string]any{"cluster_version": 3.0}})
+	c.requireOutputs(map[string]any{"status": map[string]any{"cluster_version": 4.0}})
 	c.failNode("n0", false)
 	c.failNode("n2", true)
 	c.cutPower()
@@ -150,7 +150,7 @@ func (c *rollingCluster) restartProcesses(binary string, names ...string) {
 func (c *rollingCluster) waitForProcess(name string) {
 	list, expected := "metas", map[string]any{"name": name, "max_cluster_version": 2.0}
 	if c.processes[name].Path == c.newBinary {
-		expected["max_cluster_version"] = 3.0
+		expected["max_cluster_version"] = 4.0
 	}
 	if isNode(name) {
 		list, expected["alive"], expected["draining"] = "nodes", true, false

@@ -268,7 +268,7 @@ func TestNodeIsRefusedWithBothValuesNamed(t *testing.T) {
 		"program next supports versions 8 to 9": func(request *wire.Register) {
 			request.Software = model.Software{Build: "next", Min: 8, Max: 9}
 		},
-		"version 3, of which the unreleased program early lacks fields": func(request *wire.Register) { request.Software.Build = "early" },
+		"program early supports versions 2 to 3": func(request *wire.Register) { request.Software = model.Software{Build: "early", Min: 2, Max: 3} },
 	}
 	for expected, edit := range variants {
 		runScenario(t, sim.Options{}, func(s *scenario) {

@@ -99,7 +99,7 @@ func TestDiskWithAnUnheardUpgradeWaitsForAnOutdatedProgram(t *testing.T) {
 		require.False(s.t, s.GetState().Definition.HasVersion(3))
 		require.Zero(s.t, s.GetState().GetNode(gone.ID).Address.Run)
 		require.True(s.t, slices.ContainsFunc(s.GetLeader().GetStatus().Alarms, func(alarm string) bool {
-			return strings.Contains(alarm, "supports version 3 on "+getName(s.c))
+			return strings.Contains(alarm, "supports version 4 on "+getName(s.c))
 		}))
 		isOutdated = false
 		s.stopNodes(s.c)
@@ -213,7 +213,7 @@ func TestApprovalIsRefusedWhileADiskWithAnUnheardUpgradeCannotRegister(t *testin
 			return stored.Record.FindCopy(gone.ID) != nil
 		}))
 		_, err := s.Approve(partition, s.diagnosePartition(partition).Loss.Token)
-		require.ErrorContains(s.t, err, "supports version 3 on "+getName(s.c))
+		require.ErrorContains(s.t, err, "supports version 4 on "+getName(s.c))
 		s.stopNodes(gone)
 		s.Run(time.Minute)
 		s.approveLoss(partition, s.diagnosePartition(partition).Loss)
