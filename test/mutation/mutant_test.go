@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,11 +25,12 @@ type mutant struct {
 
 // buildMutant compiles the tests of packageName with row applied. It does not change the source tree.
 func buildMutant(t *testing.T, row mutation, packageName string) mutant {
-	sourcePath, err := filepath.Abs(filepath.Join(sourceRoot, row.File))
+	sourcePath, err := filepath.Abs(filepath.Join(sourceRoot, row.location.file))
 	require.NoError(t, err)
 	directory := t.TempDir()
 	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
-	require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(readFile(t, sourcePath), row.Text, row.Replacement, 1)), 0o600))
+	original := readFile(t, sourcePath)
+	require.NoError(t, os.WriteFile(mutatedPath, []byte(original[:row.location.start]+row.Replacement+original[row.location.end:]), 0o600))
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutatedPath}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))

@@ -12,8 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -42,17 +40,19 @@ var (
 // mutation is one row of the table.
 type mutation struct {
 	Name string `yaml:"name"`
-	// Text occurs exactly once in File, and Replacement is the same code without the guard.
+	// Text is the guard, and Replacement is the same code without it. File tells where the search for Text starts.
 	File        string `yaml:"file"`
 	Text        string `yaml:"text"`
 	Replacement string `yaml:"replacement"`
-	// Test is the test in Package that fails without the guard.
+	// Test fails without the guard. Package matters only if several packages declare Test.
 	Package string `yaml:"package"`
 	Test    string `yaml:"test"`
 	// Redundant replaces Package and Test. It tells which other guard has the same effect.
 	Redundant string `yaml:"redundant"`
 	// Simulation is "caught" or "missed": the last measured result of the first 3,000 random schedules.
 	Simulation string `yaml:"simulation"`
+
+	location span
 }
 
 // runMutations runs check as a parallel subtest for each row that selects accepts.
@@ -60,6 +60,8 @@ func runMutations(t *testing.T, selects func(mutation) bool, check func(*testing
 	paths, err := filepath.Glob("testdata/*.yaml")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
+	source, err := loadSource()
+	require.NoError(t, err)
 	for _, path := range paths {
 		var rows []mutation
 		require.NoError(t, config.DecodeYAML(path, []byte(readFile(t, path)), &rows))
@@ -67,6 +69,13 @@ func runMutations(t *testing.T, selects func(mutation) bool, check func(*testing
 			if selects(row) {
 				t.Run(row.Name, func(t *testing.T) {
 					t.Parallel()
+					var err error
+					row.location, err = source.findText(row.Text, row.File)
+					require.NoError(t, err, path)
+					if row.Redundant == "" {
+						row.Package, err = source.findTestPackage(row.Test, row.Package)
+						require.NoError(t, err, path)
+					}
 					check(t, row)
 				})
 			}
@@ -82,19 +91,11 @@ func readFile(t *testing.T, path string) string {
 
 func TestTableMatchesSource(t *testing.T) {
 	runMutations(t, func(mutation) bool { return true }, func(t *testing.T, row mutation) {
-		require.Equal(t, 1, strings.Count(readFile(t, filepath.Join(sourceRoot, row.File)), row.Text),
-			"occurrences of %q in %s", row.Text, row.File)
 		require.NotEqual(t, row.Text, row.Replacement)
 		require.Contains(t, []string{"", "caught", "missed"}, row.Simulation)
 		if row.Redundant != "" {
 			require.Empty(t, row.Test, "a redundant guard has no test")
-			return
 		}
-		paths, err := filepath.Glob(filepath.Join(sourceRoot, row.Package, "*_test.go"))
-		require.NoError(t, err)
-		require.True(t, slices.ContainsFunc(paths, func(path string) bool {
-			return strings.Contains(readFile(t, path), "\nfunc "+row.Test+"(t *testing.T)")
-		}), "package %q has no test %q", row.Package, row.Test)
 	})
 }
 
