@@ -95,6 +95,8 @@ type Settings struct {
 	Archive ArchiveURL `yaml:"archive,omitempty"`
 	// ArchiveRetention is how far back the archive can restore.
 	ArchiveRetention Retention `yaml:"archive_retention,omitempty"`
+	// ConfirmationQuorum, if nonzero, is the number of nodes that confirm each metadata entry. It needs ConfirmedLogVersion.
+	ConfirmationQuorum QuorumSize `yaml:"confirmation_quorum,omitempty"`
 }
 
 // ApplyOverrides returns s with each field replaced by that of overrides, unless the latter is zero.

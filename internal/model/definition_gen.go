@@ -264,8 +264,8 @@ func (z *Definition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendDuration(o, z.Lease)
 	o = msgp.AppendDuration(o, z.IsolationTimeout)
 	o = msgp.AppendDuration(o, z.ProgressInterval)
@@ -278,6 +278,7 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.MarkHolders))
 	o = msgp.AppendString(o, string(z.Archive))
 	o = msgp.AppendInt64(o, int64(z.ArchiveRetention))
+	o = msgp.AppendUint16(o, uint16(z.ConfirmationQuorum))
 	return
 }
 
@@ -410,6 +411,18 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 uint16
+			zb0008, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ConfirmationQuorum")
+				return
+			}
+			z.ConfirmationQuorum = QuorumSize(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -424,6 +437,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(string(z.Archive)) + msgp.Int64Size
+	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(string(z.Archive)) + msgp.Int64Size + msgp.Uint16Size
 	return
 }

@@ -178,6 +178,8 @@ type State struct {
 	Time model.ClusterTime
 	// Lineage ends at Applied. It is empty before model.LineageVersion.
 	Lineage model.Lineage
+	// Roster is nil before model.ConfirmedLogVersion.
+	Roster *model.Roster
 }
 
 // Change replaces the record whose epoch precedes Record's.
@@ -238,4 +240,6 @@ type Command struct {
 	ReportedImages []model.NodeID
 	// Start makes this the first entry of a model.Leadership. It needs model.LineageVersion.
 	Start *model.LeadershipStart
+	// Roster replaces State.Roster.
+	Roster *model.Roster
 }

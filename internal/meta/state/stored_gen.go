@@ -145,8 +145,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendString(o, z.Rollback)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Registrations)))
@@ -288,6 +288,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Start.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Start")
+			return
+		}
+	}
+	if z.Roster == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Roster.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Roster")
 			return
 		}
 	}
@@ -774,6 +783,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Roster = nil
+		} else {
+			if z.Roster == nil {
+				z.Roster = new(model.Roster)
+			}
+			bts, err = z.Roster.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roster")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -853,6 +881,11 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Start.Msgsize()
+	}
+	if z.Roster == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Roster.Msgsize()
 	}
 	return
 }
@@ -2346,8 +2379,8 @@ func (z *ReturnedDisk) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -2403,6 +2436,15 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Lineage")
 		return
+	}
+	if z.Roster == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Roster.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Roster")
+			return
+		}
 	}
 	return
 }
@@ -2558,6 +2600,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Roster = nil
+		} else {
+			if z.Roster == nil {
+				z.Roster = new(model.Roster)
+			}
+			bts, err = z.Roster.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roster")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -2591,6 +2652,11 @@ func (z *State) Msgsize() (s int) {
 		s += z.Definition.Msgsize()
 	}
 	s += z.Unheard.Msgsize() + msgp.Int64Size + z.Lineage.Msgsize()
+	if z.Roster == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Roster.Msgsize()
+	}
 	return
 }
 

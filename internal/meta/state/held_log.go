@@ -1,0 +1,45 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// EncodeHeldSnapshot returns the state in the form that holders store.
+func (s *State) EncodeHeldSnapshot() (model.HeldSnapshot, []byte) {
+	data := s2.Encode(nil, EncodeVersioned(s))
+	return model.HeldSnapshot{Revision: s.Applied, Size: uint64(len(data)), Digest: xxh3.Hash128(data).Bytes()}, data
+}
+
+// DecodeHeldSnapshot is the inverse of EncodeHeldSnapshot.
+func DecodeHeldSnapshot(snapshot model.HeldSnapshot, data []byte) (*State, error) {
+	if digest := model.Digest(xxh3.Hash128(data).Bytes()); digest != snapshot.Digest {
+		return nil, fmt.Errorf("the snapshot at index %d has digest %v, expected %v", snapshot.Revision.Index, digest, snapshot.Digest)
+	}
+	state := &State{}
+	data, err := s2.Decode(nil, data)
+	if err == nil {
+		err = DecodeVersioned(data, state)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the snapshot at index %d: %w", snapshot.Revision.Index, err)
+	}
+	return state, nil
+}
+
+// ApplyHeldEntry executes entry, which must follow the applied revision.
+func (s *State) ApplyHeldEntry(entry model.HeldEntry) error {
+	if entry.Previous != s.Applied {
+		return fmt.Errorf("entry %v follows %v, expected %v", entry.Revision, entry.Previous, s.Applied)
+	}
+	command := &Command{}
+	if err := command.Decode(entry.Command); err != nil {
+		return fmt.Errorf("entry %v: %w", entry.Revision, err)
+	}
+	s.Apply(model.Revision{Term: entry.Revision.Term - max(s.TermOffset, command.TermOffset), Index: entry.Revision.Index}, command)
+	return nil
+}

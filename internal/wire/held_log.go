@@ -1,0 +1,61 @@
+package wire
+
+import "github.com/pinecrest-freight/salvor/internal/model"
+
+// The messages in this file need model.ConfirmedLogVersion.
+
+//msgp:vartuple HoldRequest HoldReply HeldLogRequest HeldLogReply HeldLogListing
+
+// HoldRequest asks one run of a node to sync a part of the metadata log.
+type HoldRequest struct {
+	Run model.RunID
+	// ID is echoed by the reply.
+	ID uint64
+	// Confirmed is a confirmed revision. So is Base, whose snapshot a quorum holds: the node may delete older data.
+	Confirmed, Base model.Revision
+	// ReserveSize is the number of bytes that the node should keep allocated for the log.
+	ReserveSize int64
+	Entries     []model.HeldEntry
+	Chunk       *model.SnapshotChunk
+}
+
+// HoldReply answers a HoldRequest once its content is durable, or else has a Failure.
+type HoldReply struct {
+	Run     model.RunID
+	ID      uint64
+	Failure string
+}
+
+// HeldLogRequest reads what a node holds of the metadata log, whether or not its run is registered. Without Entries and
+// Snapshot it asks for the listing. The answer reflects every HoldRequest that the node accepted before it.
+type HeldLogRequest struct {
+	ID uint64
+	// Entries asks for the entries with these revisions.
+	Entries []model.Revision
+	// Snapshot asks for its chunk at Offset, which is 0 or the end of an earlier chunk.
+	Snapshot *model.HeldSnapshot
+	Offset   uint64
+}
+
+// HeldLogReply answers a HeldLogRequest.
+type HeldLogReply struct {
+	ID uint64
+	// Failure, when not empty, tells why the node cannot supply the data.
+	Failure string
+	Listing *HeldLogListing
+	// Entries has the first of the requested entries: at least one, and otherwise a few MiB at most.
+	Entries []model.HeldEntry
+	Chunk   *model.SnapshotChunk
+}
+
+// HeldLogListing describes all that a node can read of the metadata log.
+type HeldLogListing struct {
+	// Confirmed is the newest revision that the node knows to be confirmed.
+	Confirmed model.Revision
+	// Snapshots lists the complete snapshots.
+	Snapshots []model.HeldSnapshot
+	// Entries lacks each Command.
+	Entries []model.HeldEntry
+	// Loss, when not empty, tells of data that the node may have acknowledged and no longer has.
+	Loss string
+}
