@@ -51,7 +51,7 @@ func (s *Source) Verify(removesDamaged bool) (*Verification, error) {
 	var damaged []string
 	for _, problem := range found.Problems {
 		result.Problems = append(result.Problems, Problem{problem.Name, problem.Err.Error()})
-		damaged = append(append(damaged, problem.Name), problem.Owners...)
+		damaged = append(damaged, problem.RemovableNames...)
 	}
 	if slices.Sort(damaged); removesDamaged && len(damaged) > 0 {
 		if s.CheckRemoval != nil {
@@ -65,7 +65,7 @@ func (s *Source) Verify(removesDamaged bool) (*Verification, error) {
 		}
 		result.ObjectsRemoved = len(damaged)
 	}
-	survey, err := s.readSurvey(len(damaged) > 0 && !removesDamaged)
+	survey, err := s.readSurvey(len(found.Problems) > 0)
 	result.Gaps = survey.Gaps
 	return result, err
 }

@@ -3,8 +3,9 @@
 package archive
 
 import (
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/tinylib/msgp/msgp"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 // MarshalMsg implements msgp.Marshaler

@@ -6,14 +6,18 @@ import (
 )
 
 var (
-	// ErrNotFound means that the store has answered, and lacks the object.
+	// ErrNotFound means that a listing of the store lacks the object.
 	ErrNotFound = errors.New("the object does not exist")
 	// ErrCorrupt means that an object is truncated, or does not match its digest.
 	ErrCorrupt = errors.New("the object is corrupt")
+	// ErrUnreadable means that a file has a bad sector. A reader avoids the object. Its content is unknown, so it causes no deletion.
+	ErrUnreadable = errors.New("the object is unreadable")
 )
 
 // IsDamage reports whether err is evidence about an object. Any other error may be temporary.
-func IsDamage(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) }
+func IsDamage(err error) bool {
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnreadable)
+}
 
 // Object is one element of a listing.
 type Object struct {

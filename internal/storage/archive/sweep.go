@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 
@@ -121,7 +122,7 @@ func (a *Archive) findLastServingBatch(batches []keyedObject[batchKey], cutoff i
 func (a *Archive) isBatchNeeded(sweep *Sweep, batch keyedObject[batchKey]) (bool, error) {
 	header, err := a.readBatchHeader(batch)
 	if err != nil {
-		return batch.StoredAt > sweep.Cutoff, ignoreDamage(err)
+		return batch.StoredAt > sweep.Cutoff || !errors.Is(err, ErrCorrupt), ignoreDamage(err)
 	}
 	for index := range header.Chunks {
 		chunk := &header.Chunks[index]

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -9,12 +10,12 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-// Problem is an object that is corrupt, or that a checkpoint lacks.
+// Problem is an object that is corrupt or unreadable, or that a checkpoint lacks.
 type Problem struct {
 	Name string
 	Err  error
-	// Owners lists the checkpoints that name a table. Any other object is its own owner.
-	Owners []string
+	// RemovableNames lists the object and the checkpoints that name it. It is empty if the object is unreadable.
+	RemovableNames []string
 }
 
 // Verification accumulates the results of any number of concurrent calls.
@@ -35,7 +36,9 @@ type objectCheck struct {
 func (a *Archive) runChecks(directory string, checks []objectCheck, result *Verification) error {
 	failures := make([]error, len(checks))
 	err := a.RunEach(len(checks), func(index int) error {
-		failures[index] = checks[index].run()
+		if failures[index] = checks[index].run(); IsDamage(failures[index]) {
+			failures[index] = checks[index].run() // The first reply may have been damaged in transit.
+		}
 		return ignoreDamage(failures[index])
 	})
 	remaining := &listing{}
@@ -49,9 +52,16 @@ func (a *Archive) runChecks(directory string, checks []objectCheck, result *Veri
 	defer result.mutex.Unlock()
 	for index, check := range checks {
 		result.ObjectCount, result.ByteCount = result.ObjectCount+1, result.ByteCount+check.object.Size
-		if failures[index] != nil && slices.ContainsFunc(check.owners, remaining.hasObject) {
-			result.Problems = append(result.Problems, Problem{check.object.Name, failures[index], check.owners})
+		problem := Problem{Name: check.object.Name, Err: failures[index]}
+		switch {
+		case problem.Err == nil || !slices.ContainsFunc(check.owners, remaining.hasObject):
+			continue
+		case errors.Is(problem.Err, ErrNotFound) && remaining.hasObject(problem.Name):
+			return fmt.Errorf("the store lists %s, but a read did not find it", problem.Name)
+		case !errors.Is(problem.Err, ErrUnreadable):
+			problem.RemovableNames = append([]string{problem.Name}, check.owners...)
 		}
+		result.Problems = append(result.Problems, problem)
 	}
 	return nil
 }
@@ -83,6 +93,9 @@ func (a *Archive) VerifyPartition(partition model.PartitionID, result *Verificat
 	checkIndexes := map[string]int{}
 	for _, checkpoint := range selectObjects[checkpointKey](objects) {
 		manifest, err := a.readManifest(checkpoint)
+		if IsDamage(err) { // As in runChecks.
+			manifest, err = a.readManifest(checkpoint)
+		}
 		checks = append(checks, objectCheck{checkpoint.Object, []string{checkpoint.Name}, func() error { return err }})
 		for _, file := range manifest.Files {
 			if name := a.getTableName(partition, &file); err == nil && checkIndexes[name] > 0 {

@@ -74,7 +74,7 @@ func (m *Manager) sendToHolder(node model.NodeID, request *wire.BlockRequest) {
 			}
 		}
 	}, func() {
-		if err == nil {
+		if err == nil || archive.IsDamage(err) {
 			m.handleReply(node, reply)
 		} else if now := m.Host.Now(); now >= m.nextArchiveWarningTime { // The request times out, as with a dead node.
 			m.nextArchiveWarningTime = now + time.Minute
@@ -89,7 +89,7 @@ func (m *Manager) listArchives(partition model.PartitionID, file model.FileID) [
 	return slices.DeleteFunc(sources, func(source *archive.Archive) bool { return source == nil })
 }
 
-// readArchivedBlocks completes reply, unless source lacks the table.
+// readArchivedBlocks completes reply, unless source lacks the table. It also returns the error of a bad sector, which ends an approval.
 func readArchivedBlocks(source *archive.Archive, request *wire.BlockRequest, reply *wire.BlockReply) error {
 	if reply.Buffer == nil {
 		reply.Buffer = bufferpool.Get(int(max(request.Count*request.File.BlockSize, 1)))
@@ -97,6 +97,9 @@ func readArchivedBlocks(source *archive.Archive, request *wire.BlockRequest, rep
 	switch err := source.ReadBlocks(request.Partition, &request.File, request.First, *reply.Buffer); {
 	case errors.Is(err, archive.ErrNotFound):
 		return nil
+	case errors.Is(err, archive.ErrUnreadable):
+		reply.Presence = wire.FileComplete
+		return err
 	case err != nil && !errors.Is(err, archive.ErrCorrupt):
 		return err
 	case err == nil && request.Count > 0:

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -21,14 +22,18 @@ const (
 	copyBufferSize     = 256 << 10
 )
 
-// directoryStore keeps each object in a file below this path.
-type directoryStore string
+// directoryStore keeps each object in a file below root.
+type directoryStore struct {
+	root string
+	// durablePaths has the directories whose entries this process has synced.
+	durablePaths sync.Map
+}
 
-func (s directoryStore) getPath(name string) string { return filepath.Join(string(s), name) }
+func (s *directoryStore) getPath(name string) string { return filepath.Join(s.root, name) }
 
-func (s directoryStore) Put(name string, content *io.SectionReader) error {
+func (s *directoryStore) Put(name string, content *io.SectionReader) error {
 	directory := filepath.Dir(s.getPath(name))
-	if err := makeDirectory(directory); err != nil {
+	if err := s.makeDirectory(directory); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(directory, temporaryPrefix)
@@ -45,20 +50,24 @@ func (s directoryStore) Put(name string, content *io.SectionReader) error {
 	return syncDirectory(directory)
 }
 
-// makeDirectory creates path and its parents durably.
-func makeDirectory(path string) error {
-	err := os.Mkdir(path, 0o750)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = makeDirectory(filepath.Dir(path)); err == nil {
-			err = os.Mkdir(path, 0o750)
-		}
-	}
-	if errors.Is(err, fs.ErrExist) {
+// makeDirectory creates path and its parents durably. The creator of an existing directory may not have synced its entry.
+func (s *directoryStore) makeDirectory(path string) error {
+	_, isDurable := s.durablePaths.Load(path)
+	if _, err := os.Stat(path); err == nil && (isDurable || len(path) <= len(s.root)) {
 		return nil
-	} else if err != nil {
+	}
+	s.durablePaths.Delete(path)
+	if err := s.makeDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(path))
+	if err := os.Mkdir(path, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if err := syncDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	s.durablePaths.Store(path, true)
+	return nil
 }
 
 func syncDirectory(path string) error {
@@ -71,14 +80,14 @@ func syncDirectory(path string) error {
 
 // checkAbsence returns nil if err shows that an object or its directory does not exist. The absence of the whole store does not
 // show that: it may be unmounted.
-func (s directoryStore) checkAbsence(err error) error {
+func (s *directoryStore) checkAbsence(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		_, err = os.Stat(string(s))
+		_, err = os.Stat(s.root)
 	}
 	return err
 }
 
-func (s directoryStore) ReadAt(name string, buffer []byte, offset int64) error {
+func (s *directoryStore) ReadAt(name string, buffer []byte, offset int64) error {
 	file, err := os.Open(s.getPath(name))
 	if err != nil {
 		if err = s.checkAbsence(err); err == nil {
@@ -90,12 +99,12 @@ func (s directoryStore) ReadAt(name string, buffer []byte, offset int64) error {
 	return s.readFile(file, buffer, offset)
 }
 
-// readFile takes EIO for damage only if it repeats after the file system has answered: an unreachable mount fails with it too.
-func (s directoryStore) readFile(file io.ReaderAt, buffer []byte, offset int64) error {
+// readFile takes EIO for a bad sector only if it repeats after the file system has answered: an unreachable mount fails with it too.
+func (s *directoryStore) readFile(file io.ReaderAt, buffer []byte, offset int64) error {
 	_, err := file.ReadAt(buffer, offset)
-	if errors.Is(err, syscall.EIO) && syscall.Statfs(string(s), &syscall.Statfs_t{}) == nil {
+	if errors.Is(err, syscall.EIO) && syscall.Statfs(s.root, &syscall.Statfs_t{}) == nil {
 		if _, err = file.ReadAt(buffer, offset); errors.Is(err, syscall.EIO) {
-			return fmt.Errorf("%w: the read of %d bytes at offset %d fails with EIO", archive.ErrCorrupt, len(buffer), offset)
+			return fmt.Errorf("%w: the read of %d bytes at offset %d fails with EIO", archive.ErrUnreadable, len(buffer), offset)
 		}
 	}
 	if errors.Is(err, io.EOF) {
@@ -104,7 +113,7 @@ func (s directoryStore) readFile(file io.ReaderAt, buffer []byte, offset int64) 
 	return err
 }
 
-func (s directoryStore) List(directory string) (objects []archive.Object, err error) {
+func (s *directoryStore) List(directory string) (objects []archive.Object, err error) {
 	entries, err := os.ReadDir(s.getPath(directory))
 	if err != nil {
 		return nil, s.checkAbsence(err)
@@ -122,7 +131,7 @@ func (s directoryStore) List(directory string) (objects []archive.Object, err er
 	return objects, nil
 }
 
-func (s directoryStore) Delete(names []string) error {
+func (s *directoryStore) Delete(names []string) error {
 	for index, name := range names {
 		if err := s.checkAbsence(os.Remove(s.getPath(name))); err != nil {
 			return err

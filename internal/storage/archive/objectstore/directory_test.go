@@ -19,8 +19,8 @@ func (f *failingFile) ReadAt(buffer []byte, _ int64) (int, error) {
 }
 
 func TestRepeatedEIOOfAReachableDirectoryIsDamage(t *testing.T) {
-	store, buffer := directoryStore(t.TempDir()), make([]byte, 1)
-	require.ErrorIs(t, store.readFile(&failingFile{2}, buffer, 0), archive.ErrCorrupt)
+	store, buffer := &directoryStore{root: t.TempDir()}, make([]byte, 1)
+	require.ErrorIs(t, store.readFile(&failingFile{2}, buffer, 0), archive.ErrUnreadable)
 	require.NoError(t, store.readFile(&failingFile{1}, buffer, 0))
-	require.Equal(t, syscall.EIO, (store+"/unreachable").readFile(&failingFile{2}, buffer, 0))
+	require.Equal(t, syscall.EIO, (&directoryStore{root: store.root + "/unreachable"}).readFile(&failingFile{2}, buffer, 0))
 }

@@ -13,19 +13,26 @@ const (
 	Concurrency = 16
 	// MaxRequestCount is the number of concurrent requests that a restore can use.
 	MaxRequestCount = 192
+	// A node repeats a failed request itself, and reports the error meanwhile. A command ends with it, so its attempts
+	// take most of requestTimeout.
+	nodeAttemptCount, commandAttemptCount = 2, 15
 )
 
 // Open returns the store at url. It performs no I/O, and an invalid url fails each request. ctx ends the running requests.
 // Any number of concurrent reads may wait for their turn.
 func Open(ctx context.Context, url model.ArchiveURL) archive.Store {
-	return newQueuedStore(ctx, OpenWithLimit(ctx, url, MaxRequestCount))
+	return newQueuedStore(ctx, openStore(ctx, url, MaxRequestCount, commandAttemptCount))
 }
 
-// OpenWithLimit is Open for a store that uses at most descriptorCount files or connections.
+// OpenWithLimit is Open for a node, which uses at most descriptorCount files or connections.
 func OpenWithLimit(ctx context.Context, url model.ArchiveURL, descriptorCount int) archive.Store {
+	return openStore(ctx, url, descriptorCount, nodeAttemptCount)
+}
+
+func openStore(ctx context.Context, url model.ArchiveURL, descriptorCount, attemptCount int) archive.Store {
 	location, err := url.Parse()
 	if err == nil && location.Bucket == "" {
-		return newLimitedStore(ctx, directoryStore(location.Path), descriptorCount)
+		return newLimitedStore(ctx, &directoryStore{root: location.Path}, descriptorCount)
 	}
-	return newLimitedStore(ctx, newS3Store(ctx, location, descriptorCount, err), descriptorCount)
+	return newLimitedStore(ctx, newS3Store(ctx, location, descriptorCount, attemptCount, err), descriptorCount)
 }

@@ -5,11 +5,11 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -30,20 +30,17 @@ const (
 	listingTimeout = time.Minute
 )
 
-var errNoCredentials = errors.New("no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
-
 // s3Store keeps the objects below a prefix of a bucket.
 type s3Store struct {
 	ctx         context.Context
 	location    model.ArchiveLocation
-	credentials *credentials.Credentials
+	credentials *credentialCache
 	getClient   func() (*minio.Core, error)
 }
 
-// newS3Store takes credentials from the environment or the shared file. It never asks an instance metadata service.
-func newS3Store(ctx context.Context, location model.ArchiveLocation, connectionCount int, urlErr error) *s3Store {
-	s := &s3Store{ctx: ctx, location: location}
-	s.credentials = credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
+// newS3Store returns a store that sends a request up to attemptCount times, with exponential backoff and jitter.
+func newS3Store(ctx context.Context, location model.ArchiveLocation, connectionCount, attemptCount int, urlErr error) *s3Store {
+	s := &s3Store{ctx: ctx, location: location, credentials: &credentialCache{lookUp: lookUpCredentials}}
 	s.getClient = sync.OnceValues(func() (*minio.Core, error) {
 		endpoint, err := model.ParseEndpoint(cmp.Or(location.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint))
 		if err = cmp.Or(urlErr, err); err != nil {
@@ -55,7 +52,7 @@ func newS3Store(ctx context.Context, location model.ArchiveLocation, connectionC
 		}
 		transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = connectionCount, connectionCount
 		return minio.NewCore(endpoint.Host, &minio.Options{
-			Creds: s.credentials, Secure: endpoint.Scheme == "https", MaxRetries: 2, Transport: transport,
+			Creds: credentials.New(s.credentials), Secure: endpoint.Scheme == "https", MaxRetries: attemptCount, Transport: checkedTransport{transport},
 			Region: cmp.Or(location.Region, os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 		})
 	})
@@ -68,30 +65,26 @@ func getTransferTimeout(size int64) time.Duration {
 	return requestTimeout + time.Duration(size/minTransferRate)*time.Second
 }
 
-// runRequest translates the error of request, and removes the credentials that a server may have quoted in it.
+// runRequest removes the credentials that a server may have quoted from the error of request.
 func (s *s3Store) runRequest(timeout time.Duration, request func(context.Context, *minio.Core) error) error {
 	client, err := s.getClient()
 	if err != nil {
 		return err
 	}
-	secrets, err := s.credentials.GetWithContext(client.CredContext())
-	if err != nil || secrets.SignerType.IsAnonymous() {
-		return errNoCredentials
+	secrets, err := s.credentials.waitForCredentials(s.ctx)
+	if err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
-	err = request(ctx, client)
-	switch code := minio.ToErrorResponse(err).Code; {
-	case err == nil || archive.IsDamage(err):
-		return err
-	case code == minio.NoSuchKey:
-		return archive.ErrNotFound
-	case code == minio.InvalidRange:
-		return archive.ErrCorrupt
+	if err = request(ctx, client); err == nil {
+		return nil
 	}
-	s.credentials.Expire() // The file may have new ones.
-	text := err.Error()
-	for _, secret := range []string{secrets.SessionToken, secrets.SecretAccessKey, secrets.AccessKeyID} {
+	s.credentials.invalidateValue() // The file may have new ones.
+	text, newest := err.Error(), s.credentials.getValue()
+	for _, secret := range []string{
+		secrets.SessionToken, secrets.SecretAccessKey, secrets.AccessKeyID, newest.SessionToken, newest.SecretAccessKey, newest.AccessKeyID,
+	} {
 		if secret != "" {
 			text = strings.ReplaceAll(text, secret, "[redacted]")
 		}
@@ -112,29 +105,59 @@ func (s *s3Store) Put(name string, content *io.SectionReader) error {
 	})
 }
 
+// ReadAt takes an object for absent or truncated only if a listing agrees, since a proxy can answer with any status.
 func (s *s3Store) ReadAt(name string, buffer []byte, offset int64) error {
+	refusal, err := s.readRange(name, buffer, offset)
+	if err != nil || refusal == "" {
+		return err
+	}
+	listed, err := s.listPrefix(path.Dir(name), s.getKey(name))
+	switch index := slices.IndexFunc(listed, func(object archive.Object) bool { return object.Name == name }); {
+	case err != nil:
+		return err
+	case index < 0:
+		return archive.ErrNotFound
+	case listed[index].Size < offset+int64(len(buffer)):
+		return archive.ErrCorrupt
+	default:
+		return fmt.Errorf("bucket %s lists the object, but answers a read of %d bytes with %s", s.location.Bucket, len(buffer), refusal)
+	}
+}
+
+// readRange describes, in refusal, a reply by which the range does not exist.
+func (s *s3Store) readRange(name string, buffer []byte, offset int64) (refusal string, err error) {
 	size := int64(len(buffer))
-	return s.runRequest(getTransferTimeout(size), func(ctx context.Context, client *minio.Core) error {
+	err = s.runRequest(getTransferTimeout(size), func(ctx context.Context, client *minio.Core) error {
 		var options minio.GetObjectOptions
 		if err := options.SetRange(offset, offset+size-1); err != nil {
 			return err
 		}
 		body, info, _, err := client.GetObject(ctx, s.location.Bucket, s.getKey(name), options)
-		if err != nil {
+		if response := minio.ToErrorResponse(err); response.Code == minio.NoSuchKey || response.Code == minio.InvalidRange {
+			refusal = fmt.Sprintf("status %d", response.StatusCode)
+			return nil
+		} else if err != nil {
 			return err
 		}
 		defer body.Close()
 		if info.Size >= 0 && info.Size < size {
-			return archive.ErrCorrupt
+			refusal = fmt.Sprintf("%d bytes", info.Size)
+			return nil
 		}
 		_, err = io.ReadFull(body, buffer)
 		return err
 	})
+	return refusal, err
 }
 
-func (s *s3Store) List(directory string) (objects []archive.Object, err error) {
+func (s *s3Store) List(directory string) ([]archive.Object, error) {
+	return s.listPrefix(directory, s.getKey(directory)+"/")
+}
+
+// listPrefix returns the objects of directory whose keys start with prefix.
+func (s *s3Store) listPrefix(directory, prefix string) (objects []archive.Object, err error) {
 	err = s.runRequest(listingTimeout, func(ctx context.Context, client *minio.Core) error {
-		for info := range client.ListObjectsIter(ctx, s.location.Bucket, minio.ListObjectsOptions{Prefix: s.getKey(directory) + "/"}) {
+		for info := range client.ListObjectsIter(ctx, s.location.Bucket, minio.ListObjectsOptions{Prefix: prefix}) {
 			if info.Err != nil {
 				return info.Err
 			}
