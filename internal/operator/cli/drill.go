@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,7 @@ SCENARIO is a YAML file, or one of: ` + strings.Join(drill.ListBuiltIns(), ", ")
 	var options drill.Options
 	command.Flags().StringVar(&options.Directory, "dir", "", "new or empty `DIR` for the cluster (default a temporary directory)")
 	command.Flags().BoolVar(&options.TLS, "tls", false, "create credentials, and require TLS and authentication on every port")
+	command.Flags().StringVar(&options.Executable, "binary", "", "run the servers from `FILE`, such as an earlier release (default this program)")
 	command.Flags().BoolVar(&options.Keep, "keep", false, "keep the data, the logs and the history")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		scenario, err := drill.LoadScenario(arguments[0])
@@ -58,6 +60,9 @@ SCENARIO is a YAML file, or one of: ` + strings.Join(drill.ListBuiltIns(), ", ")
 			return newUsageError("%w", err)
 		}
 		options.Seed, options.Protocol, options.Progress = getSeed(), getProtocol(), command.ErrOrStderr()
+		if !command.Flags().Changed("seed") {
+			options.Seed = cmp.Or(scenario.Seed, options.Seed)
+		}
 		options.Throttle = throttle.getOrDefault(drill.ThrottleController)
 		return runDrill(command, printDrillReport, func(ctx context.Context) (*drill.Report, error) {
 			report, err := drill.Run(ctx, scenario, options)

@@ -74,6 +74,9 @@ func printDrillRecovery(table io.Writer, recovery *drill.Recovery) {
 	} else {
 		fmt.Fprintln(table, "Time to writable\tnot reached")
 	}
+	if power := recovery.PowerReturn; power != nil {
+		fmt.Fprintf(table, "  from a lone copy's start\t%d partitions: p50 %.1f s, at most %.1f s\n", power.LoneCount, power.LoneP50, power.LoneMax)
+	}
 	if recovery.Floor > 0 {
 		fmt.Fprintf(table, "  floor: every log read\t%.3f s\n", recovery.Floor)
 	}
@@ -84,5 +87,11 @@ func printDrillRecovery(table io.Writer, recovery *drill.Recovery) {
 		fmt.Fprintf(table, "Time to three copies\t%.3f s\n", *recovery.TimeToThreeCopies)
 	} else {
 		fmt.Fprintln(table, "Time to three copies\tnot reached")
+	}
+	if power := recovery.PowerReturn; power != nil {
+		fmt.Fprintf(table, "Approvals\t%d\nBytes missed\t%s\n", power.ApprovalCount, formatBytes(power.BytesMissed))
+		if power.BacklogDrain != nil {
+			fmt.Fprintf(table, "Backlog\t%d writes: 90%% after %.1f s, all after %.1f s\n", power.BacklogCount, *power.BacklogP90, *power.BacklogDrain)
+		}
 	}
 }

@@ -106,7 +106,7 @@ func runOnFreshCluster(
 		defer func() { err = errors.Join(err, removeDirectory()) }()
 	}
 	clusterOptions := scenario.Cluster.buildOptions()
-	clusterOptions.Executable, clusterOptions.Foreground, clusterOptions.TLS = options.Executable, true, options.TLS
+	clusterOptions.Executable, clusterOptions.Foreground, clusterOptions.TLS = options.Executable, true, options.TLS || scenario.TLS
 	if scenario.Archive {
 		clusterOptions.Settings.Archive = d.getArchiveURL()
 	}

@@ -73,6 +73,9 @@ func TestDrillsOnRealProcesses(t *testing.T) {
 					current.Rebuild.Baseline = 3 * time.Second
 				} else if current.Outage != nil {
 					current.Outage.Duration = 8 * time.Second
+				} else if power := current.PowerReturn; power != nil {
+					power.Spread, power.LateAfter, power.DecideAfter = time.Second, 6*time.Second, 10*time.Second
+					power.LateShare = 0.4 // Two of five nodes, so that some partitions have one copy.
 				} else if current.Start != nil {
 					current.Start.Gap = min(current.Start.Gap, time.Second)
 				} else if current.Preload != nil {
@@ -84,7 +87,14 @@ func TestDrillsOnRealProcesses(t *testing.T) {
 			require.True(t, report.Passed, report.Failures)
 			require.Equal(t, scenario.Load.KeyCount+scenario.Load.GetConditionalKeyCount(), report.Check.KeyCount)
 			require.Zero(t, report.Check.UnverifiedKeyCount)
-			if report.Recovery != nil {
+			if name == "dark-site" {
+				require.Positive(t, report.Recovery.LoneCount)
+				require.Greater(t, report.Recovery.BacklogCount, scenario.Load.Rate)
+				require.NotNil(t, report.Recovery.BacklogDrain)
+				require.NotNil(t, report.Recovery.TimeToThreeCopies)
+				require.NotNil(t, report.Recovery.Writable)
+				require.GreaterOrEqual(t, report.Recovery.RecoveredCount, report.Partitions-report.Recovery.ApprovalCount)
+			} else if report.Recovery != nil {
 				require.Positive(t, report.Recovery.DeadCount)
 				require.Equal(t, report.Recovery.DeadCount, report.Recovery.RecoveredCount)
 				require.NotNil(t, report.Recovery.Writable)

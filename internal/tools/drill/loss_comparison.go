@@ -177,7 +177,7 @@ func (c *lossComparer) findDecreeBeforeWindow(writes []*history.Operation) model
 func (d *drill) compareLosses(operations []history.Operation) {
 	cluster := d.cluster.Config
 	comparer := &lossComparer{
-		origin:           time.Now().Add(-time.Duration(history.GetTime())),
+		origin:           getHistoryOrigin(),
 		isolationTimeout: cluster.Settings.IsolationTimeout, partitionCount: cluster.Partitions,
 	}
 	comparer.compareReports(d.approvals, operations)

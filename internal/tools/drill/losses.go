@@ -19,8 +19,17 @@ const (
 	maxParallelApprovals = 128
 )
 
-// approveLosses approves loss reports, each with its own token, until no partition is dead or damaged.
+// approveLosses is approveReports, and requires a report.
 func (d *drill) approveLosses(ctx context.Context) error {
+	err := d.approveReports(ctx)
+	if err == nil && len(d.approvals) == 0 {
+		return errors.New("no partition had a loss report")
+	}
+	return err
+}
+
+// approveReports approves loss reports, each with its own token, until no partition is dead or damaged.
+func (d *drill) approveReports(ctx context.Context) error {
 	reportsByToken := map[string]*api.Loss{}
 	waitErr := d.waitUntil(ctx, approvalInterval, func(ctx context.Context) error {
 		if _, err := d.waitUntilSettled(ctx); err != nil {
@@ -52,9 +61,6 @@ func (d *drill) approveLosses(ctx context.Context) error {
 			approval.Loss = shown // The promise concerns what the operator saw before the approval.
 			d.approvals = append(d.approvals, approval)
 		}
-	}
-	if waitErr == nil && len(d.approvals) == 0 {
-		return errors.New("no partition had a loss report")
 	}
 	return waitErr
 }

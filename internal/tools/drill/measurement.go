@@ -32,9 +32,12 @@ type measurement struct {
 	// partitions is the state at beginTime, indexed by ID.
 	partitions  []api.Partition
 	bytesCopied int64
+	memberNames []string
 	// savedDecrees holds the lazily saved committed point of each dead partition without a live copy.
 	savedDecrees map[model.PartitionID]model.Decree
 	prober       *prober
+	// powerReturn is nil if a probe step began the measurement.
+	powerReturn *powerReturnStep
 
 	// background runs the prober, and sets healthyTime. Both end with the script's context.
 	background  sync.WaitGroup
@@ -83,25 +86,34 @@ func (d *drill) beginMeasurement(ctx context.Context) error {
 	}
 	m := &measurement{
 		partitions: partitions, bytesCopied: state.Status.Rebuild.BytesCopied,
-		savedDecrees: map[model.PartitionID]model.Decree{}, healthObserved: make(chan struct{}),
+		savedDecrees: map[model.PartitionID]model.Decree{},
 	}
 	for _, partition := range state.Diagnosis.Partitions {
 		if partition.Loss != nil && len(partition.Survivors) == 0 {
 			m.savedDecrees[partition.ID] = partition.Loss.CommittedThrough
 		}
 	}
+	d.printProgress("partitions: %s", state.Status.Partitions)
+	d.startProbes(ctx, m)
+	return nil
+}
+
+// startProbes starts the clock of m, and follows its partitions until they are writable and healthy.
+func (d *drill) startProbes(ctx context.Context, m *measurement) {
+	for _, member := range d.cluster.Config.Metas {
+		m.memberNames = append(m.memberNames, member.Name)
+	}
 	var unwritable []model.PartitionID
-	for _, partition := range partitions {
+	for _, partition := range m.partitions {
 		if partition.State == stateDead || partition.State == stateReadOnly {
 			unwritable = append(unwritable, partition.ID)
 		}
 	}
-	d.printProgress("partitions: %s", state.Status.Partitions)
 	m.prober = newProber(d.probeClient, d.cluster.Config.Partitions, unwritable)
 	if d.options.Protocol == load.ProtocolRESP {
 		m.prober.client = d.session
 	}
-	m.beginTime, d.measurement = time.Now(), m
+	m.beginTime, m.healthObserved, d.measurement = time.Now(), make(chan struct{}), m
 	m.background.Go(func() { m.prober.probeUntilWritable(ctx) })
 	m.background.Go(func() {
 		defer close(m.healthObserved)
@@ -110,25 +122,43 @@ func (d *drill) beginMeasurement(ctx context.Context) error {
 			m.timings, _ = d.admin.GetTimings(ctx) // Without them the report has no stages.
 		}
 	})
-	return nil
 }
 
-// findReadyTime returns when the second usable copy of a partition started, and at least the beginning of
-// the measurement. The usable copies of a dead partition are its witnesses.
-func (d *drill) findReadyTime(id model.PartitionID) (readyTime time.Time, hasTwoCopies bool) {
+// findQuorumTime returns when a majority of the members had started, and at least the beginning of the measurement.
+func (d *drill) findQuorumTime() time.Time {
+	var times []time.Time
+	for _, name := range local.ExcludeNames(d.measurement.memberNames, d.stopped) {
+		times = append(times, d.startTimes[name])
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	if index := len(d.measurement.memberNames) / 2; index < len(times) {
+		return getLaterTime(times[index], d.measurement.beginTime)
+	}
+	return d.measurement.beginTime
+}
+
+// listCopyStartTimes returns when each usable copy of a partition had started beside a metadata quorum, in order. The usable
+// copies of a dead partition are its witnesses.
+func (d *drill) listCopyStartTimes(id model.PartitionID) (times []time.Time) {
 	partition := d.measurement.partitions[id]
 	usable := partition.Copies
 	if partition.State == stateDead {
 		usable = partition.Replicas
 	}
-	var times []time.Time
+	quorumTime := d.findQuorumTime()
 	for _, name := range local.ExcludeNames(usable, d.stopped) {
-		times = append(times, getLaterTime(d.startTimes[name], d.measurement.beginTime))
-	}
-	if len(times) < 2 {
-		return time.Time{}, false
+		times = append(times, getLaterTime(d.startTimes[name], quorumTime))
 	}
 	slices.SortFunc(times, time.Time.Compare)
+	return times
+}
+
+// findReadyTime returns when the second usable copy of a partition started. One that is late after a return of the power does not count.
+func (d *drill) findReadyTime(id model.PartitionID) (readyTime time.Time, hasTwoCopies bool) {
+	times, powerReturn := d.listCopyStartTimes(id), d.measurement.powerReturn
+	if len(times) < 2 || powerReturn != nil && times[1].Sub(times[0]) > powerReturn.LateAfter/2 {
+		return time.Time{}, false
+	}
 	return times[1], true
 }
 
@@ -180,7 +210,11 @@ func (d *drill) summarizeRecovery(operations []history.Operation) *Recovery {
 		MetadataBehindCount: m.countMetadataBehind(operations), ProbeResolution: m.prober.longestSweep.Seconds(), RecoveredShare: 1,
 	}
 	var delays []time.Duration
-	lastReadyTime := m.beginTime
+	lastReadyTime, lastWriteTime := m.beginTime, m.beginTime
+	isApproved := map[model.PartitionID]bool{}
+	for _, approval := range d.approvals {
+		isApproved[approval.Partition] = true
+	}
 	for _, current := range m.prober.probes {
 		isDead := m.partitions[current.partition].State == stateDead
 		if isDead {
@@ -188,23 +222,26 @@ func (d *drill) summarizeRecovery(operations []history.Operation) *Recovery {
 		} else {
 			summary.ReadOnlyCount++
 		}
-		if isDead && current.isWritable() {
+		if isDead && current.isWritable() && !isApproved[current.partition] {
 			summary.RecoveredCount++
 		}
 		if readyTime, hasTwoCopies := d.findReadyTime(current.partition); hasTwoCopies && current.isWritable() {
 			delays = append(delays, max(0, current.writeTime.Load().Sub(readyTime)))
-			lastReadyTime = getLaterTime(lastReadyTime, readyTime)
+			lastReadyTime, lastWriteTime = getLaterTime(lastReadyTime, readyTime), getLaterTime(lastWriteTime, *current.writeTime.Load())
 		}
 	}
 	if summary.DeadCount > 0 {
 		summary.RecoveredShare = float64(summary.RecoveredCount) / float64(summary.DeadCount)
 	}
 	if len(delays) > 0 && describeUnwritable(d.listProbesWithTwoCopies()) == nil {
-		lastWriteTime := m.findLastWriteTime()
 		summary.Writable = &Writable{
 			Time: lastWriteTime.Sub(m.beginTime).Seconds(), TimeFromLastWave: max(0, lastWriteTime.Sub(lastReadyTime).Seconds()),
 		}
 		summary.PartitionP50, summary.PartitionP99 = computePercentiles(delays)
+		summary.PartitionMax = slices.Max(delays).Seconds()
+	}
+	if m.powerReturn != nil {
+		summary.PowerReturn = d.summarizePowerReturn(operations)
 	}
 	if !m.healthyTime.IsZero() {
 		summary.TimeToThreeCopies = new(m.healthyTime.Sub(m.beginTime).Seconds())

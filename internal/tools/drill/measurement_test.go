@@ -58,6 +58,6 @@ func TestRecoveryTimesCountFromTheSecondUsableCopy(t *testing.T) {
 	probes[0].writeTime.Store(new(getTime(13)))
 	require.Equal(t, &Recovery{
 		DeadCount: 2, ReadOnlyCount: 1, RecoveredCount: 1, RecoveredShare: 0.5,
-		Writable: &Writable{Time: 13, TimeFromLastWave: 3, PartitionP50: 3, PartitionP99: 3},
+		Writable: &Writable{Time: 13, TimeFromLastWave: 3, PartitionP50: 3, PartitionP99: 3, PartitionMax: 3},
 	}, d.summarizeRecovery(nil))
 }

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
+	"github.com/pinecrest-freight/salvor/internal/tools/load"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
 
@@ -44,6 +46,11 @@ type outagePeriod struct {
 	bandwidth          float64
 	// survivors holds the replicas of each partition that kept their power.
 	survivors [][]string
+	// partitions and nodes are the state before the outage.
+	partitions []api.Partition
+	nodes      []api.NodeStatus
+	// backlog is nil unless the scenario has a power_return step.
+	backlog *load.Backlog
 }
 
 func (d *drill) runOutage(ctx context.Context, s *outageStep) error {
@@ -55,14 +62,22 @@ func (d *drill) runOutage(ctx context.Context, s *outageStep) error {
 	if err != nil {
 		return err
 	}
-	period := &outagePeriod{beginTime: history.GetTime(), bandwidth: float64(s.Bandwidth)}
+	status, err := d.admin.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	period := &outagePeriod{beginTime: history.GetTime(), bandwidth: float64(s.Bandwidth), partitions: list.Partitions, nodes: status.Nodes}
+	if slices.ContainsFunc(d.scenario.Steps, func(other step) bool { return other.PowerReturn != nil }) {
+		period.backlog = d.session.RetainFailedWrites(len(list.Partitions))
+	}
 	for _, partition := range list.Partitions {
 		period.survivors = append(period.survivors, local.ExcludeNames(partition.Replicas, names))
 	}
-	for _, current := range []step{
-		{Limit: &limitStep{Targets: targets{local.TargetNodes}, Bandwidth: &s.Bandwidth}},
-		{Isolate: &isolateStep{Targets: names}}, {PowerCut: &powerCutStep{Targets: names, Torn: true}}, {Sleep: s.Duration}, {Heal: names},
-	} {
+	steps := []step{{Limit: &limitStep{Targets: targets{local.TargetNodes}, Bandwidth: &s.Bandwidth}}}
+	if len(names) < d.countProcesses() {
+		steps = append(steps, step{Isolate: &isolateStep{Targets: names}})
+	}
+	for _, current := range append(steps, step{PowerCut: &powerCutStep{Targets: names, Torn: true}}, step{Sleep: s.Duration}, step{Heal: names}) {
 		if err := d.runStep(ctx, current); err != nil {
 			return err
 		}

@@ -14,13 +14,13 @@ import (
 )
 
 func TestPreloadKeysGiveEachPartitionItsSize(t *testing.T) {
-	sizes := (&preloadStep{PartitionSize: 1 << 20, Sigma: 1}).drawSizes(rand.New(rand.NewPCG(1, 0)), 100)
+	sizes := (&preloadStep{PartitionSize: 1 << 20, Sigma: 1, ValueSize: 256}).drawSizes(rand.New(rand.NewPCG(1, 0)), 100)
 	require.Greater(t, slices.Max(sizes), 10*slices.Min(sizes))
-	keys := listPreloadKeys(sizes, strconv.Itoa)
-	require.InEpsilon(t, 100<<20, len(keys)*preloadValueSize, 0.01)
+	keys := slices.Concat(slices.Collect(generatePreloadKeys(sizes, 256, strconv.Itoa))...)
+	require.InEpsilon(t, 100<<20, len(keys)*256, 0.01)
 	actual := make([]int64, len(sizes))
 	for _, key := range keys {
-		actual[model.PartitionForKey([]byte(key), len(sizes))] += preloadValueSize
+		actual[model.PartitionForKey([]byte(key), len(sizes))] += 256
 	}
 	require.Equal(t, sizes, actual)
 }

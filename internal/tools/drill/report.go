@@ -58,11 +58,13 @@ type Recovery struct {
 	ReadOnlyCount int `json:"read_only_partitions"`
 	// MetadataBehindCount counts the dead partitions with acknowledged writes beyond their lazy committed point.
 	MetadataBehindCount int `json:"metadata_behind_partitions"`
-	// RecoveredCount counts the dead partitions that acknowledged a write. A drill with a probe step approves no loss.
+	// RecoveredCount counts the dead partitions that acknowledged a write, and had no approval.
 	RecoveredCount int     `json:"recovered_without_approval"`
 	RecoveredShare float64 `json:"share_recovered_without_approval"`
 	// Writable is nil unless every partition with two usable copies acknowledged a write.
 	*Writable
+	// PowerReturn is nil without a power_return step.
+	*PowerReturn
 	// ProbeResolution is the longest interval between two probes of one partition.
 	ProbeResolution float64 `json:"probe_resolution_seconds"`
 	// TimeToThreeCopies is nil if not every partition became healthy.
@@ -77,9 +79,10 @@ type Writable struct {
 	Time float64 `json:"time_to_writable_seconds"`
 	// TimeFromLastWave counts from the last start that gave a partition its second usable copy.
 	TimeFromLastWave float64 `json:"time_from_last_wave_seconds"`
-	// PartitionP50 and PartitionP99 count from the start of each partition's second usable copy.
+	// PartitionP50, PartitionP99 and PartitionMax count from the start of each partition's second usable copy.
 	PartitionP50 float64 `json:"partition_p50_seconds"`
 	PartitionP99 float64 `json:"partition_p99_seconds"`
+	PartitionMax float64 `json:"partition_max_seconds"`
 }
 
 func (d *drill) newReport() *Report {

@@ -46,6 +46,8 @@ func (d *drill) runStep(ctx context.Context, s step) error {
 		return d.runArchiveAction(ctx, s.Archive)
 	case s.Outage != nil:
 		return d.runOutage(ctx, s.Outage)
+	case s.PowerReturn != nil:
+		return d.runPowerReturn(ctx, s.PowerReturn)
 	case s.Preload != nil:
 		return d.preloadData(ctx, s.Preload)
 	case s.Decommission != nil:

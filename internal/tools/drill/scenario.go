@@ -33,6 +33,10 @@ type Scenario struct {
 	Load    load.Workload `yaml:"load"`
 	// Archive gives the cluster one, in its directory.
 	Archive bool `yaml:"archive,omitempty"`
+	// TLS gives the cluster credentials, whatever the Options.
+	TLS bool `yaml:"tls,omitempty"`
+	// Seed, if nonzero, is the command's default.
+	Seed uint64 `yaml:"seed,omitempty"`
 	// Timeout bounds the start of the cluster, and each step that waits for the cluster.
 	Timeout time.Duration `yaml:"timeout"`
 	Steps   []step        `yaml:"steps"`
@@ -122,9 +126,9 @@ func (s *Scenario) validate() error {
 		err := current.validate()
 		switch {
 		case err != nil:
-		case current.Probe != nil && hasProbe:
-			err = errors.New("a scenario has at most one probe step")
-		case current.ApproveLosses != nil && slices.ContainsFunc(s.Steps, func(other step) bool { return other.Probe != nil }):
+		case current.startsProbes() && hasProbe:
+			err = errors.New("a scenario has at most one probe or power_return step")
+		case current.ApproveLosses != nil && slices.ContainsFunc(s.Steps, step.startsProbes):
 			err = errors.New("a scenario with a probe step cannot approve losses, which would count as recoveries")
 		case !hasProbe && current.needsProbe():
 			err = errors.New("this step requires an earlier probe step")
@@ -132,7 +136,7 @@ func (s *Scenario) validate() error {
 		if err != nil {
 			return s.locateError(err, "steps", index)
 		}
-		hasProbe = hasProbe || current.Probe != nil
+		hasProbe = hasProbe || current.startsProbes()
 	}
 	return nil
 }

@@ -21,27 +21,28 @@ type step struct {
 	Fill   *struct{}     `yaml:"fill,omitempty"`
 	Select *selectStep   `yaml:"select,omitempty"`
 
-	Start        *startStep      `yaml:"start,omitempty"`
-	Stop         targets         `yaml:"stop,omitempty"`
-	Kill         targets         `yaml:"kill,omitempty"`
-	PowerCut     *powerCutStep   `yaml:"power_cut,omitempty"`
-	Pause        targets         `yaml:"pause,omitempty"`
-	Resume       targets         `yaml:"resume,omitempty"`
-	Isolate      *isolateStep    `yaml:"isolate,omitempty"`
-	Heal         targets         `yaml:"heal,omitempty"`
-	Wipe         targets         `yaml:"wipe,omitempty"`
-	SaveImage    targets         `yaml:"save_image,omitempty"`
-	RestoreImage targets         `yaml:"restore_image,omitempty"`
-	Corrupt      *corruptStep    `yaml:"corrupt,omitempty"`
-	BadSectors   *badSectorsStep `yaml:"bad_sectors,omitempty"`
-	DiskFail     targets         `yaml:"disk_fail,omitempty"`
-	Limit        *limitStep      `yaml:"limit,omitempty"`
-	ShiftClock   *shiftClockStep `yaml:"shift_clock,omitempty"`
-	Overload     *overloadStep   `yaml:"overload,omitempty"`
-	Roll         *rollStep       `yaml:"roll,omitempty"`
-	Outage       *outageStep     `yaml:"outage,omitempty"`
-	Archive      archiveAction   `yaml:"archive,omitempty"`
-	Chaos        *chaosStep      `yaml:"chaos,omitempty"`
+	Start        *startStep       `yaml:"start,omitempty"`
+	Stop         targets          `yaml:"stop,omitempty"`
+	Kill         targets          `yaml:"kill,omitempty"`
+	PowerCut     *powerCutStep    `yaml:"power_cut,omitempty"`
+	Pause        targets          `yaml:"pause,omitempty"`
+	Resume       targets          `yaml:"resume,omitempty"`
+	Isolate      *isolateStep     `yaml:"isolate,omitempty"`
+	Heal         targets          `yaml:"heal,omitempty"`
+	Wipe         targets          `yaml:"wipe,omitempty"`
+	SaveImage    targets          `yaml:"save_image,omitempty"`
+	RestoreImage targets          `yaml:"restore_image,omitempty"`
+	Corrupt      *corruptStep     `yaml:"corrupt,omitempty"`
+	BadSectors   *badSectorsStep  `yaml:"bad_sectors,omitempty"`
+	DiskFail     targets          `yaml:"disk_fail,omitempty"`
+	Limit        *limitStep       `yaml:"limit,omitempty"`
+	ShiftClock   *shiftClockStep  `yaml:"shift_clock,omitempty"`
+	Overload     *overloadStep    `yaml:"overload,omitempty"`
+	Roll         *rollStep        `yaml:"roll,omitempty"`
+	Outage       *outageStep      `yaml:"outage,omitempty"`
+	PowerReturn  *powerReturnStep `yaml:"power_return,omitempty"`
+	Archive      archiveAction    `yaml:"archive,omitempty"`
+	Chaos        *chaosStep       `yaml:"chaos,omitempty"`
 
 	Preload      *preloadStep `yaml:"preload,omitempty"`
 	Decommission targets      `yaml:"decommission,omitempty"`
@@ -101,6 +102,8 @@ func (s step) String() string {
 	text, _ := yaml.Marshal(&node)
 	return strings.TrimSuffix(strings.TrimPrefix(strings.Join(strings.Fields(string(text)), " "), "{"), "}")
 }
+
+func (s step) startsProbes() bool { return s.Probe != nil || s.PowerReturn != nil }
 
 func (s step) needsProbe() bool {
 	return s.Wait == waitWritable || s.Expect != nil && s.Expect.MaxTimeToWritable != 0

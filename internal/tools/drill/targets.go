@@ -40,6 +40,10 @@ func (d *drill) resolveTarget(ctx context.Context, target string) ([]string, err
 	return d.cluster.ResolveTargets(target)
 }
 
+func (d *drill) countProcesses() int {
+	return len(d.cluster.Config.Metas) + len(d.cluster.Config.Nodes)
+}
+
 // getRack returns "" for a metadata member.
 func (d *drill) getRack(name string) string {
 	if id, isNode := d.cluster.Config.FindNode(name); isNode {

@@ -57,7 +57,10 @@ func (s *Session) StartPhase(name string) { s.statistics.startPhase(name) }
 // runGenerator sends the operations whose index in the schedule equals generatorIndex modulo the client count.
 func (s *Session) runGenerator(ctx context.Context, generatorIndex int, start int64, duration time.Duration) error {
 	shard := s.statistics.shards[generatorIndex]
-	sender := s.newSender(generatorIndex, func(current *call) { shard.addResult(current, s.workload.Timeout) })
+	sender := s.newSender(generatorIndex, func(current *call) {
+		shard.addResult(current, s.workload.Timeout)
+		s.backlog.Load().retainIfFailed(current)
+	})
 	picker := newPicker(s.workload, s.seed, uint64(generatorIndex))
 	end := start + int64(cmp.Or(duration, math.MaxInt64/2))
 	getScheduledTime := func(index int) int64 { return start + s.workload.getScheduleOffset(index) }

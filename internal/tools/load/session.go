@@ -64,6 +64,8 @@ type Session struct {
 	writtenKeys     []atomic.Uint64
 	conditionalKeys []conditionalKey
 	statistics      *statistics
+	// backlog is nil unless failed writes are retained.
+	backlog atomic.Pointer[Backlog]
 }
 
 // Open connects to the cluster, and writes the history's header.
