@@ -71,8 +71,8 @@ func (l *Leader) checkRestoredPositions(request *api.RestoreRequest) error {
 func (l *Leader) decodeRestoredRecords(request *api.RestoreRequest) ([]model.Record, error) {
 	if _, err := request.Source.URL.Parse(); err != nil {
 		return nil, err
-	} else if !l.cluster.HasVersion(model.ArchiveVersion) {
-		return nil, fmt.Errorf("a restore needs cluster version %d; run `salvor upgrade finalize` first", model.ArchiveVersion)
+	} else if !l.cluster.HasVersion(model.LineageVersion) {
+		return nil, fmt.Errorf("a restore needs cluster version %d; run `salvor upgrade finalize` first", model.LineageVersion)
 	} else if len(request.Partitions) != len(l.partitions) {
 		return nil, fmt.Errorf("the archive has %d partitions, and the cluster has %d", len(request.Partitions), len(l.partitions))
 	}
@@ -126,7 +126,7 @@ func (l *Leader) checkCopiesEmpty(ballotLead model.Ballot, done func(error)) {
 	var refusal error
 	id := l.newReplyID()
 	l.askNodes(id, nodes, func(node model.NodeID) wire.Message {
-		return &wire.Fence{Run: l.getRun(node), Survey: id, Items: items[node]}
+		return l.newSurvey(node, id, items[node])
 	}, taskTimeout, func(_ model.NodeID, message wire.Message) {
 		if reply, isEvidence := message.(*wire.FenceReply); isEvidence {
 			for _, evidence := range reply.Evidence {
@@ -143,17 +143,16 @@ func (l *Leader) checkCopiesEmpty(ballotLead model.Ballot, done func(error)) {
 	})
 }
 
-// proposeRestore raises the terms above every archived ballot, and seals the partitions.
+// proposeRestore raises the ballots above every archived one, and seals the partitions.
 func (l *Leader) proposeRestore(request *api.RestoreRequest, archived []model.Record) (isStored func() bool) {
-	offset := l.term + l.state.TermOffset
+	start := &model.LeadershipStart{Kind: model.LeadershipRestore, HeardBallot: l.getBallotBase()}
 	for index := range archived {
-		offset = max(offset, uint64(max(archived[index].Ballot, request.Partitions[index].Position.Ballot)/model.BallotsPerTerm))
+		start.HeardBallot = max(start.HeardBallot, archived[index].Ballot, request.Partitions[index].Position.Ballot)
 	}
-	// A receipt must identify its cluster. The source may have used later terms after its last upload, and so may another restore.
-	offset = skipUnheardTerms(offset, l.driver.GetWallTime())
+	// A receipt must identify its cluster. The random gap separates the ballots from those of the source and of another restore.
 	definition, source := *l.definition.newest, request.Source
-	source.Fence, definition.RestoreSource = model.Ballot((l.term+offset)*model.BallotsPerTerm), &source
-	l.command.TermOffset, l.command.Time = offset, max(l.command.Time, request.ClusterTime)
+	source.Fence, definition.RestoreSource = model.GetNextBallotBase(start.HeardBallot, l.stamp), &source
+	l.command.Start, l.command.Time = start, max(l.command.Time, request.ClusterTime)
 	for index, restored := range request.Partitions {
 		record := l.getRecord(model.PartitionID(index))
 		seal := model.Seal{Position: restored.Position, Fence: source.Fence, Time: l.getCorrectedWallTime(), Approved: true}

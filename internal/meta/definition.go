@@ -105,6 +105,7 @@ func (l *Leader) proposeDefinition(next *model.Definition) (isStored func() bool
 	if l.command.Definition == nil {
 		l.command.Definition = &model.Definition{}
 	}
+	l.proposeFirstEpoch(next)
 	proposed := l.command.Definition
 	*proposed = *next
 	proposed.Revision, l.definition.newest = model.Revision{}, proposed

@@ -47,7 +47,7 @@ func (l *Leader) surveyPartitions(partitions []model.PartitionID, done func(find
 	}
 	id := l.newReplyID()
 	l.askNodes(id, nodes, func(node model.NodeID) wire.Message {
-		return &wire.Fence{Run: l.getRun(node), Survey: id, Items: items[node]}
+		return l.newSurvey(node, id, items[node])
 	}, surveyTimeout, func(node model.NodeID, message wire.Message) {
 		if reply, isEvidence := message.(*wire.FenceReply); isEvidence {
 			if reply.HasUnreadFiles {

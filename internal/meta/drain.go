@@ -39,7 +39,7 @@ func (l *Leader) checkNodeStop(names []string, done func(api.StopCheck, error)) 
 	slices.Sort(asked)
 	asked = slices.Compact(asked)
 	id := l.newReplyID()
-	l.askNodes(id, asked, func(node model.NodeID) wire.Message { return &wire.Fence{Run: l.getRun(node), Survey: id} },
+	l.askNodes(id, asked, func(node model.NodeID) wire.Message { return l.newSurvey(node, id, nil) },
 		surveyTimeout, func(model.NodeID, wire.Message) {}, func(silent []model.NodeID, err error) {
 			check := api.StopCheck{AtRisk: []model.PartitionID{}, LocalErrors: l.listLocalErrors()}
 			var waitingFor []model.NodeID

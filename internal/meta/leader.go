@@ -64,6 +64,8 @@ type Leader struct {
 
 	// connections holds each node's newest connection, whether or not its run is registered.
 	connections map[string]uint64
+	// diskChecks holds, by name, the last comparison with a disk that has revisions outside the lineage.
+	diskChecks map[string]*diskCheck
 	// messageTimes holds the time of each node's last message, by name, whether or not its run is registered.
 	messageTimes map[string]time.Duration
 	// dumps is not nil while a rebuild collects the nodes' records, by name.
@@ -91,6 +93,8 @@ func newLeader(service *Service, term, stamp uint64) *Leader {
 	l.halted, l.bootstrapped = service.state.Rollback != "", len(service.state.Partitions) > 0
 	l.connections, l.planner = make(map[string]uint64), l.newPlanner()
 	l.messageTimes = make(map[string]time.Duration)
+	l.diskChecks = make(map[string]*diskCheck)
+	l.proposeFirstEntry()
 	l.startDefinition()
 	l.startClusterTime()
 	for node := range max(len(service.cluster.NodeNames), len(service.state.Nodes)) {
@@ -206,7 +210,7 @@ func (l *Leader) tick() {
 
 func (l *Leader) flush() {
 	l.now = l.driver.Now()
-	if !l.settled && l.state.Definition != nil {
+	if !l.settled && l.state.Definition != nil && l.hasBallotBase() {
 		l.settled = l.bootstrapped && l.now-l.startedAt >= settleTimeout && l.registerRestartedNodes() ||
 			!slices.ContainsFunc(l.sessions, func(s *session) bool { return !s.isLive() })
 	}

@@ -133,11 +133,6 @@ func (l *Leader) mayRecover(partition model.PartitionID) bool {
 	return l.cluster.Recovery != config.RecoveryManual || l.operations.permitsRecovery(partition)
 }
 
-// getBallotBase returns a ballot above those of every earlier term, and below those of this one.
-func (l *Leader) getBallotBase() model.Ballot {
-	return model.Ballot((l.term + l.state.TermOffset) * model.BallotsPerTerm)
-}
-
 // grantRole gives role to each live copy that holds none, and reports whether there was one.
 func (l *Leader) grantRole(next *model.Record, role model.Role) (granted bool) {
 	for index := range next.Copies {

@@ -11,7 +11,7 @@ import (
 // newPlanner returns the planner that reads l.
 func (l *Leader) newPlanner() planner.Planner {
 	return planner.Planner{Cluster: planner.Cluster{
-		Clock: l.driver, GetCorrectedWallTime: l.getCorrectedWallTime, State: l.state, StartedAt: l.startedAt, BallotBase: l.getBallotBase(),
+		Clock: l.driver, GetCorrectedWallTime: l.getCorrectedWallTime, State: l.state, StartedAt: l.startedAt, GetBallotBase: l.getBallotBase,
 		IsImpaired: l.isImpaired, IsCutOff: l.detector.IsCutOff, CanStoreEntries: l.canStoreEntries, MayBePrimary: l.mayBePrimary,
 		LacksCopy: l.lacksCopy, IsNewCopy: l.isNewCopy, ListUnheardHolders: l.listUnheardHolders,
 		MayRecover: l.mayRecover, IsRecoveringMany: l.isRecoveringMany, HasRelocationQuorum: l.hasRelocationQuorum,

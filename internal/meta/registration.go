@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -49,18 +48,6 @@ func (l *Leader) checkOrigin(connection Connection, run model.RunID, origin uint
 	return false
 }
 
-// checkRollback halts the leader if its log lacks a revision that the named node has seen. A deposed leader also
-// lacks some, but cannot commit the finding.
-func (l *Leader) checkRollback(name string, seen model.Revision) {
-	if !l.halted && !l.state.Contains(seen) {
-		l.halted = true
-		l.command = metastate.Command{
-			Rollback: fmt.Sprintf("node %s has seen entry %d of term %d, which the metadata log lacks", name, seen.Index, seen.Term),
-		}
-		l.logger.Error("the metadata service was rolled back, or this leader is deposed", "evidence", l.command.Rollback)
-	}
-}
-
 // handleRegister stores a registration, answers it, or leaves it to the node's next attempt.
 func (l *Leader) handleRegister(connection Connection, request wire.Register) {
 	refuse := func(reason string) { l.refuseRun(connection, request.Address.Run, reason) }
@@ -71,11 +58,13 @@ func (l *Leader) handleRegister(connection Connection, request wire.Register) {
 	if !l.checkOrigin(connection, request.Address.Run, request.Origin) {
 		return
 	}
-	l.checkRollback(connection.Name, request.Newest)
+	disk := getDiskRevisions(request.Disk, request.Newest)
+	isUsable := l.checkDisk(connection, disk, func() { l.handleRegister(connection, request) })
 	l.requestContents(connection)
-	if l.halted || l.state.Definition == nil || request.Address.Run == 0 {
+	if !isUsable || l.state.Definition == nil || request.Address.Run == 0 {
 		return
 	}
+	l.markForeignDisk(&request, disk)
 	node, isKnown := l.nodeIDs[connection.Name]
 	request.Address.Node = node
 	switch err := cmp.Or(request.Software.CheckVersion(l.definition.newest.Version), l.CheckPartitionCount(request.PartitionCount)); {
@@ -86,6 +75,8 @@ func (l *Leader) handleRegister(connection Connection, request wire.Register) {
 	case !isKnown:
 		l.addNode(request.Address)
 	case l.getSession(node).registering != 0:
+	case request.Address.Run == l.getRun(node) && !request.Stored && l.hasForeignRun(node, disk):
+		refuse(foreignRunRefusal)
 	case l.state.GetNode(node).IsStoreConfirmation(&request):
 		l.proposeRegistration(connection, request)
 	case request.Address.Run == l.getRun(node):
@@ -102,7 +93,9 @@ func (l *Leader) handleRegister(connection Connection, request wire.Register) {
 }
 
 func (l *Leader) proposeRegistration(connection Connection, request wire.Register) {
-	l.getSession(request.Address.Node).registering = connection.ID
+	session := l.getSession(request.Address.Node)
+	session.registering, session.lineage = connection.ID, lineageCursor{end: getDiskRevisions(request.Disk, request.Newest).LineageEnd}
+	request.Disk = nil
 	l.command.Registrations = append(l.command.Registrations, request)
 }
 
@@ -178,6 +171,7 @@ func (l *Leader) finishRegistration(request *wire.Register) {
 func (l *Leader) answerRegistration(connection uint64, request *wire.Register) {
 	node, session := l.state.GetNode(request.Address.Node), l.getSession(request.Address.Node)
 	reply := &wire.Registered{Run: request.Address.Run, Generation: node.Generation, Current: node.Address.Run, IsUnstored: node.HasUnstoredRun()}
+	reply.Epoch = l.state.Applied.Epoch
 	if reply.Current == reply.Run && !request.Stored {
 		reply.Definition, session.connection = l.state.Definition, max(session.connection, connection)
 		l.markHeard(session)
@@ -191,6 +185,8 @@ func (l *Leader) answerRegistration(connection uint64, request *wire.Register) {
 func (l *Leader) sendRebuiltGeneration(connection uint64, node model.NodeID) {
 	if stored := l.state.GetNode(node); stored.Generation >= unknownGenerationLead {
 		run := stored.Address.Run
-		l.driver.SendNode(connection, &wire.Registered{Run: run, Generation: stored.Generation, Current: run, IsUnstored: stored.HasUnstoredRun()})
+		l.driver.SendNode(connection, &wire.Registered{
+			Run: run, Generation: stored.Generation, Current: run, IsUnstored: stored.HasUnstoredRun(), Epoch: l.state.Applied.Epoch,
+		})
 	}
 }

@@ -45,6 +45,7 @@ type session struct {
 	applied, sent uint64
 	// changesRevision is the revision that the run had applied when it last listed the change requests of all its replicas.
 	changesRevision model.Revision
+	lineage         lineageCursor
 	// sentOwnIndex is the argument of listOwnAddresses.
 	sentOwnIndex uint64
 	// waiters lists the partitions to plan when the run is next heard from.
@@ -151,7 +152,9 @@ func (l *Leader) HandleNodeMessage(connection Connection, message wire.Message) 
 			l.handleEvidence(session, message)
 		}
 	case *wire.TaskReply:
-		if message.Dump != nil && l.dumps != nil {
+		if message.Lineage != nil {
+			l.finishDiskCheck(connection, message)
+		} else if message.Dump != nil && l.dumps != nil {
 			l.dumps[connection.Name] = message.Dump
 		} else if message.Dump != nil && session != nil {
 			l.checkApprovals(connection, session, message.Dump)
@@ -220,9 +223,9 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 	if !l.checkOrigin(connection, heartbeat.Run, heartbeat.Origin) {
 		return
 	}
-	l.checkRollback(connection.Name, heartbeat.Applied)
+	disk := getDiskRevisions(heartbeat.Disk, heartbeat.Applied)
 	switch {
-	case l.halted || l.state.Definition == nil:
+	case !l.checkDisk(connection, disk, func() { l.handleHeartbeat(connection, session, heartbeat) }) || l.state.Definition == nil:
 		return
 	case session == nil || heartbeat.Run != l.getRun(session.node):
 		refuse("another run of the node has registered since")
@@ -230,14 +233,15 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 	case heartbeat.Run == l.state.GetNode(session.node).ExpelledRun:
 		refuse("the node was decommissioned while it was unreachable")
 		return
-	case l.hasRunUnderReplacedService(session.node, heartbeat.Applied):
-		refuse("the node has run under the metadata service that a rebuild has replaced; restart it")
+	case l.hasForeignRun(session.node, disk):
+		refuse(foreignRunRefusal)
 		return
 	case connection.ID < session.connection:
 		return
 	}
 	if connection.ID != session.connection || heartbeat.Resume {
 		l.sendRebuiltGeneration(connection.ID, session.node)
+		session.lineage = lineageCursor{end: disk.LineageEnd}
 	}
 	session.connection = connection.ID
 	l.addresses.noteOwnIndex(l.state.GetNode(session.node).Index)
@@ -248,7 +252,7 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 		session.renewalReceived, session.unreceivedCount = heartbeat.Renewed, 0
 	}
 	l.markHeard(session)
-	if heartbeat.Applied.Term > l.state.TermOffset {
+	if heartbeat.Applied.Epoch == l.state.Applied.Epoch && heartbeat.Applied.Term > l.state.TermOffset {
 		session.applied = max(session.applied, heartbeat.Applied.Index)
 	}
 	session.sent = max(session.sent, session.applied)
@@ -334,6 +338,9 @@ func (l *Leader) takeChanged(session *session) []model.PartitionID {
 func (l *Leader) flushSession(session *session) {
 	run := l.getRun(session.node)
 	isExpelled := run == l.state.GetNode(session.node).ExpelledRun
+	if len(session.fences) > 0 && session.lineage.end.Epoch != l.state.Applied.Epoch {
+		session.assignmentDue = true // The node ignores a fence until it has the lineage of its epoch.
+	}
 	if (session.isLive() || session.renewal != 0) && !l.halted && session.assignmentDue && !isExpelled {
 		definition := l.state.Definition
 		assignment := &wire.Assignment{
@@ -345,6 +352,9 @@ func (l *Leader) flushSession(session *session) {
 		}
 		assignment.Marks, assignment.Time = l.takeMarkAssignment(session), l.getTimeAssignment(session.node)
 		session.sentRenewals.noteRenewal(assignment.Renewal, l.now)
+		if session.connection != 0 {
+			assignment.Lineage = session.lineage.takeUpdate(&l.state.Lineage)
+		}
 		assignment.FullNodes = l.listFullNodes()
 		assignment.IsMassRecovery = l.announcesMassRecovery()
 		if session.sent < definition.Revision.Index {
@@ -358,8 +368,13 @@ func (l *Leader) flushSession(session *session) {
 		l.driver.SendNode(session.connection, assignment)
 	}
 	if session.isLive() && !l.halted && len(session.fences) > 0 {
-		l.driver.SendNode(session.connection, &wire.Fence{Run: run, Items: session.fences})
+		l.driver.SendNode(session.connection, &wire.Fence{Run: run, Items: session.fences, Epoch: l.state.Applied.Epoch})
 	}
 	session.queued, session.assignmentDue, session.renewal, session.probe = false, false, 0, false
 	session.fences = nil
+}
+
+// newSurvey returns the message of the survey id for node.
+func (l *Leader) newSurvey(node model.NodeID, id uint64, items []wire.FenceItem) *wire.Fence {
+	return &wire.Fence{Run: l.getRun(node), Survey: id, Items: items, Epoch: l.state.Applied.Epoch}
 }

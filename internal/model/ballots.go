@@ -1,8 +1,11 @@
 package model
 
-import "sort"
+import (
+	"slices"
+	"sort"
+)
 
-//msgp:ignore BallotRange BallotRanges
+//msgp:vartuple BallotRange
 
 const (
 	// BallotsPerLeadership is the number of ballots, from its base, that one leadership can issue for one partition.
@@ -36,4 +39,36 @@ type BallotRanges []BallotRange
 func (r BallotRanges) Contains(ballot Ballot) bool {
 	index := sort.Search(len(r), func(index int) bool { return r[index].Last >= ballot })
 	return index < len(r) && r[index].First <= ballot
+}
+
+// Subtract returns the ballots of r that removed lacks. It may return r.
+func (r BallotRanges) Subtract(removed BallotRanges) (rest BallotRanges) {
+	if len(removed) == 0 {
+		return r
+	}
+	for _, kept := range r {
+		for _, cut := range removed {
+			if cut.Last < kept.First || cut.First > kept.Last {
+				continue
+			}
+			if cut.First > kept.First {
+				rest = append(rest, BallotRange{First: kept.First, Last: cut.First - 1})
+			}
+			kept.First = cut.Last + 1
+		}
+		if kept.First <= kept.Last {
+			rest = append(rest, kept)
+		}
+	}
+	return rest
+}
+
+// AddRange returns the union of r and added. It does not change r.
+func (r BallotRanges) AddRange(added BallotRange) BallotRanges {
+	start := sort.Search(len(r), func(index int) bool { return r[index].Last+1 >= added.First })
+	end := sort.Search(len(r), func(index int) bool { return r[index].First > added.Last+1 })
+	if start < end {
+		added = BallotRange{First: min(added.First, r[start].First), Last: max(added.Last, r[end-1].Last)}
+	}
+	return slices.Concat(r[:start], BallotRanges{added}, r[end:])
 }

@@ -57,3 +57,14 @@ func (l *Lineage) FindContradiction(disk DiskRevisions, diskLineage *Lineage) *L
 	}
 	return new(found)
 }
+
+// OmitCheckedRevisions removes the revisions of an epoch below that of LineageEnd. The leader that supplied the lineage has
+// checked them, and the lineage no longer shows their fork.
+func (d *DiskRevisions) OmitCheckedRevisions() {
+	if d.LineageEnd.Epoch.IsAfter(d.Newest.Epoch) {
+		d.Newest = d.LineageEnd
+	}
+	if d.LineageEnd.Epoch.IsAfter(d.Confirmed.Epoch) {
+		d.Confirmed = Revision{}
+	}
+}

@@ -101,6 +101,9 @@ type Record struct {
 	// Adopted is the revision of the foreign record that a forced rebuild has kept for lack of another, or nil. A copy with that
 	// record is not foreign. It needs LineageVersion.
 	Adopted *Revision
+	// OmittedBallots has, for each forced rebuild, the ballots between the record that it kept and its own. The history lacks
+	// their writes, and a copy whose record has one is foreign. It needs LineageVersion.
+	OmittedBallots BallotRanges
 }
 
 // FormerRun is a run that the disk Member has stored. Registration is the entry that registered it, or a later one.

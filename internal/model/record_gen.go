@@ -297,8 +297,8 @@ func (z *LeaseHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o, err = z.Revision.MarshalMsg(o)
@@ -412,6 +412,13 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Adopted")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OmittedBallots)))
+	for za0011 := range z.OmittedBallots {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.OmittedBallots[za0011].First))
+		o = msgp.AppendUint64(o, uint64(z.OmittedBallots[za0011].Last))
 	}
 	return
 }
@@ -797,6 +804,61 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0019 uint32
+		zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmittedBallots")
+			return
+		}
+		if cap(z.OmittedBallots) >= int(zb0019) {
+			z.OmittedBallots = (z.OmittedBallots)[:zb0019]
+		} else {
+			z.OmittedBallots = make(BallotRanges, zb0019)
+		}
+		for za0011 := range z.OmittedBallots {
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OmittedBallots", za0011)
+				return
+			}
+			for zb0020 > 0 {
+				{
+					var zb0021 uint64
+					zb0021, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "OmittedBallots", za0011, "First")
+						return
+					}
+					z.OmittedBallots[za0011].First = Ballot(zb0021)
+				}
+				if zb0020--; zb0020 == 0 {
+					break
+				}
+				{
+					var zb0022 uint64
+					zb0022, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "OmittedBallots", za0011, "Last")
+						return
+					}
+					z.OmittedBallots[za0011].Last = Ballot(zb0022)
+				}
+				if zb0020--; zb0020 == 0 {
+					break
+				}
+				for ; zb0020 > 0; zb0020-- {
+					bts, err = SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -862,6 +924,7 @@ func (z *Record) Msgsize() (s int) {
 	} else {
 		s += z.Adopted.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.OmittedBallots) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 

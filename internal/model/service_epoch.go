@@ -7,9 +7,6 @@ import (
 
 //msgp:vartuple ServiceEpoch
 
-// LineageVersion is the cluster version that permits service epochs and the lineage.
-const LineageVersion ClusterVersion = 4
-
 // ServiceEpoch identifies the metadata service that a bootstrap, an upgrade to LineageVersion or a rebuild has started.
 // It is zero before LineageVersion.
 type ServiceEpoch struct {

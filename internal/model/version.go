@@ -26,6 +26,8 @@ const (
 const (
 	// ConfirmedLogVersion permits the messages and files with which nodes hold and confirm the metadata log.
 	ConfirmedLogVersion ClusterVersion = 4
+	// LineageVersion permits service epochs, the lineage and random ballot bases.
+	LineageVersion ClusterVersion = 4
 )
 
 // completeVersion3Suffix ends the Build of a program whose Max is 3, if it knows every field of that version.

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -8,16 +10,17 @@ import (
 // createDump answers task, which is a wire.TaskDumpRecords.
 func (n *Node) createDump(task *wire.Task) *wire.RecordDump {
 	dump := n.dumpRecords()
-	if task.Name != wire.DumpWithEvidence {
+	if task.Name == wire.DumpWithLineage {
+		dump.Disk = *cmp.Or(n.getDiskRevisions(), &model.DiskRevisions{})
+		dump.Lineage, dump.HighestBallot = *n.lineage.Get(), n.getHighestBallot()
+	} else if task.Name != wire.DumpWithEvidence {
 		return dump
 	}
 	stored, current := &n.identity.stored, &n.identity.current
 	dump.Runs = []model.RunID{stored.LoggedRun, stored.LastRun, stored.Run, current.Run}
 	dump.EarlierRuns = stored.EarlierRuns
 	dump.ForgottenThrough = findForgottenThrough(current.StartRevisions)
-	if dump.Newest = n.identity.newest; n.lease.applied.IsAfter(dump.Newest) {
-		dump.Newest = n.lease.applied
-	}
+	dump.Newest = n.getNewestRevision()
 	if current.Definition.HasVersion(3) {
 		dump.Leaderships = addLeadership(n.identity.leaderships, dump.Newest)
 	}

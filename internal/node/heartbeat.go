@@ -57,11 +57,15 @@ func (n *Node) HandleMetaConnected() {
 
 // HandleMetaMessage handles a message from the metadata leader.
 func (n *Node) HandleMetaMessage(message wire.Message) {
-	if reply, isRegistered := message.(*wire.Registered); isRegistered && !n.exited {
+	if reply, isRegistered := message.(*wire.Registered); isRegistered && !n.exited && (reply.Refusal != "" || !n.isEpochRefused(reply.Epoch)) {
 		n.handleRegistered(reply)
 	}
 	if task, isTask := message.(*wire.Task); isTask && task.Kind == wire.TaskDumpRecords && !n.exited {
-		n.driver.SendMeta(&wire.TaskReply{ID: task.ID, Done: true, Dump: n.createDump(task)})
+		n.syncServiceEpoch(task.Epoch, func() { n.driver.SendMeta(&wire.TaskReply{ID: task.ID, Done: true, Dump: n.createDump(task)}) })
+		return
+	}
+	if task, isTask := message.(*wire.Task); isTask && task.Kind == wire.TaskReadLineage && !n.exited {
+		n.driver.SendMeta(&wire.TaskReply{ID: task.ID, Done: true, Lineage: n.lineage.Get()})
 		return
 	}
 	if task, isTask := message.(*wire.Task); isTask && task.Kind == wire.TaskReportContents && !n.exited {
@@ -75,7 +79,10 @@ func (n *Node) HandleMetaMessage(message wire.Message) {
 	case *wire.Assignment:
 		n.handleAssignment(message)
 	case *wire.Fence:
-		n.handleFence(message)
+		// Only the lineage of its epoch shows which copies and promises are foreign.
+		if message.Epoch == n.lineage.Get().GetEpoch() && !n.isEpochRefused(message.Epoch) {
+			n.handleFence(message)
+		}
 	case *wire.Task:
 		n.handleTask(message)
 	}
@@ -86,6 +93,9 @@ func (n *Node) handleAssignment(assignment *wire.Assignment) {
 	if assignment.Run != n.identity.current.Run {
 		return
 	}
+	if n.isEpochRefused(assignment.Revision.Epoch) {
+		return
+	}
 	lease.reportDue, lease.nonce = lease.reportDue || assignment.Probe, assignment.Nonce
 	n.applyHealthCheck(assignment.Health)
 	n.updateDeferral(assignment.IsMassRecovery)
@@ -94,6 +104,10 @@ func (n *Node) handleAssignment(assignment *wire.Assignment) {
 		return
 	}
 	if !lease.applied.IsAfter(assignment.Revision) {
+		if !n.followLineage(assignment) {
+			lease.reportDue, lease.resume = true, true
+			return
+		}
 		if n.adoptDefinition(assignment.Definition) {
 			lease.nextHeartbeatAt, lease.nextProgressAt = 0, 0 // Their intervals may have changed.
 			n.writeIdentity(func() {})
@@ -128,6 +142,9 @@ func (n *Node) applyRecord(record *model.Record) {
 		return
 	}
 	r := n.getOrCreateReplica(record.Partition)
+	if !n.admitRecord(r, record) {
+		return
+	}
 	previousRole := r.GetRole()
 	r.ApplyRecord(record)
 	n.health.probes.arePartnersKnown = false
@@ -163,6 +180,9 @@ func (n *Node) handleFence(fence *wire.Fence) {
 			r := n.getOrEmptyReplica(item.Partition)
 			if reply.Evidence[index] = r.GetEvidence(item.Epoch, member); item.Ballot != 0 && r.HasEntriesInFlight() {
 				n.repeatEvidence(item)
+			}
+			if held := n.byPartition[item.Partition]; held != nil {
+				reply.Evidence[index].Promised = held.GetPromised() // A foreign copy shows nothing else.
 			}
 			reply.HasUnreadFiles = reply.HasUnreadFiles || fence.Survey != 0 && r.HasUnreadFiles()
 		}
@@ -229,7 +249,7 @@ func (n *Node) newHeartbeat(replicas []*replica.Replica) *wire.Heartbeat {
 		Run: n.identity.current.Run, Renewed: n.lease.renewed, Nonce: n.lease.nonce,
 		Applied: n.lease.applied, Resume: n.lease.resume, Stats: n.getStats(), Origin: n.identity.current.Definition.GetOrigin(),
 	}
-	heartbeat.Marks, heartbeat.Time = n.takeMarkReport(), n.newTimeReport()
+	heartbeat.Marks, heartbeat.Time, heartbeat.Disk = n.takeMarkReport(), n.newTimeReport(), n.getDiskRevisions()
 	for _, r := range replicas {
 		heartbeat.Changes = r.AppendChanges(heartbeat.Changes)
 	}

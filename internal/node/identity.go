@@ -66,7 +66,7 @@ func deriveIdentity(stored, logged *model.Identity, options *Options, replay wal
 		LastRun: stored.Run, Run: options.NewRun, Generation: stored.Generation, TrustFsync: options.TrustFsync,
 		TailEpoch: stored.TailEpoch, UnboundedEpoch: stored.UnboundedEpoch, Definition: stored.Definition,
 		RunCount: stored.RunCount + 1, LoggedRun: logged.Run, LogID: replay.ID,
-		ShortRun: stored.ShortRun, ShortLSN: stored.ShortLSN,
+		ShortRun: stored.ShortRun, ShortLSN: stored.ShortLSN, ServiceEpoch: stored.ServiceEpoch,
 	}
 	expected := expectLog(stored, options.Mark)
 	isShort := replay.LastLSN < expected.MinLastLSN

@@ -74,6 +74,7 @@ func (n *Node) finishReplay(found *diskFindings) {
 		}
 		n.noteReplayedCopy(r)
 	}
+	n.lineage.FinishReplay(n.identity.newest)
 	log := &n.log
 	log.appended, log.requested, log.durable = replay.LastLSN, replay.LastLSN, replay.LastLSN
 	log.damaged, log.identity = replay.DamageFound, found.logged

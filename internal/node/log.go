@@ -206,6 +206,7 @@ func (n *Node) reclaimLog(cut wal.LSN, isRepair bool) {
 		live = append(live, wal.Record{Header: model.Append(nil, &model.LogHeader{Run: &log.identity})})
 	}
 	live = n.heldMarks.appendRecords(live)
+	live = n.lineage.AppendRecords(live)
 	captures := make([]func([]wal.Record) []wal.Record, len(n.replicas))
 	for index, r := range n.replicas {
 		live, captures[index] = r.AppendStateRecords(live), r.CaptureEntries(cut)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/node/lineagelog"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
@@ -94,6 +95,7 @@ type Node struct {
 
 	log        logState
 	identity   identityState
+	lineage    lineagelog.Log
 	lease      leaseState
 	time       timeState
 	outboxes   outboxSet
@@ -192,9 +194,10 @@ func (n *Node) handleReplication(from model.NodeID, batch *wire.Replication) {
 	}
 }
 
-// getOrEmptyReplica returns the node's copy of partition, or an empty one that the node does not keep.
+// getOrEmptyReplica returns the node's copy of partition, or an empty one that the node does not keep. A foreign copy
+// counts as empty.
 func (n *Node) getOrEmptyReplica(partition model.PartitionID) *replica.Replica {
-	if found := n.byPartition[partition]; found != nil {
+	if found := n.byPartition[partition]; found != nil && !n.isOutsideLineage(found) {
 		return found
 	}
 	return replica.New(&n.env, partition)

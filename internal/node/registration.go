@@ -67,8 +67,10 @@ func (n *Node) beginRegistration() {
 	// The earlier run may have been killed before its identity was durable.
 	n.identity.phase = phaseStoring
 	n.runDiskWork("sync the identity", func() error { return n.options.FS.SyncDirectory(".") }, func() {
-		n.identity.phase = phaseCompleting
-		n.sendRegistration()
+		if !n.identity.writing && n.identity.phase == phaseStoring { // syncServiceEpoch may have stored the new run.
+			n.identity.phase = phaseCompleting
+			n.sendRegistration()
+		}
 	})
 }
 
@@ -114,6 +116,7 @@ func (n *Node) sendRegistration() {
 		Software: model.GetSoftware(), PartitionCount: n.options.PartitionCount, Origin: identity.Definition.GetOrigin(),
 		FollowsStop: n.identity.stored.Stopped && n.identity.phase == phaseRegistering,
 		IsUnstored:  n.isRunUnstored(),
+		Disk:        n.getDiskRevisions(),
 	}
 	request.Address.Run, request.LastRunEnd = identity.Run, identity.LastRunEnd
 	if identity.Definition.HasVersion(3) {

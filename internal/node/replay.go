@@ -53,6 +53,9 @@ func (p *logReplayer) visitRecord(record wal.Record) error {
 		p.node.identity.noteRevision(*header.Revision)
 		p.node.time.replayTime(header.ClusterTime)
 		return nil
+	case header.Lineage != nil:
+		p.node.lineage.Replay(record.LSN, header.Lineage)
+		return nil
 	case header.Run != nil:
 		return keepNewerIdentity(&p.found.logged, header.Run)
 	case header.State != nil:
@@ -135,7 +138,7 @@ func (d *headerDecoder) decode(data []byte) (*model.LogHeader, model.PartitionID
 	switch {
 	case err != nil:
 		return nil, 0, err
-	case header.Revision != nil || header.Run != nil || header.Mark != nil:
+	case header.Revision != nil || header.Run != nil || header.Mark != nil || header.Lineage != nil:
 		return header, 0, nil
 	case header.Entry != nil && header.Entry.Entry.Decree > header.Entry.Entry.Skipped:
 		return header, header.Entry.Partition, nil

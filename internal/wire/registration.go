@@ -40,6 +40,8 @@ type Register struct {
 	IsUnstored bool
 	// Disk is nil unless the disk has a service epoch.
 	Disk *model.DiskRevisions
+	// ForeignRevision, which the metadata leader sets, is Disk.Newest if that is outside its lineage.
+	ForeignRevision *model.Revision
 }
 
 // Registered answers Register, and a Heartbeat of a run that is not the registered one.
@@ -56,7 +58,7 @@ type Registered struct {
 	IsMassRecovery bool
 	// IsUnstored is set while a disk that names the predecessor of Current still continues Generation.
 	IsUnstored bool
-	// Epoch is the leader's service epoch.
+	// Epoch is the leader's service epoch. A refusal has none.
 	Epoch model.ServiceEpoch
 }
 

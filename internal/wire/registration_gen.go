@@ -160,8 +160,8 @@ func (z Redirect) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -209,6 +209,15 @@ func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Disk.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Disk")
+			return
+		}
+	}
+	if z.ForeignRevision == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ForeignRevision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ForeignRevision")
 			return
 		}
 	}
@@ -381,6 +390,25 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ForeignRevision = nil
+		} else {
+			if z.ForeignRevision == nil {
+				z.ForeignRevision = new(model.Revision)
+			}
+			bts, err = z.ForeignRevision.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForeignRevision")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -395,11 +423,16 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Register) Msgsize() (s int) {
-	s = 1 + z.Address.Msgsize() + z.LastRun.Msgsize() + z.Replaces.Msgsize() + msgp.BoolSize + z.Newest.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size + z.Software.Msgsize() + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.ShortRun.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 3 + z.Address.Msgsize() + z.LastRun.Msgsize() + z.Replaces.Msgsize() + msgp.BoolSize + z.Newest.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size + z.Software.Msgsize() + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.ShortRun.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	if z.Disk == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Disk.Msgsize()
+	}
+	if z.ForeignRevision == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ForeignRevision.Msgsize()
 	}
 	return
 }

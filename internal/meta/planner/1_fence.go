@@ -70,9 +70,10 @@ func (r *Round) ClearAnswers() { r.answers = nil }
 
 // issueBallot returns a ballot above every one that any leader has issued for record's partition.
 func (p *Planner) issueBallot(record *model.Record) model.Ballot {
-	p.lastBallot = max(p.lastBallot, record.Ballot, p.BallotBase) + 1
-	if p.lastBallot%model.BallotsPerTerm == 0 {
-		panic("the term has no ballots left, so another member must lead")
+	base := p.GetBallotBase()
+	p.lastBallot = max(p.lastBallot, record.Ballot, base) + 1
+	if p.lastBallot == base+model.BallotsPerLeadership {
+		panic("the leadership has no ballots left, so another member must lead")
 	}
 	return p.lastBallot
 }

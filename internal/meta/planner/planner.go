@@ -34,8 +34,8 @@ type Cluster struct {
 
 	State     *metastate.State
 	StartedAt time.Duration
-	// BallotBase is above the ballots of every earlier leadership, and below those of this one.
-	BallotBase model.Ballot
+	// GetBallotBase returns a ballot above those of every earlier leadership, and below those of this one.
+	GetBallotBase func() model.Ballot
 
 	IsLive, IsImpaired, IsCutOff, HasLocalError, CanStoreEntries, MayBePrimary, IsDraining func(model.NodeID) bool
 

@@ -73,6 +73,7 @@ func (s *State) applyRegistration(request *wire.Register) {
 	node.HighestGeneration = max(node.HighestGeneration, node.Generation, generation)
 	node.Address, node.Generation, node.Software, node.Index = request.Address, generation, request.Software, s.Applied.Index
 	node.UnchangedDisk = unchangedDisk
+	node.ForeignRevision = request.ForeignRevision
 	node.RecordRunEnd(request)
 	node.recordShortRun(request)
 }

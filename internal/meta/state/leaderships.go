@@ -81,3 +81,13 @@ func (s *State) compactLeaderships() {
 		s.Leaderships = slices.Clone(s.Leaderships[excessCount:])
 	}
 }
+
+// omitUnheardBallots follows a forced rebuild. Unheard nodes may hold a later record of any partition than the one that it
+// has kept, even one of the lineage.
+func (s *State) omitUnheardBallots() {
+	for _, partition := range s.Partitions {
+		if record, base := partition.Record, s.Lineage.Last.BallotBase; record.Ballot+1 < base {
+			record.OmittedBallots = record.OmittedBallots.AddRange(model.BallotRange{First: record.Ballot + 1, Last: base - 1})
+		}
+	}
+}

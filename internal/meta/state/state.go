@@ -83,6 +83,9 @@ func (s *State) applyCommand(revision model.Revision, command *Command, applyCha
 	if command.Rebuild != nil {
 		s.stampAll()
 	}
+	if command.Start != nil && command.Start.Kind == model.LeadershipForcedRebuild {
+		s.omitUnheardBallots()
+	}
 	if command.Definition != nil {
 		command.Definition.Revision, s.Definition = revision, command.Definition
 	}

@@ -50,6 +50,8 @@ type NodeRecord struct {
 	// UnchangedDisk is nonzero while Address.Run is not known to be stored on its disk. Until then the run writes no log record,
 	// so a disk that names the previous run lacks nothing. It needs cluster version 3.
 	UnchangedDisk FormerDisk
+	// ForeignRevision is that of the wire.Register of Address.Run. It needs model.LineageVersion.
+	ForeignRevision *model.Revision
 }
 
 // NodeZone sets NodeRecord.Zone.

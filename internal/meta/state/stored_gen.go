@@ -1753,8 +1753,8 @@ func (z *LimitChange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -1801,6 +1801,15 @@ func (z *NodeRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.UnchangedDisk.Generation))
 	o = msgp.AppendUint64(o, uint64(z.UnchangedDisk.LastRun))
 	o = msgp.AppendUint64(o, z.UnchangedDisk.MinEnd)
+	if z.ForeignRevision == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ForeignRevision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ForeignRevision")
+			return
+		}
+	}
 	return
 }
 
@@ -2056,6 +2065,25 @@ func (z *NodeRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ForeignRevision = nil
+		} else {
+			if z.ForeignRevision == nil {
+				z.ForeignRevision = new(model.Revision)
+			}
+			bts, err = z.ForeignRevision.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForeignRevision")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -2079,6 +2107,11 @@ func (z *NodeRecord) Msgsize() (s int) {
 		s += z.Silences[za0003].Msgsize()
 	}
 	s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
+	if z.ForeignRevision == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ForeignRevision.Msgsize()
+	}
 	return
 }
 

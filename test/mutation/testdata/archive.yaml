@@ -90,8 +90,8 @@
   test: TestRestoreKeepsExpiriesAndTheClusterTime
 - name: restore_raises_the_ballots
   file: meta/archive_restore.go
-  text: 'offset = max(offset, uint64('
-  replacement: '_ = max(offset, uint64('
+  text: 'start.HeardBallot = max('
+  replacement: '_ = max('
   package: testing/incident
   test: TestRestoreFillsANewClusterToTheLatestPointOrToATime
 - name: archive_reuses_no_table_without_a_checkpoint

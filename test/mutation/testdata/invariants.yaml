@@ -168,8 +168,8 @@
   simulation: caught
 - name: i3_ballot_embeds_term
   file: meta/planner/1_fence.go
-  text: 'record.Ballot, p.BallotBase)'
-  replacement: 'record.Ballot)'
+  text: 'record.Ballot, base) + 1'
+  replacement: 'record.Ballot) + 1'
   package: meta
   test: TestBallotIsAboveThoseOfEarlierTerms
   simulation: caught

@@ -4,12 +4,6 @@
   replacement: 'false'
   package: testing/incident
   test: TestKeyLookupMatchesWritesThatARestoreOmits
-- name: restore_skips_the_later_terms_of_its_source
-  file: meta/archive_restore.go
-  text: 'offset = skipUnheardTerms(offset, l.driver.GetWallTime())'
-  replacement: ''
-  package: testing/incident
-  test: TestKeyLookupMatchesWritesThatARestoreOmits
 - name: purge_keeps_a_damaged_partition
   file: operator/cli/quarantine_purge.go
   text: 'listed.Damaged || '
@@ -46,12 +40,6 @@
   replacement: 'archived.AcceptedBlocks'
   package: testing/incident
   test: TestRestoreIgnoresALaterBlockApproval
-- name: restore_derives_its_terms_from_the_clock
-  file: meta/archive_restore.go
-  text: 'skipUnheardTerms(offset, l.driver.GetWallTime())'
-  replacement: 'skipUnheardTerms(offset, 0)'
-  package: testing/incident
-  test: TestKeyLookupMatchesWritesOfAnotherRestore
 - name: missing_report_compares_blocks
   file: meta/report/missing_reports.go
   text: '!block.IsIn(reportedBlocks)'

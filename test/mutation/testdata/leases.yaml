@@ -133,14 +133,14 @@
   simulation: caught
 - name: rollback_in_heartbeat
   file: meta/session.go
-  text: 'l.checkRollback(connection.Name, heartbeat.Applied)'
-  replacement: ''
+  text: '!l.checkDisk(connection, disk, func() { l.handleHeartbeat(connection, session, heartbeat) })'
+  replacement: 'l.halted'
   package: testing/incident
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_in_registration
   file: meta/registration.go
-  text: 'l.checkRollback(connection.Name, request.Newest)'
-  replacement: ''
+  text: 'l.checkDisk(connection, disk, func() { l.handleRegister(connection, request) })'
+  replacement: '!l.halted'
   package: testing/incident
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_index

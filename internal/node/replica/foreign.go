@@ -1,0 +1,18 @@
+package replica
+
+import "github.com/pinecrest-freight/salvor/internal/model"
+
+// VoidForeignPromise lowers a promise above every ballot of the leadership with base, the newest of a new service epoch. Only
+// a leadership that the rebuild did not hear can have asked for it, and the replica would refuse every role.
+func (r *Replica) VoidForeignPromise(base model.Ballot) {
+	if r.promised >= base+model.BallotsPerLeadership {
+		r.promised = base
+		r.saveState()
+	}
+}
+
+// QuarantineForeignCopy moves all data to quarantine. No seal can clip it, because the ballots of two branches have no order.
+func (r *Replica) QuarantineForeignCopy() {
+	r.dropRole()
+	r.discardLog(model.Truncation{})
+}
