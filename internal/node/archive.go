@@ -66,7 +66,7 @@ func (n *Node) tickArchive() {
 	if n.updateArchiver(); state.archiver == nil {
 		return
 	}
-	state.archiver.Tick(n.replicas, n.env.CommittedTime)
+	state.archiver.Tick(n.replicas, n.env.CommittedTime, n.lease.applied)
 	switch cause := state.archiver.GetStats().Error; {
 	case cause != "" && !state.isFailing:
 		n.options.Logger.Warn("uploads to the archive fail", "archive", state.url, "error", cause)

@@ -60,8 +60,10 @@ func New(env *replica.Environment, store archive.Store, cluster string, options 
 func (a *Archiver) GetArchive() *archive.Archive { return a.reader }
 
 // Tick starts the uploads that are due. replicas is sorted by partition.
-func (a *Archiver) Tick(replicas []*replica.Replica, clusterTime model.ClusterTime) {
-	a.batches.clusterTime = clusterTime
+func (a *Archiver) Tick(replicas []*replica.Replica, clusterTime model.ClusterTime, revision model.Revision) {
+	if a.batches.clusterTime = clusterTime; a.env.Identity.Definition.HasVersion(model.ArchiveBacklogVersion) {
+		a.batches.revision = revision
+	}
 	a.updateStreams(replicas)
 	a.trimBacklog()
 	a.trimFormerStreams()

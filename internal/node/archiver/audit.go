@@ -34,8 +34,9 @@ func (a *Archiver) startAudit(s *stream, finish func(error)) {
 			return
 		}
 		var audit *archive.Audit
+		uploaded := s.checkpoints.archived
 		a.runRequests(func() (err error) {
-			audit, err = a.archive.AuditPartition(writer, record, through)
+			audit, err = a.archive.AuditPartition(writer, record, through, uploaded)
 			return err
 		}, func() {
 			if s.isCurrent() && s.startCount == startCount && a.applyAudit(s, audit, through) && s.sync.generation == syncGeneration {

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -34,6 +35,7 @@ type batchState struct {
 	// announcedNodeCount is that of the last descriptor.
 	announcedNodeCount             int
 	clusterTime, storedClusterTime model.ClusterTime
+	revision                       model.Revision
 	// storedGeneration is the newest sync that a stored batch has followed.
 	storedGeneration uint64
 	writtenBytes     int64
@@ -56,9 +58,14 @@ func (a *Archiver) maybeStartBatch() {
 	}
 	parts, isFull := a.collectParts()
 	hasNews := isRequested || state.announcedNodeCount == 0 || len(parts) > 0 || state.clusterTime > state.storedClusterTime || state.failure.err != nil
-	if hasNews || now >= state.startedAt+min(idleBatchInterval, a.getAuditInterval()) {
+	if hasNews || a.hasUnlistedStream() || now >= state.startedAt+min(idleBatchInterval, a.getAuditInterval()) {
 		a.startBatch(parts, isFull)
 	}
+}
+
+// hasUnlistedStream reports whether a reader would still take the former server's last batch for the end of a partition.
+func (a *Archiver) hasUnlistedStream() bool {
+	return a.env.HasLease() && slices.ContainsFunc(a.streams, func(s *stream) bool { return !s.isListed })
 }
 
 // collectParts starts at another stream each time, so that a full batch starves none.
@@ -105,7 +112,7 @@ func countWrittenBytes(entries []model.Entry) (size int64) {
 
 // newBatchHeader describes the streams as they are once parts are stored. It also returns those that it lists.
 func (a *Archiver) newBatchHeader(parts []batchPart, isFull bool) (header *archive.LogHeader, served []*stream) {
-	header = &archive.LogHeader{ClusterTime: a.batches.clusterTime}
+	header = &archive.LogHeader{ClusterTime: a.batches.clusterTime, Revision: a.batches.revision}
 	if !isFull {
 		header.CompleteAt = a.env.GetWallTime()
 	}
@@ -149,7 +156,7 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 		state.announcedNodeCount, state.storedClusterTime = len(definition.NodeNames), started.clusterTime
 		state.storedGeneration = generation
 		for _, s := range served {
-			s.listedGeneration = generation
+			s.listedGeneration, s.isListed = generation, true
 		}
 		for index, part := range parts {
 			a.acceptChunk(&part, chunks[index])
@@ -188,7 +195,7 @@ func (a *Archiver) UploadLastBatches(done func(error)) {
 		}
 	}
 	for _, parts := range a.collectFormerBatches() {
-		batches, headers = append(batches, parts), append(headers, &archive.LogHeader{ClusterTime: a.batches.clusterTime})
+		batches, headers = append(batches, parts), append(headers, &archive.LogHeader{ClusterTime: a.batches.clusterTime, Revision: a.batches.revision})
 	}
 	node, run, firstSequence := a.env.Node, a.env.Identity.Run, a.batches.sequence+1
 	a.runRequests(func() (err error) {

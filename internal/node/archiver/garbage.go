@@ -58,7 +58,9 @@ func (a *Archiver) maybeStartSweep() bool {
 	}
 	state.isRunning, state.startedAt = true, now
 	a.batches.announcedNodeCount = 0 // The store may have lost the descriptor.
-	sweep := &archive.Sweep{Cutoff: a.getCutoff(), Records: map[model.PartitionID]*model.Record{}, Pause: func() { a.options.Sleep(sweepPause) }}
+	sweep := &archive.Sweep{
+		Cutoff: a.getCutoff(), Run: a.env.Identity.Run, Records: map[model.PartitionID]*model.Record{}, Pause: func() { a.options.Sleep(sweepPause) },
+	}
 	var others []model.NodeID
 	for _, s := range a.streams {
 		sweep.Records[s.replica.GetPartition()] = s.record

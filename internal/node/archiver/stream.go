@@ -39,6 +39,8 @@ type stream struct {
 	completeAt time.Duration
 	// listedGeneration is the newest sync after whose start a stored batch has listed the partition as served.
 	listedGeneration uint64
+	// isListed is set once any stored batch has done so.
+	isListed bool
 	// isEnded is set once the replica has lost the role.
 	isEnded bool
 

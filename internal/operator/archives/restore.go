@@ -1,7 +1,6 @@
 package archives
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
@@ -21,16 +20,16 @@ func (s *Source) PlanRestore(maxTime int64) (*api.RestoreRequest, []Gap, error) 
 		Source: model.RestoreSource{URL: s.URL, Cluster: s.Cluster, Time: maxTime}, Partitions: make([]api.RestoredPartition, s.PartitionCount),
 	}
 	gaps, completeTimes := make([][]Gap, s.PartitionCount), make([]int64, s.PartitionCount)
-	lastUploadAt, err := s.archive.ReadLastUploadTime(s.NodeCount)
+	lastUploads, err := s.archive.ReadLastUploads(s.NodeCount)
 	if err != nil {
 		return nil, nil, err
 	}
 	err = s.visitPartitions(func(partition model.PartitionID, index *archive.Index, damage error) error {
 		if damage != nil {
-			gaps[partition] = listGaps(partition, nil, damage, lastUploadAt)
+			gaps[partition] = listGaps(partition, nil, damage, lastUploads)
 			return nil
 		}
-		plan, err := s.planPartition(partition, index, maxTime, lastUploadAt)
+		plan, err := s.planPartition(partition, index, maxTime, lastUploads)
 		if request.Partitions[partition].Position = plan.point.Position; index.GetRecord() != nil {
 			request.Partitions[partition].Record = model.Append(nil, index.GetRecord())
 		}
@@ -38,9 +37,11 @@ func (s *Source) PlanRestore(maxTime int64) (*api.RestoreRequest, []Gap, error) 
 		return err
 	})
 	request.CompleteUntil = convertTime(slices.Min(completeTimes))
-	var timeErr error
-	request.ClusterTime, timeErr = s.archive.ReadClusterTime(s.NodeCount)
-	return request, append([]Gap{}, slices.Concat(gaps...)...), cmp.Or(err, timeErr)
+	if err == nil { // A key of a restored entry may have expired since the first reading.
+		lastUploads, err = s.archive.ReadLastUploads(s.NodeCount)
+	}
+	request.ClusterTime = lastUploads.GetClusterTime()
+	return request, append([]Gap{}, slices.Concat(gaps...)...), err
 }
 
 // partitionPlan is one partition's part of the result of PlanRestore.
@@ -51,8 +52,8 @@ type partitionPlan struct {
 	completeAt int64
 }
 
-func (s *Source) planPartition(partition model.PartitionID, index *archive.Index, maxTime, lastUploadAt int64) (partitionPlan, error) {
-	plan, err := selectPoint(partition, index, maxTime, lastUploadAt)
+func (s *Source) planPartition(partition model.PartitionID, index *archive.Index, maxTime int64, lastUploads archive.LastUploads) (partitionPlan, error) {
+	plan, err := selectPoint(partition, index, maxTime, lastUploads)
 	if record := index.GetRecord(); err != nil || len(plan.gaps) == 0 || record == nil || len(record.LostEntries) == 0 {
 		return plan, err
 	}
@@ -60,7 +61,7 @@ func (s *Source) planPartition(partition model.PartitionID, index *archive.Index
 	if index, err = s.fallback.ReadIndex(partition, index.GetRecord()); err != nil {
 		return plan, err
 	}
-	fallback, err := selectPoint(partition, index, maxTime, lastUploadAt)
+	fallback, err := selectPoint(partition, index, maxTime, lastUploads)
 	if fallback.point.Position.Decree <= plan.point.Position.Decree {
 		return plan, err
 	}
@@ -71,9 +72,9 @@ func (s *Source) planPartition(partition model.PartitionID, index *archive.Index
 	return fallback, err
 }
 
-func selectPoint(partition model.PartitionID, index *archive.Index, maxTime, lastUploadAt int64) (partitionPlan, error) {
+func selectPoint(partition model.PartitionID, index *archive.Index, maxTime int64, lastUploads archive.LastUploads) (partitionPlan, error) {
 	point, found, err := index.FindPoint(maxTime)
-	gaps := slices.DeleteFunc(listGaps(partition, index, nil, lastUploadAt), func(gap Gap) bool {
+	gaps := slices.DeleteFunc(listGaps(partition, index, nil, lastUploads), func(gap Gap) bool {
 		return gap.From != nil && maxTime <= gap.From.UnixNano() || gap.To != nil && maxTime >= gap.To.UnixNano()
 	})
 	completeAt := min(maxTime, getCompleteTime(index))

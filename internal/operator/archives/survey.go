@@ -9,9 +9,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 )
 
-// maxUploadInterval is the 10 s between the batches of an idle node, and the time of an upload. A server that is silent for longer,
+// maxUploadInterval is the 10 s between the batches of an idle node, and the difference of two nodes' clocks. A server that is silent for longer,
 // while other nodes upload, may have acknowledged writes that the archive lacks.
-const maxUploadInterval = int64(15 * time.Second)
+const maxUploadInterval = 15 * time.Second
 
 // Survey tells which times an archive can restore.
 type Survey struct {
@@ -65,9 +65,8 @@ func getCompleteTime(index *archive.Index) int64 {
 	return max(head.Time, index.GetCompleteTime())
 }
 
-// listGaps omits the time before the first range, which has expired or precedes the archive. lastUploadAt is that of the
-// whole cluster, and was read before index.
-func listGaps(partition model.PartitionID, index *archive.Index, damage error, lastUploadAt int64) (gaps []Gap) {
+// listGaps omits the time before the first range, which has expired or precedes the archive. lastUploads was read before index.
+func listGaps(partition model.PartitionID, index *archive.Index, damage error, lastUploads archive.LastUploads) (gaps []Gap) {
 	if damage != nil {
 		return []Gap{{Partition: partition, Cause: damage.Error()}}
 	}
@@ -81,7 +80,7 @@ func listGaps(partition model.PartitionID, index *archive.Index, damage error, l
 	switch head, _ := index.GetHead(); {
 	case lacksNewestWrites(index):
 		gaps = append(gaps, Gap{Partition: partition, From: convertTime(head.Time)})
-	case lastUploadAt-index.GetLastUploadTime() > maxUploadInterval:
+	case lastUploads.GetLead(index) > maxUploadInterval:
 		gaps = append(gaps, Gap{Partition: partition, From: convertTime(getCompleteTime(index)), Cause: causeArchiveEnd})
 	}
 	return gaps
@@ -95,14 +94,14 @@ func (s *Source) readSurvey(verifiesHeads bool) (*Survey, error) {
 	completeTimes := make([]int64, s.PartitionCount)
 	survey := &Survey{Gaps: []Gap{}, Partitions: make([]Partition, s.PartitionCount)}
 	gaps, bounds := make([][]Gap, s.PartitionCount), make([]archive.Range, s.PartitionCount)
-	lastUploadAt, timeErr := s.archive.ReadLastUploadTime(s.NodeCount)
+	lastUploads, timeErr := s.archive.ReadLastUploads(s.NodeCount)
 	err := s.visitPartitions(func(partition model.PartitionID, index *archive.Index, damage error) error {
 		if verifiesHeads && damage == nil {
 			if _, _, damage = index.ReadHead(); damage != nil && !archive.IsDamage(damage) {
 				return damage
 			}
 		}
-		if gaps[partition] = listGaps(partition, index, damage, lastUploadAt); damage == nil {
+		if gaps[partition] = listGaps(partition, index, damage, lastUploads); damage == nil {
 			completeTimes[partition] = getCompleteTime(index)
 			if head, found := index.GetHead(); found {
 				bounds[partition] = archive.Range{First: index.ListRanges()[0].First, Last: head}

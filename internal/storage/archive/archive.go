@@ -88,7 +88,7 @@ func (a *Archive) deleteObjects(names []string) error {
 	return wrapError("delete from", path.Dir(names[0]), a.store.Delete(names))
 }
 
-// listBatches returns the node's batches, oldest first.
+// listBatches returns the node's batches, sorted by run and sequence. Runs have random identifiers.
 func (a *Archive) listBatches(node model.NodeID) ([]keyedObject[batchKey], error) {
 	objects, err := listObjects(a.store, a.getBatchDirectory(node))
 	if err != nil {
@@ -96,7 +96,7 @@ func (a *Archive) listBatches(node model.NodeID) ([]keyedObject[batchKey], error
 	}
 	batches := selectObjects[batchKey](objects)
 	slices.SortStableFunc(batches, func(a, b keyedObject[batchKey]) int {
-		return cmp.Or(cmp.Compare(a.StoredAt, b.StoredAt), cmp.Compare(a.key.Sequence, b.key.Sequence))
+		return cmp.Or(cmp.Compare(a.key.Run, b.key.Run), cmp.Compare(a.key.Sequence, b.key.Sequence))
 	})
 	return batches, nil
 }

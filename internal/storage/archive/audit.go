@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
@@ -53,8 +55,9 @@ func (s TableSet) SelectReusable(checkpoint *model.Manifest, uploaded TableSet, 
 }
 
 // AuditPartition copies the entries up to the decree through that only batches hold into segments, and describes the
-// partition. writer has stored record. It fails as CheckBallot does.
-func (a *Archive) AuditPartition(writer Writer, record *model.Record, through model.Decree) (*Audit, error) {
+// partition. writer has stored record. It fails as CheckBallot does. Among the checkpoints of one position it selects
+// uploaded, the last that writer knows of.
+func (a *Archive) AuditPartition(writer Writer, record *model.Record, through model.Decree, uploaded *model.Manifest) (*Audit, error) {
 	index, err := a.ReadIndex(record.Partition, record)
 	if err == nil {
 		err = checkListedBallots(index.current.Load().objects, record.Partition, writer.Ballot)
@@ -77,6 +80,19 @@ func (a *Archive) AuditPartition(writer Writer, record *model.Record, through mo
 		audit.Head = head.Position.Decree
 		if audit.Checkpoint, err = h.readCheckpoint(audit.Head, math.MaxInt64); err != nil {
 			return nil, err
+		}
+	}
+	if newest := audit.Checkpoint; newest != nil && newest.Position == uploaded.Position && newest.DeletionSequence == uploaded.DeletionSequence {
+		digest := uploaded.GetDigest()
+		index := slices.IndexFunc(h.checkpoints, func(c keyedObject[checkpointKey]) bool {
+			return c.key.ManifestDigest == digest && c.key.WriterBallot == writer.Ballot
+		})
+		if index >= 0 && digest != newest.GetDigest() {
+			stored, err := h.readCompleteManifest(h.checkpoints[index])
+			if err != nil {
+				return nil, err
+			}
+			audit.Checkpoint = cmp.Or(stored, newest)
 		}
 	}
 	for _, used := range h.extents {

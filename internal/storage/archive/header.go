@@ -29,6 +29,8 @@ type LogHeader struct {
 	Cursors []Cursor
 	// CompleteAt is a wall time of the writer at which it had committed no entry beyond Cursors, or 0.
 	CompleteAt int64
+	// Revision is that of the last assignment of the writer of a batch. It needs model.ArchiveBacklogVersion.
+	Revision model.Revision
 }
 
 // Cursor is the last entry that a server has passed to this batch or an earlier object. It reveals the loss of that object.

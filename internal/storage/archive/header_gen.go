@@ -186,8 +186,8 @@ func (z *Cursor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
 	for za0001 := range z.Chunks {
 		o, err = z.Chunks[za0001].MarshalMsg(o)
@@ -225,6 +225,11 @@ func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.CompleteAt)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
 	return
 }
 
@@ -342,6 +347,14 @@ func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -368,6 +381,6 @@ func (z *LogHeader) Msgsize() (s int) {
 	for za0003 := range z.Cursors {
 		s += 1 + z.Cursors[za0003].Ballot.Msgsize() + z.Cursors[za0003].Decree.Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + z.Revision.Msgsize()
 	return
 }

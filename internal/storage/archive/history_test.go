@@ -24,22 +24,6 @@ func TestSegmentHidesNoBatchOfAnotherRunAtItsBallot(t *testing.T) {
 	require.Equal(t, entries[1].Position(), head.Position)
 }
 
-// The time of the last upload tells whether a partition's server stopped uploading before the other nodes.
-func TestTombstoneCountsAsNoUpload(t *testing.T) {
-	now := int64(1)
-	archive := New(NewMemoryStore(func() int64 { return now }), "cluster", 1)
-	record := &model.Record{Partition: testPartition, Ballot: 3, Seals: []model.Seal{{Fence: 3}}}
-	require.NoError(t, archive.PutRecord(Writer{Ballot: 3, Node: 1, Run: 1}, record))
-	listed, err := archive.readListing(testPartition, nil)
-	require.NoError(t, err)
-
-	now = 1000
-	require.NoError(t, archive.RemoveDamagedObjects([]string{listed.records[0].Name}))
-	index, err := archive.ReadIndex(testPartition, nil)
-	require.NoError(t, err)
-	require.Equal(t, listed.records[1].StoredAt, index.GetLastUploadTime())
-}
-
 // The batches of a node without a lease list no partition, and so do not state until when one is complete.
 func TestSweepKeepsTheLastBatchWithServedPartitionsUntilItExpires(t *testing.T) {
 	now := int64(0)

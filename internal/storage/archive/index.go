@@ -70,10 +70,7 @@ func (x *Index) HasMissingEnd() bool {
 func (x *Index) GetCompleteTime() int64 { return x.current.Load().completeAt }
 
 // HasCorruptBatchAtEnd reports whether an unreadable batch may hold entries beyond GetEnd.
-func (x *Index) HasCorruptBatchAtEnd() bool { return x.current.Load().corruptBatchAt != 0 }
-
-// GetLastUploadTime returns when the partition's last server last reached the store, in Unix nanoseconds of the store's clock.
-func (x *Index) GetLastUploadTime() int64 { return x.current.Load().lastUploadAt }
+func (x *Index) HasCorruptBatchAtEnd() bool { return x.current.Load().hasCorruptBatchAtEnd }
 
 func (h *history) getEnd() (end Point) {
 	if count := len(h.checkpoints); count > 0 {

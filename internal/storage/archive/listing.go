@@ -90,11 +90,7 @@ func (a *Archive) readListing(partition model.PartitionID, known *model.Record) 
 		}
 	}
 	sortExtents(l.segments)
-	slices.SortStableFunc(l.checkpoints, func(a, b keyedObject[checkpointKey]) int {
-		return cmp.Or(cmp.Compare(a.key.Position.Decree, b.key.Position.Decree),
-			cmp.Compare(a.key.DeletionSequence, b.key.DeletionSequence), cmp.Compare(a.StoredAt, b.StoredAt))
-	})
-	return l, nil
+	return l, l.sortCheckpoints()
 }
 
 // readNewestRecord never falls back to an older record, which may lack the seal of an approval.

@@ -23,7 +23,8 @@ func IsDamage(err error) bool {
 type Object struct {
 	Name string
 	Size int64
-	// StoredAt is the store's own clock at the last Put, in Unix nanoseconds.
+	// StoredAt is the store's own clock at the last Put, in Unix nanoseconds. A copy of the archive has other times, so
+	// no reader uses it. It only postpones deletions.
 	StoredAt int64
 }
 

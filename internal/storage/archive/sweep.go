@@ -13,6 +13,8 @@ import (
 type Sweep struct {
 	// Cutoff is as in CollectGarbage.
 	Cutoff int64
+	// Run is that of the caller.
+	Run model.RunID
 	// Records holds those that the caller knows.
 	Records map[model.PartitionID]*model.Record
 	// Pause precedes the listing of each partition.
@@ -79,11 +81,13 @@ func (c *coverage) needsChunk(chunk *ChunkHeader) (bool, error) {
 // SweepBatches deletes those of node's batches that are at least minAge nanoseconds old, and that no position needs. It keeps the
 // newest, which has the node's cluster time, and that of findLastServingBatch.
 func (a *Archive) SweepBatches(sweep *Sweep, node model.NodeID, minAge int64) error {
-	batches, err := a.listBatches(node)
+	batches, err := a.listBatchesByAge(node, sweep.Run)
 	if len(batches) == 0 {
 		return err
 	}
-	sweep.StoreTime = max(sweep.StoreTime, batches[len(batches)-1].StoredAt)
+	for _, batch := range batches {
+		sweep.StoreTime = max(sweep.StoreTime, batch.StoredAt)
+	}
 	if sweep.coverages == nil {
 		sweep.coverages = map[model.PartitionID]*coverage{}
 	}
@@ -135,33 +139,4 @@ func (a *Archive) isBatchNeeded(sweep *Sweep, batch keyedObject[batchKey]) (bool
 		}
 	}
 	return false, nil
-}
-
-// ReadLastUploadTime returns the StoredAt of the newest batch of any node, or 0.
-func (a *Archive) ReadLastUploadTime(nodeCount int) (int64, error) {
-	times := make([]int64, nodeCount+1)
-	err := a.RunEach(nodeCount, func(node int) error {
-		batches, err := a.listBatches(model.NodeID(node))
-		if len(batches) > 0 {
-			times[node] = batches[len(batches)-1].StoredAt
-		}
-		return err
-	})
-	return slices.Max(times), err
-}
-
-// ReadClusterTime returns the highest committed cluster time in the newest intact batch of each node.
-func (a *Archive) ReadClusterTime(nodeCount int) (model.ClusterTime, error) {
-	times := make([]model.ClusterTime, nodeCount+1)
-	err := a.RunEach(nodeCount, func(node int) error {
-		batches, err := a.listBatches(model.NodeID(node))
-		for _, batch := range slices.Backward(batches) {
-			if header, err := a.readBatchHeader(batch); !IsDamage(err) {
-				times[node] = header.ClusterTime
-				return err
-			}
-		}
-		return err
-	})
-	return slices.Max(times), err
 }

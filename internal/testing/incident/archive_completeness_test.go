@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/operator/archives"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -154,5 +155,33 @@ func TestIsolatedServerHidesNoGapOfItsSuccessor(t *testing.T) {
 		s.writeKey()
 		s.Run(25 * time.Second)
 		require.Equal(s.t, 1, s.countRestoreGaps(archive.Latest))
+	})
+}
+
+func TestModificationTimesChangeNoAnswerOfTheArchive(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureArchive}, func(s *scenario) {
+		s.waitUntilRestorable(s.writeTable(5)[4])
+		s.dropReplica(s.a)
+		s.waitUntilRestorable(s.writeKey())
+		server := s.getServer()
+		s.setStoreFate(sim.StoreFails, 0, func(request sim.StoreRequest) bool { return request.Node == server })
+		s.writeKey()
+		s.Run(30 * time.Second)
+		expected, err := s.openArchive().ReadSurvey()
+		require.NoError(s.t, err)
+		require.Len(s.t, expected.Gaps, 1)
+
+		for _, step := range []time.Duration{0, time.Hour, -time.Hour} {
+			var now time.Duration
+			copied := archive.NewMemoryStore(func() int64 { now += step; return int64(now) })
+			for _, name := range s.Store.ListNames() {
+				copied.SetContent(name, s.Store.GetContent(name))
+			}
+			source, err := archives.Open(copied, sim.ArchiveURL, archives.Selection{}, 1)
+			require.NoError(s.t, err)
+			survey, err := source.ReadSurvey()
+			require.NoError(s.t, err)
+			require.Equal(s.t, expected, survey)
+		}
 	})
 }

@@ -18,7 +18,13 @@
   test: TestRestoredClusterRepairsABlockFromItsSource
 - name: batch_counts_only_for_served_partitions
   file: storage/archive/history.go
-  text: 'slices.Contains(header.Served, b.partition)'
-  replacement: 'true'
+  text: 'index := slices.Index(header.Served, b.partition)'
+  replacement: 'index := slices.Index(header.Served, b.partition); b.lastServed = header.getTime()'
   package: testing/incident
   test: TestRestoreReportsASuccessorThatNeverReachedTheStore
+- name: last_upload_time_is_that_of_the_batch
+  file: storage/archive/batch_order.go
+  text: '= header.getTime()'
+  replacement: '= batchTime{clusterTime: header.ClusterTime, wallTime: batch.StoredAt}'
+  package: testing/incident
+  test: TestModificationTimesChangeNoAnswerOfTheArchive
