@@ -27,35 +27,36 @@ type ConditionKind string
 
 // Condition kinds.
 const (
-	ConditionNoQuorum           ConditionKind = "no_quorum"
-	ConditionMetadataLost       ConditionKind = "metadata_lost"
-	ConditionPartitionStopped   ConditionKind = "partition_stopped"
-	ConditionPartitionsDead     ConditionKind = "partitions_dead"
-	ConditionPartitionsDamaged  ConditionKind = "partitions_damaged"
-	ConditionPartitionsReadOnly ConditionKind = "partitions_read_only"
-	ConditionNetworkSplit       ConditionKind = "network_split"
-	ConditionDisksFull          ConditionKind = "disks_full"
-	ConditionRelocationWaiting  ConditionKind = "relocation_waiting"
-	ConditionEvidenceOverdue    ConditionKind = "evidence_overdue"
-	ConditionCertificateExpired ConditionKind = "certificate_expired"
-	ConditionNodeAlarm          ConditionKind = "node_alarm"
-	ConditionSyncedWritesLost   ConditionKind = "synced_writes_lost"
-	ConditionProcessRefused     ConditionKind = "process_refused"
-	ConditionDiskUnusable       ConditionKind = "disk_unusable"
-	ConditionMemberDown         ConditionKind = "member_down"
-	ConditionNodeDown           ConditionKind = "node_down"
-	ConditionNodeImpaired       ConditionKind = "node_impaired"
-	ConditionPartitionsDegraded ConditionKind = "partitions_degraded"
-	ConditionDiskSpaceLow       ConditionKind = "disk_space_low"
-	ConditionClockWrong         ConditionKind = "clock_wrong"
-	ConditionArchiveBehind      ConditionKind = "archive_behind"
-	ConditionRebuildHindered    ConditionKind = "rebuild_hindered"
-	ConditionRebuildLacksSpace  ConditionKind = "rebuild_lacks_space"
-	ConditionCertificateExpires ConditionKind = "certificate_expires"
-	ConditionCredentialFiles    ConditionKind = "credential_files_unusable"
-	ConditionQuorumColocated    ConditionKind = "quorum_colocated"
-	ConditionNodeDraining       ConditionKind = "node_draining"
-	ConditionRebuildPaused      ConditionKind = "rebuild_paused"
+	ConditionNoQuorum            ConditionKind = "no_quorum"
+	ConditionMetadataLost        ConditionKind = "metadata_lost"
+	ConditionMetadataUnconfirmed ConditionKind = "metadata_unconfirmed"
+	ConditionPartitionStopped    ConditionKind = "partition_stopped"
+	ConditionPartitionsDead      ConditionKind = "partitions_dead"
+	ConditionPartitionsDamaged   ConditionKind = "partitions_damaged"
+	ConditionPartitionsReadOnly  ConditionKind = "partitions_read_only"
+	ConditionNetworkSplit        ConditionKind = "network_split"
+	ConditionDisksFull           ConditionKind = "disks_full"
+	ConditionRelocationWaiting   ConditionKind = "relocation_waiting"
+	ConditionEvidenceOverdue     ConditionKind = "evidence_overdue"
+	ConditionCertificateExpired  ConditionKind = "certificate_expired"
+	ConditionNodeAlarm           ConditionKind = "node_alarm"
+	ConditionSyncedWritesLost    ConditionKind = "synced_writes_lost"
+	ConditionProcessRefused      ConditionKind = "process_refused"
+	ConditionDiskUnusable        ConditionKind = "disk_unusable"
+	ConditionMemberDown          ConditionKind = "member_down"
+	ConditionNodeDown            ConditionKind = "node_down"
+	ConditionNodeImpaired        ConditionKind = "node_impaired"
+	ConditionPartitionsDegraded  ConditionKind = "partitions_degraded"
+	ConditionDiskSpaceLow        ConditionKind = "disk_space_low"
+	ConditionClockWrong          ConditionKind = "clock_wrong"
+	ConditionArchiveBehind       ConditionKind = "archive_behind"
+	ConditionRebuildHindered     ConditionKind = "rebuild_hindered"
+	ConditionRebuildLacksSpace   ConditionKind = "rebuild_lacks_space"
+	ConditionCertificateExpires  ConditionKind = "certificate_expires"
+	ConditionCredentialFiles     ConditionKind = "credential_files_unusable"
+	ConditionQuorumColocated     ConditionKind = "quorum_colocated"
+	ConditionNodeDraining        ConditionKind = "node_draining"
+	ConditionRebuildPaused       ConditionKind = "rebuild_paused"
 )
 
 // ConditionRule holds what the conditions of one kind share.
@@ -74,6 +75,7 @@ const showNodeLog = "journalctl -u salvor-node@SUBJECT"
 var ConditionRules = []ConditionRule{
 	{ConditionNoQuorum, SeverityCritical, true, "salvor diagnose"},
 	{ConditionMetadataLost, SeverityCritical, true, "salvor meta rebuild --dry-run"},
+	{ConditionMetadataUnconfirmed, SeverityCritical, true, "salvor status --nodes"},
 	{ConditionPartitionStopped, SeverityCritical, true, "salvor diagnose"},
 	{ConditionPartitionsDead, SeverityCritical, false, "salvor diagnose"},
 	{ConditionPartitionsDamaged, SeverityCritical, false, "salvor diagnose"},

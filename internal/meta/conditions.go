@@ -41,6 +41,7 @@ func (l *Leader) listConditions(status *api.Status) (conditions []api.Condition)
 	if err := l.CheckReady(nil); errors.Is(err, ErrRolledBack) || errors.Is(err, ErrNotBootstrapped) {
 		addConditions(api.ConditionMetadataLost, err.Error())
 	}
+	addConditions(api.ConditionMetadataUnconfirmed, l.listUnconfirmedAlarms()...)
 	addConditions(api.ConditionNetworkSplit, l.listSplitAlarms()...)
 	conditions = append(conditions, status.Partitions.ListConditions()...)
 	addConditions(api.ConditionPartitionStopped, l.listStopAlarms()...)

@@ -41,6 +41,9 @@ func newDefinition(file *config.Cluster, state *metastate.State, version model.C
 	if version < model.ArchiveVersion {
 		definition.Settings.Archive, definition.Settings.ArchiveRetention = "", 0
 	}
+	if version < model.ConfirmedLogVersion {
+		definition.Settings.ConfirmationQuorum = 0
+	}
 	for index := range state.Nodes {
 		definition.NodeNames[index] = state.Nodes[index].Address.Name
 	}

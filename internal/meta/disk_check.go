@@ -29,11 +29,17 @@ func getDiskRevisions(reported *model.DiskRevisions, newest model.Revision) mode
 // leader if it does. If the answer needs the disk's lineage, it asks for that and later calls repeatMessage.
 func (l *Leader) checkDisk(connection Connection, disk model.DiskRevisions, repeatMessage func()) bool {
 	lineage := &l.state.Lineage
+	if l.isPending(disk.Held) {
+		disk.Held = model.Revision{}
+	}
 	switch {
 	case l.halted:
 		return false
 	case disk.Epoch.IsAfter(lineage.GetEpoch()):
 		l.haltService(connection.Name, &model.LogContradiction{HigherEpoch: disk.Epoch})
+		return false
+	case disk.Held.Epoch.IsAfter(lineage.GetEpoch()):
+		l.haltService(connection.Name, &model.LogContradiction{HigherEpoch: disk.Held.Epoch})
 		return false
 	case lineage.IsEmpty() && !l.state.Contains(disk.Newest):
 		l.haltService(connection.Name, &model.LogContradiction{Missing: disk.Newest})

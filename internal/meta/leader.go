@@ -71,6 +71,7 @@ type Leader struct {
 	// dumps is not nil while a rebuild collects the nodes' records, by name.
 	dumps map[string]*wire.RecordDump
 
+	commits    commitState
 	definition definitionState
 	renewals   renewalState
 	time       timeState
@@ -95,6 +96,7 @@ func newLeader(service *Service, term, stamp uint64) *Leader {
 	l.messageTimes = make(map[string]time.Duration)
 	l.diskChecks = make(map[string]*diskCheck)
 	l.proposeFirstEntry()
+	l.startCommits()
 	l.startDefinition()
 	l.startClusterTime()
 	for node := range max(len(service.cluster.NodeNames), len(service.state.Nodes)) {
@@ -191,6 +193,7 @@ func (l *Leader) tick() {
 	l.updateImpairments()
 	l.updateDemand()
 	l.expireFormerPeriods()
+	l.maintainRoster()
 	l.tickRelocations()
 	l.tickRetainedState()
 	l.tickImages()
@@ -210,9 +213,11 @@ func (l *Leader) tick() {
 
 func (l *Leader) flush() {
 	l.now = l.driver.Now()
+	l.advanceCommits()
 	if !l.settled && l.state.Definition != nil && l.hasBallotBase() {
 		l.settled = l.bootstrapped && l.now-l.startedAt >= settleTimeout && l.registerRestartedNodes() ||
 			!slices.ContainsFunc(l.sessions, func(s *session) bool { return !s.isLive() })
+		l.advanceCommits()
 	}
 	// Planning does not wait for the entries in flight, so fences and their answers overlap them.
 	if l.settled && !l.halted && len(l.command.Changes) < maxChangeCount {
@@ -228,10 +233,15 @@ func (l *Leader) flush() {
 	}
 	l.advanceOperations()
 	l.startRenewals()
+	withheld := l.outgoing[:0]
 	for _, session := range l.outgoing {
-		l.flushSession(session)
+		if l.mayAssign(session) {
+			l.flushSession(session)
+		} else {
+			withheld = append(withheld, session)
+		}
 	}
-	l.outgoing = l.outgoing[:0]
+	l.outgoing = withheld
 }
 
 func (l *Leader) planDirty() {
@@ -261,6 +271,7 @@ func (l *Leader) proposeCommand() {
 	if l.command.IsEmpty() {
 		return
 	}
+	l.addConfirmationFields()
 	command := l.command
 	command.Stamp, l.command, l.proposals = l.stamp, metastate.Command{}, append(l.proposals, &command)
 	definition := l.state.Definition

@@ -43,6 +43,8 @@ func (d *testDriver) Propose(uint64, func() []byte)  { d.proposalCount++ }
 func (*testDriver) GetWallTime() int64               { return 0 }
 func (*testDriver) PublishRoutes(*wire.RoutingReply) {}
 
+func (*testDriver) Go(func(), func()) {}
+
 func (d *testDriver) ConfirmLeadership(_ uint64, done func(bool)) {
 	d.confirmations = append(d.confirmations, done)
 }

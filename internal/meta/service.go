@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/meta/confirmation"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
@@ -28,6 +29,8 @@ type Driver interface {
 	GetWallTime() int64
 	// RunParallel calls work for each index below count, in any order or concurrently. It alone blocks, until all have returned.
 	RunParallel(count int, work func(index int))
+	// Go runs work on another goroutine, and then done as an event.
+	Go(work, done func())
 	// Propose has the result of encode applied in order, or else ends the leadership of term.
 	Propose(term uint64, encode func() []byte)
 	// ConfirmLeadership later calls done with whether a quorum acknowledged term after this call.
@@ -63,6 +66,8 @@ type Service struct {
 	certificateExpiries, clientExpiries map[string]time.Time
 	logger                              *slog.Logger
 	state                               *metastate.State
+	// tail ends at the last committed entry, which a leader may not have applied yet.
+	tail confirmation.Tail
 	// leader is nil on a follower.
 	leader    *Leader
 	routes    routeTable
@@ -91,15 +96,31 @@ func (s *Service) GetNodeName(node model.NodeID) string {
 	return s.cluster.GetCopyName(node)
 }
 
-// Apply executes a committed command.
-func (s *Service) Apply(revision model.Revision, data []byte) error {
-	command := &metastate.Command{}
+// Apply takes the committed command at position, its term and index in the Raft log.
+func (s *Service) Apply(position model.Revision, data []byte) error {
 	if s.leader != nil {
-		// A leader applies exactly its own proposals, in order, so it need not decode them.
-		command, s.leader.proposals = s.leader.proposals[0], s.leader.proposals[1:]
-	} else if err := command.Decode(data); err != nil {
-		return fmt.Errorf("raft entry %d: %w", revision.Index, err)
+		return s.leader.handleCommitted(position, data)
 	}
+	command := &metastate.Command{}
+	if err := command.Decode(data); err != nil {
+		return fmt.Errorf("raft entry %d: %w", position.Index, err)
+	}
+	return s.applyAtCommit(position, command, data)
+}
+
+// applyAtCommit executes a command without waiting for its holders.
+func (s *Service) applyAtCommit(position model.Revision, command *metastate.Command, data []byte) error {
+	previous := s.state.Applied
+	if command.Rebuild != nil {
+		s.tail = confirmation.Tail{}
+	}
+	err := s.applyCommand(position, command)
+	s.tail.AppendEntry(model.HeldEntry{Previous: previous, Revision: s.state.Applied, Command: data})
+	s.tail.MarkConfirmed(s.state.Confirmed)
+	return err
+}
+
+func (s *Service) applyCommand(revision model.Revision, command *metastate.Command) error {
 	s.sampleProgress(command.Progress)
 	if s.leader != nil && s.leader.isRecoveringMany() && command.ReturnedDisk == nil {
 		s.state.ApplyInParallel(revision, command, s.driver.RunParallel)
@@ -126,10 +147,10 @@ func (s *Service) Apply(revision model.Revision, data []byte) error {
 	return nil
 }
 
-// Snapshot captures the state. The result encodes it, and may run concurrently with later calls.
+// Snapshot captures the committed state. The result encodes it, and may run concurrently with later calls.
 func (s *Service) Snapshot() func() []byte {
-	state := s.state.Clone()
-	return func() []byte { return metastate.EncodeVersioned(state) }
+	getState := s.captureState(s.tail.GetCommitted())
+	return func() []byte { return metastate.EncodeVersioned(getState()) }
 }
 
 // Restore replaces the state of a follower with a snapshot.
@@ -139,7 +160,7 @@ func (s *Service) Restore(data []byte) error {
 		return fmt.Errorf("snapshot: %w", err)
 	}
 	state.Compact()
-	s.state = state
+	s.state, s.tail = state, confirmation.NewTail(state.Confirmed, state.Applied)
 	s.markAllRoutes()
 	return s.loadDefinition()
 }
@@ -153,8 +174,10 @@ func (s *Service) BecomeLeader(term, stamp uint64) {
 
 // BecomeFollower ends the leadership.
 func (s *Service) BecomeFollower() {
-	s.leader.abortOperations()
+	leader := s.leader
+	leader.abortOperations()
 	s.leader = nil
+	leader.applyPendingEntries(func(model.Revision) bool { return true })
 	s.markAllRoutes()
 }
 

@@ -141,6 +141,8 @@ func (l *Leader) HandleNodeMessage(connection Connection, message wire.Message) 
 		l.handleRegister(connection, *message)
 	case *wire.Heartbeat:
 		l.handleHeartbeat(connection, session, message)
+	case *wire.HoldReply:
+		l.commits.tracker.HandleReply(l.now, connection.Name, message)
 	case *wire.CommitReport:
 		if isRegistered {
 			l.handleCommitReport(message)
@@ -278,6 +280,7 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 		l.requestRenewal(session, heartbeat.Sequence)
 		l.handleHealthReport(session, heartbeat.Health)
 	}
+	l.handleHolderReport(connection.Name, heartbeat)
 	l.handleMarkReport(session, &heartbeat.Marks, heartbeat.Sequence != 0)
 	l.handleTimeReport(session, heartbeat.Time, session.sentRenewals.isRecent(heartbeat.Renewed, l.now))
 	l.handleContradictions(session, heartbeat.Contradictions)
@@ -355,6 +358,7 @@ func (l *Leader) flushSession(session *session) {
 		if session.connection != 0 {
 			assignment.Lineage = session.lineage.takeUpdate(&l.state.Lineage)
 		}
+		assignment.IsUnconfirmed = !l.isConfirmed(assignment.Revision)
 		assignment.FullNodes = l.listFullNodes()
 		assignment.IsMassRecovery = l.announcesMassRecovery()
 		if session.sent < definition.Revision.Index {

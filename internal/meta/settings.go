@@ -37,6 +37,9 @@ func (l *Leader) SetSettings(assignments []string, done func(api.Settings, error
 	if err == nil && (next.Settings.Archive != "" || next.Settings.ArchiveRetention != 0) && !next.HasVersion(model.ArchiveVersion) {
 		err = fmt.Errorf("archive: needs cluster version %d; run `salvor upgrade finalize` first", model.ArchiveVersion)
 	}
+	if err == nil && next.Settings.ConfirmationQuorum != 0 && !next.HasVersion(model.ConfirmedLogVersion) {
+		err = fmt.Errorf("confirmation_quorum: needs cluster version %d; run `salvor upgrade finalize` first", model.ConfirmedLogVersion)
+	}
 	if err != nil {
 		done(api.Settings{}, err)
 		return

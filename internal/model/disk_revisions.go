@@ -13,6 +13,8 @@ type DiskRevisions struct {
 	Newest, Confirmed Revision
 	// LineageEnd is the end of its lineage.
 	LineageEnd Revision
+	// Held is the newest revision that it has stored as a holder.
+	Held Revision
 }
 
 // LogContradiction is the evidence on a disk that a metadata log is outdated.
@@ -33,7 +35,7 @@ func (c *LogContradiction) String() string {
 
 // ContainsDisk reports whether l has every revision of disk. If so, FindContradiction needs no lineage of the disk.
 func (l *Lineage) ContainsDisk(disk DiskRevisions) bool {
-	return l.Contains(disk.Newest) && l.Contains(disk.Confirmed) && l.Contains(disk.LineageEnd)
+	return l.Contains(disk.Newest) && l.Contains(disk.Confirmed) && l.Contains(disk.LineageEnd) && l.Contains(disk.Held)
 }
 
 // FindContradiction returns the evidence that disk, whose lineage is diskLineage, contradicts the log with the lineage l, or nil.
@@ -42,7 +44,7 @@ func (l *Lineage) FindContradiction(disk DiskRevisions, diskLineage *Lineage) *L
 	if disk.Epoch.IsAfter(l.GetEpoch()) {
 		found.HigherEpoch = disk.Epoch
 	}
-	for _, revision := range []Revision{disk.Confirmed, disk.LineageEnd, disk.Newest} {
+	for _, revision := range []Revision{disk.Confirmed, disk.Held, disk.LineageEnd, disk.Newest} {
 		// Before LineageVersion, a write could depend on any committed entry.
 		isConfirmed := revision == disk.Confirmed || revision.Epoch.IsZero()
 		if l.Contains(revision) || !isConfirmed && l.GetEpoch().IsAfter(revision.Epoch) {
@@ -66,5 +68,8 @@ func (d *DiskRevisions) OmitCheckedRevisions() {
 	}
 	if d.LineageEnd.Epoch.IsAfter(d.Confirmed.Epoch) {
 		d.Confirmed = Revision{}
+	}
+	if d.LineageEnd.Epoch.IsAfter(d.Held.Epoch) {
+		d.Held = Revision{}
 	}
 }

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *DiskRevisions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, z.Epoch.Number)
@@ -28,6 +28,11 @@ func (z *DiskRevisions) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.LineageEnd.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "LineageEnd")
+		return
+	}
+	o, err = z.Held.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Held")
 		return
 	}
 	return
@@ -100,6 +105,14 @@ func (z *DiskRevisions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Held.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -114,6 +127,6 @@ func (z *DiskRevisions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DiskRevisions) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Uint32Size + z.Newest.Msgsize() + z.Confirmed.Msgsize() + z.LineageEnd.Msgsize()
+	s = 1 + 1 + msgp.Uint32Size + msgp.Uint32Size + z.Newest.Msgsize() + z.Confirmed.Msgsize() + z.LineageEnd.Msgsize() + z.Held.Msgsize()
 	return
 }

@@ -87,6 +87,14 @@ func (r Revision) IsAfter(other Revision) bool {
 	return r.Term > other.Term || r.Term == other.Term && r.Index > other.Index
 }
 
+// GetLaterRevision returns the newer of a and b.
+func GetLaterRevision(a, b Revision) Revision {
+	if b.IsAfter(a) {
+		return b
+	}
+	return a
+}
+
 // HasSameLeadership reports whether one leadership wrote r and other.
 func (r Revision) HasSameLeadership(other Revision) bool {
 	return r.Epoch == other.Epoch && r.Term == other.Term && r.Stamp == other.Stamp

@@ -22,6 +22,9 @@ type LogHeader struct {
 	Committed *CommittedPoint
 	// Lineage changes the node's lineage. It needs LineageVersion.
 	Lineage *LineageUpdate
+	// Confirmed and Held accompany Revision from ConfirmedLogVersion. Confirmed is that of the newest confirmed assignment, and Held
+	// the newest that the node has stored as a holder.
+	Confirmed, Held *Revision
 }
 
 // CommittedPoint is a replica's committed point, if no entry has followed to store it.

@@ -144,8 +144,8 @@ func (z *EntryHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -232,6 +232,24 @@ func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lineage", "Leaderships", za0001)
 				return
 			}
+		}
+	}
+	if z.Confirmed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Confirmed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Confirmed")
+			return
+		}
+	}
+	if z.Held == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Held.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
 		}
 	}
 	return
@@ -468,6 +486,44 @@ func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Confirmed = nil
+		} else {
+			if z.Confirmed == nil {
+				z.Confirmed = new(Revision)
+			}
+			bts, err = z.Confirmed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Confirmed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Held = nil
+		} else {
+			if z.Held == nil {
+				z.Held = new(Revision)
+			}
+			bts, err = z.Held.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Held")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -531,6 +587,16 @@ func (z *LogHeader) Msgsize() (s int) {
 		for za0001 := range z.Lineage.Leaderships {
 			s += z.Lineage.Leaderships[za0001].Msgsize()
 		}
+	}
+	if z.Confirmed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Confirmed.Msgsize()
+	}
+	if z.Held == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Held.Msgsize()
 	}
 	return
 }

@@ -183,7 +183,7 @@ func (s *timeState) advanceRenewal(sentAt, offset time.Duration) {
 
 // newRevisionHeader returns the record that shows a later run, and a rebuild of the metadata, what this one has seen.
 func (n *Node) newRevisionHeader() *model.LogHeader {
-	return &model.LogHeader{Revision: &n.identity.newest, ClusterTime: max(n.time.logged, n.time.received)}
+	return n.addConfirmedRevisions(&model.LogHeader{Revision: &n.identity.newest, ClusterTime: max(n.time.logged, n.time.received)})
 }
 
 // noteLoggedTime follows the append of newRevisionHeader.

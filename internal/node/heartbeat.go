@@ -13,6 +13,8 @@ import (
 type leaseState struct {
 	// applied is the revision of the newest Assignment that the run has applied.
 	applied model.Revision
+	// lastUnconfirmed is that of the newest unconfirmed one.
+	lastUnconfirmed model.Revision
 	// sequence is the last renewal requested. sentAt holds the send times of the newest ones, by sequence.
 	sequence uint64
 	sentAt   [64]time.Duration
@@ -72,6 +74,12 @@ func (n *Node) HandleMetaMessage(message wire.Message) {
 		n.reportContents(task.ID)
 		return
 	}
+	if request, isHold := message.(*wire.HoldRequest); isHold && !n.exited {
+		n.handleHoldRequest(request)
+	}
+	if request, isRead := message.(*wire.HeldLogRequest); isRead && !n.exited {
+		n.heldLog.HandleReadRequest(request)
+	}
 	if !n.isActive() {
 		return
 	}
@@ -116,6 +124,7 @@ func (n *Node) handleAssignment(assignment *wire.Assignment) {
 		for _, address := range assignment.Nodes {
 			n.driver.SetPeer(address)
 		}
+		n.applyConfirmation(assignment)
 		for _, record := range assignment.Records {
 			n.applyRecordLazily(record)
 		}
@@ -250,6 +259,7 @@ func (n *Node) newHeartbeat(replicas []*replica.Replica) *wire.Heartbeat {
 		Applied: n.lease.applied, Resume: n.lease.resume, Stats: n.getStats(), Origin: n.identity.current.Definition.GetOrigin(),
 	}
 	heartbeat.Marks, heartbeat.Time, heartbeat.Disk = n.takeMarkReport(), n.newTimeReport(), n.getDiskRevisions()
+	heartbeat.HasLostHeldData = n.heldLog.GetSummary().Loss != ""
 	for _, r := range replicas {
 		heartbeat.Changes = r.AppendChanges(heartbeat.Changes)
 	}

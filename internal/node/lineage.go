@@ -49,7 +49,9 @@ func (n *Node) getNewestRevision() model.Revision {
 // getDiskRevisions returns what the leader compares with its log, or nil if the disk has no service epoch.
 func (n *Node) getDiskRevisions() *model.DiskRevisions {
 	disk := &model.DiskRevisions{Epoch: n.getServiceEpoch(), Newest: n.getNewestRevision(), LineageEnd: n.lineage.Get().GetEnd()}
-	if disk.Epoch.IsZero() {
+	held := n.heldLog.getSummary()
+	disk.Confirmed, disk.Held = model.GetLaterRevision(n.env.Confirmed, held.Confirmed), held.Newest
+	if disk.Epoch.IsZero() && disk.Held.Epoch.IsZero() {
 		return nil
 	}
 	disk.OmitCheckedRevisions()

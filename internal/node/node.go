@@ -111,6 +111,7 @@ type Node struct {
 	marks      markSender
 	heldMarks  markStore
 	commits    commitReporter
+	heldLog    heldLogState
 
 	// entryBytesCopied counts the entries received for assembly and catch-up.
 	entryBytesCopied int64
@@ -247,6 +248,9 @@ func (n *Node) Tick() {
 		n.tickArchive()
 		n.tickTasks(now)
 		n.tickFiles(now)
+		if !n.defersMaintenance() {
+			n.heldLog.Tick(now)
+		}
 		n.reportFormerCopies(now)
 	}
 }

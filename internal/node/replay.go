@@ -51,6 +51,7 @@ func (p *logReplayer) visitRecord(record wal.Record) error {
 		return nil
 	case header.Revision != nil:
 		p.node.identity.noteRevision(*header.Revision)
+		p.node.replayConfirmedRevisions(header)
 		p.node.time.replayTime(header.ClusterTime)
 		return nil
 	case header.Lineage != nil:

@@ -34,6 +34,9 @@ func Start(driver Driver, options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := n.openHeldLog(); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
 	if err := n.openLog(&found, scan, protection, slices.Contains(names, AcceptFile)); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}

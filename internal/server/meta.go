@@ -174,8 +174,15 @@ func (s *metaServer) Apply(revision model.Revision, command []byte) {
 			s.loop.stopped, s.loop.flush = true, func() {}
 			s.exitOnError(err)
 		}
-		s.member.SetRebuildEntry(s.service.GetState().GetRebuildEntry())
+		s.updateMember()
 	})
+}
+
+// updateMember tells the Raft member what it needs to know of the applied state.
+func (s *metaServer) updateMember() {
+	state := s.service.GetState()
+	s.member.SetRebuildEntry(state.GetRebuildEntry())
+	s.member.SetCommitBarrier(state.Roster == nil)
 }
 
 func (s *metaServer) Snapshot() func(io.Writer) error {
@@ -196,7 +203,7 @@ func (s *metaServer) Restore(reader io.Reader) error {
 	if err == nil {
 		s.loop.run(func() {
 			err = s.service.Restore(data.Bytes())
-			s.member.SetRebuildEntry(s.service.GetState().GetRebuildEntry())
+			s.updateMember()
 		})
 	}
 	return err
@@ -258,6 +265,13 @@ func (s *metaServer) Propose(term uint64, encode func() []byte) {
 			<-previous
 		}
 		s.member.Propose(term, command)
+	}()
+}
+
+func (s *metaServer) Go(work, done func()) {
+	go func() {
+		work()
+		s.loop.run(done)
 	}()
 }
 

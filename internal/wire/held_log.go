@@ -9,21 +9,28 @@ import "github.com/pinecrest-freight/salvor/internal/model"
 // HoldRequest asks one run of a node to sync a part of the metadata log.
 type HoldRequest struct {
 	Run model.RunID
-	// ID is echoed by the reply.
-	ID uint64
+	// Committed is the end of the leader's log, and has its epoch.
+	Committed model.Revision
 	// Confirmed is a confirmed revision. So is Base, whose snapshot a quorum holds: the node may delete older data.
 	Confirmed, Base model.Revision
-	// ReserveSize is the number of bytes that the node should keep allocated for the log.
-	ReserveSize int64
-	Entries     []model.HeldEntry
-	Chunk       *model.SnapshotChunk
+	// Entries is consecutive.
+	Entries []model.HeldEntry
+	Chunk   *model.SnapshotChunk
 }
 
-// HoldReply answers a HoldRequest once its content is durable, or else has a Failure.
+// HoldReply answers a HoldRequest once its content is durable, or else has only Run and a Failure.
 type HoldReply struct {
 	Run     model.RunID
-	ID      uint64
 	Failure string
+	// The request's entries lead from After to Through.
+	After, Through model.Revision
+	// The request's chunk has the bytes of Snapshot from ChunkOffset to ChunkEnd.
+	Snapshot              model.HeldSnapshot
+	ChunkOffset, ChunkEnd uint64
+	// Base is the newest HoldRequest.Base that the node has stored.
+	Base model.Revision
+	// NeedsSnapshot asks for a later Base, because the node has filled its reserved space or has lost data.
+	NeedsSnapshot bool
 }
 
 // HeldLogRequest reads what a node holds of the metadata log, whether or not its run is registered. Without Entries and

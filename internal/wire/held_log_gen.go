@@ -404,15 +404,37 @@ func (z *HeldLogRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HoldReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
 		return
 	}
-	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendString(o, z.Failure)
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	o, err = z.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	o, err = z.Snapshot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Snapshot")
+		return
+	}
+	o = msgp.AppendUint64(o, z.ChunkOffset)
+	o = msgp.AppendUint64(o, z.ChunkEnd)
+	o, err = z.Base.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Base")
+		return
+	}
+	o = msgp.AppendBool(o, z.NeedsSnapshot)
 	return
 }
 
@@ -433,17 +455,65 @@ func (z *HoldReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Failure, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ID")
+			err = msgp.WrapError(err, "Failure")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Failure, bts, err = msgp.ReadStringBytes(bts)
+		bts, err = z.After.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Failure")
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Through.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Snapshot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ChunkOffset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChunkOffset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ChunkEnd, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChunkEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Base.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Base")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NeedsSnapshot, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsSnapshot")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -463,21 +533,25 @@ func (z *HoldReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HoldReply) Msgsize() (s int) {
-	s = 1 + z.Run.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Failure)
+	s = 1 + z.Run.Msgsize() + msgp.StringPrefixSize + len(z.Failure) + z.After.Msgsize() + z.Through.Msgsize() + z.Snapshot.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Base.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *HoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
 		return
 	}
-	o = msgp.AppendUint64(o, z.ID)
+	o, err = z.Committed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Committed")
+		return
+	}
 	o, err = z.Confirmed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Confirmed")
@@ -488,7 +562,6 @@ func (z *HoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Base")
 		return
 	}
-	o = msgp.AppendInt64(o, z.ReserveSize)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		o, err = z.Entries[za0001].MarshalMsg(o)
@@ -526,9 +599,9 @@ func (z *HoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		bts, err = z.Committed.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ID")
+			err = msgp.WrapError(err, "Committed")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -545,14 +618,6 @@ func (z *HoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.Base.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Base")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ReserveSize, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ReserveSize")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -612,7 +677,7 @@ func (z *HoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HoldRequest) Msgsize() (s int) {
-	s = 1 + z.Run.Msgsize() + msgp.Uint64Size + z.Confirmed.Msgsize() + z.Base.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Run.Msgsize() + z.Committed.Msgsize() + z.Confirmed.Msgsize() + z.Base.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}

@@ -53,6 +53,8 @@ type Heartbeat struct {
 	Time      TimeReport
 	// Disk is as in Register.
 	Disk *model.DiskRevisions
+	// HasLostHeldData asks for a HoldRequest. It needs model.ConfirmedLogVersion.
+	HasLostHeldData bool
 }
 
 // Assignment brings a node from revision index After to Revision.
@@ -83,6 +85,8 @@ type Assignment struct {
 	IsMassRecovery bool
 	// Lineage is nil unless the node lacks a leadership or a ballot of the lineage. It needs model.LineageVersion.
 	Lineage *model.LineageUpdate
+	// IsUnconfirmed is set while too few nodes hold the entry at Revision. It needs model.ConfirmedLogVersion.
+	IsUnconfirmed bool
 }
 
 // FenceItem fences one partition at Ballot. Ballot 0 only asks for evidence.

@@ -24,7 +24,7 @@ const (
 var layers = [][]string{
 	{"model", "storage/vfs", "platform/sleep", "platform/bufferpool", "platform/clock"},
 	{"wire"},
-	{"model/config", "meta/detector", "meta/clustertime", "meta/recovery", "meta/placement", "storage/wal", "storage/table", "storage/quarantine", "meta/consensus"},
+	{"model/config", "meta/confirmation", "node/holder", "meta/detector", "meta/clustertime", "meta/recovery", "meta/placement", "storage/wal", "storage/table", "storage/quarantine", "meta/consensus"},
 	{"storage/archive", "api"},
 	{"storage/transfer", "storage/archive/objectstore", "network/credentials", "meta/rebuild", "meta/state"},
 	{"storage/scrub"},

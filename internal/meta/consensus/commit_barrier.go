@@ -11,7 +11,7 @@ import (
 
 // A member reveals the loss of an entry only if it has saved that the entry was committed (fork.go), and any member may
 // be the one that is not restored. Invariant: a leader applies an entry, and so acts on it, only once every member has
-// saved its commit, except those that are unreachable or late. Those save it as soon as they can.
+// saved its commit, except those that are unreachable or late. Those save it as soon as they can, as all do without the barrier.
 
 const (
 	// commitSaveTimeout is the wait after which a member is late. It stays so until a save takes less than half as long.
@@ -69,6 +69,23 @@ func (b *commitBarrier) wakeWaiters() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.changed.Broadcast()
+}
+
+// SetCommitBarrier tells whether a leader awaits the saves, as it does by default. A state machine that stores its entries
+// elsewhere before it acts on them needs no barrier, and may call this.
+func (m *Member) SetCommitBarrier(isRequired bool) { m.machine.skipsBarrier.Store(!isRequired) }
+
+// passBarrier returns whether leading may act on the committed entry, which is false if it has ended.
+func (a *machineAdapter) passBarrier(leading *leadership, entry position) bool {
+	if !a.skipsBarrier.Load() {
+		return leading.barrier.awaitSaves(entry)
+	}
+	b := leading.barrier
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.required = getLaterPosition(entry, b.required)
+	b.changed.Broadcast()
+	return b.ctx.Err() == nil
 }
 
 // awaitSaves blocks until the leader may act on the committed entry. It returns false if the leadership has ended.

@@ -56,6 +56,9 @@ type machineAdapter struct {
 	// active is set from BecomeLeader until BecomeFollower. Changing it needs mutex.
 	active atomic.Pointer[leadership]
 
+	// skipsBarrier is the inverse of the argument of SetCommitBarrier.
+	skipsBarrier atomic.Bool
+
 	// applied is the last entry that the state machine reflects, or nil.
 	applied atomic.Pointer[position]
 
@@ -75,7 +78,7 @@ func (a *machineAdapter) getApplied() position {
 
 func (a *machineAdapter) Apply(entry *raft.Log) any {
 	leading := a.elected.Load()
-	mayLead := leading != nil && leading.term == entry.Term && leading.barrier.awaitSaves(getPosition(entry))
+	mayLead := leading != nil && leading.term == entry.Term && a.passBarrier(leading, getPosition(entry))
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.isReplaying = entry.Index < a.getApplied().Index

@@ -70,6 +70,9 @@ func (s *State) applyRegistration(request *wire.Register) {
 			return disk.Generation == generation || !slices.Contains(newest, disk) && !s.isInAnyWriteSet(member)
 		})
 	}
+	if generation != node.Generation && node.Address.Run != 0 && s.Roster != nil {
+		s.HolderRevision = s.Applied
+	}
 	node.HighestGeneration = max(node.HighestGeneration, node.Generation, generation)
 	node.Address, node.Generation, node.Software, node.Index = request.Address, generation, request.Software, s.Applied.Index
 	node.UnchangedDisk = unchangedDisk

@@ -43,3 +43,27 @@ func (s *State) ApplyHeldEntry(entry model.HeldEntry) error {
 	s.Apply(model.Revision{Term: entry.Revision.Term - max(s.TermOffset, command.TermOffset), Index: entry.Revision.Index}, command)
 	return nil
 }
+
+// StartsEpoch reports whether the command is the first entry of a service epoch.
+func (c *Command) StartsEpoch() bool { return c.Start != nil && !c.Start.Epoch.IsZero() }
+
+// GetNextRevision returns the revision that Apply will give to command, which is no rebuild, at the Raft position after the
+// entry previous.
+func (s *State) GetNextRevision(previous, position model.Revision, command *Command) model.Revision {
+	next := model.Revision{Term: position.Term + s.TermOffset, Index: position.Index, Stamp: command.Stamp, Epoch: previous.Epoch}
+	if command.StartsEpoch() {
+		next.Epoch = command.Start.Epoch
+	}
+	return next
+}
+
+func (s *State) applyConfirmation(command *Command) {
+	if command.StartsEpoch() {
+		s.Confirmed, s.RosterRevision, s.HolderRevision = model.Revision{}, s.Applied, s.Applied
+	} else if command.Confirmed.Epoch == s.Applied.Epoch {
+		s.Confirmed = model.GetLaterRevision(s.Confirmed, command.Confirmed)
+	}
+	if command.Roster != nil {
+		s.Roster, s.RosterRevision, s.HolderRevision = command.Roster, s.Applied, s.Applied
+	}
+}

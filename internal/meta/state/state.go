@@ -28,7 +28,7 @@ func DecodeVersioned(data []byte, value msgp.Unmarshaler) error {
 
 // IsEmpty reports whether the command has nothing to store.
 func (c *Command) IsEmpty() bool {
-	return c.Rollback == "" && c.Rebuild == nil && c.Start == nil && c.Policy == nil && c.Definition == nil && len(c.Addresses)+len(c.Recommissions)+len(c.Zones) == 0 &&
+	return c.Rollback == "" && c.Rebuild == nil && c.Start == nil && c.Policy == nil && c.Roster == nil && c.Definition == nil && len(c.Addresses)+len(c.Recommissions)+len(c.Zones) == 0 &&
 		len(c.Registrations)+len(c.Decommissions)+len(c.Drains)+len(c.Changes)+len(c.Limits)+len(c.Progress)+len(c.Holders) == 0 &&
 		len(c.Donations)+len(c.Silences)+len(c.Images)+len(c.ReportedImages) == 0 && c.ReturnedDisk == nil && c.Time == 0
 }
@@ -80,6 +80,7 @@ func (s *State) applyCommand(revision model.Revision, command *Command, applyCha
 	revision = s.addRevision(revision, command.Start)
 	s.Applied, s.Rollback = revision, cmp.Or(s.Rollback, command.Rollback)
 	s.Time = max(s.Time, command.Time)
+	s.applyConfirmation(command)
 	if command.Rebuild != nil {
 		s.stampAll()
 	}

@@ -180,8 +180,13 @@ type State struct {
 	Time model.ClusterTime
 	// Lineage ends at Applied. It is empty before model.LineageVersion.
 	Lineage model.Lineage
-	// Roster is nil before model.ConfirmedLogVersion.
-	Roster *model.Roster
+	// Roster is nil before model.ConfirmedLogVersion. RosterRevision is the entry that stored it, or that started the epoch.
+	Roster         *model.Roster
+	RosterRevision model.Revision
+	// HolderRevision is the last entry that changed the roster or replaced a disk. Earlier data may have too few holders.
+	HolderRevision model.Revision
+	// Confirmed is the newest Command.Confirmed of the epoch.
+	Confirmed model.Revision
 }
 
 // Change replaces the record whose epoch precedes Record's.
@@ -244,4 +249,6 @@ type Command struct {
 	Start *model.LeadershipStart
 	// Roster replaces State.Roster.
 	Roster *model.Roster
+	// Confirmed is a confirmed revision, or zero. The next leader sends the holders what follows it.
+	Confirmed model.Revision
 }

@@ -145,8 +145,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendString(o, z.Rollback)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Registrations)))
@@ -299,6 +299,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Roster")
 			return
 		}
+	}
+	o, err = z.Confirmed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Confirmed")
+		return
 	}
 	return
 }
@@ -802,6 +807,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Confirmed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Confirmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -887,6 +900,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Roster.Msgsize()
 	}
+	s += z.Confirmed.Msgsize()
 	return
 }
 
@@ -2412,8 +2426,8 @@ func (z *ReturnedDisk) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -2478,6 +2492,21 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Roster")
 			return
 		}
+	}
+	o, err = z.RosterRevision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RosterRevision")
+		return
+	}
+	o, err = z.HolderRevision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "HolderRevision")
+		return
+	}
+	o, err = z.Confirmed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Confirmed")
+		return
 	}
 	return
 }
@@ -2652,6 +2681,30 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.RosterRevision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RosterRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.HolderRevision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HolderRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Confirmed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Confirmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -2690,6 +2743,7 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.Roster.Msgsize()
 	}
+	s += z.RosterRevision.Msgsize() + z.HolderRevision.Msgsize() + z.Confirmed.Msgsize()
 	return
 }
 

@@ -60,6 +60,9 @@ func (r *Replica) sendAck() {
 	ack := follower.next
 	ack.Partition, ack.Ballot, ack.Prepared, ack.Received = r.partition, r.grantBallot, r.prepared, r.log.getIntactEnd()
 	ack.Since, ack.DamagedThrough = r.grant.Since, r.log.getDamagedThrough()
+	if r.env.IsUnconfirmed {
+		ack.Prepared = min(ack.Prepared, follower.acknowledged)
+	}
 	if r.lacksSpaceForMerge() {
 		ack.Prepared = 0
 	}

@@ -93,6 +93,10 @@ type Environment struct {
 
 	// CommittedTime is the cluster time by which keys expire. It is durable on the metadata service and on this node.
 	CommittedTime model.ClusterTime
+	// Confirmed is the revision of the newest confirmed assignment. IsUnconfirmed is set from a later one until the node has synced
+	// that it is confirmed too. Meanwhile no replica accepts, acknowledges or commits a write.
+	Confirmed     model.Revision
+	IsUnconfirmed bool
 	// FullNodes is the newest wire.Assignment.FullNodes.
 	FullNodes []model.NodeID
 	// RestoreFlushSize is the size of entries from the archive at which an assembler writes a table.

@@ -26,7 +26,7 @@ type outcomeState struct {
 
 // noteReplicatedEntries precedes the replacement of the replica's record.
 func (r *Replica) noteReplicatedEntries() {
-	if r.record != nil && !r.record.Sealed && !r.record.Rebuilt {
+	if r.record != nil && !r.record.Sealed && !r.record.Rebuilt && r.env.isConfirmed(r.record) {
 		r.outcomes.replicated = r.getSettledDecree()
 	}
 }

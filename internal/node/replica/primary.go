@@ -242,6 +242,9 @@ func (r *Replica) isPromotable(follower *progress) bool {
 
 // maybeCommit commits the entries that the primary and every awaited follower hold durably (I1).
 func (r *Replica) maybeCommit() {
+	if r.env.IsUnconfirmed {
+		return
+	}
 	r.updateDurableBallot()
 	decree := r.prepared
 	for _, follower := range r.primary.followers {
@@ -307,7 +310,7 @@ func (r *Replica) tickPrimary(now time.Duration) {
 	for _, follower := range primary.followers {
 		r.releaseRetainedEntries(follower)
 		behind := follower.prepared < r.log.getLast().Decree || follower.awaited && follower.check < primary.reads.check
-		if !behind && follower.awaited {
+		if (!behind || r.env.IsUnconfirmed) && follower.awaited {
 			follower.advancedAt = now
 		}
 		if follower.awaited && now-follower.advancedAt > overdueDelay {

@@ -54,6 +54,9 @@ func (r *Replica) resolveRetry(caller Caller, request *wire.Request) (finding mo
 	if retry == nil || !r.isServing() || retry.LastBallot > r.grantBallot || retry.LastBallot == r.grantBallot && r.primary == nil {
 		return model.FindingNone, false
 	}
+	if r.primary != nil && r.env.IsUnconfirmed {
+		return model.FindingNone, false // A lone reader knows only the outcomes that confirmed records have determined.
+	}
 	if retry.LastBallot == r.grantBallot && !r.env.retries.addAttempt(retryKey{r.partition, request.Write}, request.ID) {
 		return model.FindingNone, false
 	}

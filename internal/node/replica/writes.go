@@ -135,6 +135,8 @@ func (r *Replica) advanceWrite(write *waitingWrite) {
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Expired: true, Detail: "the write's deadline has passed"})
 	case r.env.retries.isSuperseded(retryKey{r.partition, write.entry.Write}, write.caller.ID):
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "a later attempt of the write has arrived"})
+	case r.env.IsUnconfirmed:
+		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: unconfirmedDetail})
 	case queue.isAtBacklogLimit():
 		// Response.Overloaded would shrink the client's window for the node's other partitions too.
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the partition is overloaded: earlier writes await their commit"})
@@ -157,7 +159,9 @@ func (r *Replica) appendWrite(write *waitingWrite) model.Decree {
 	return decree
 }
 
-func (r *Replica) canAssignDecree() bool { return r.getNextDecree() <= r.getDecreeLimit() }
+func (r *Replica) canAssignDecree() bool {
+	return !r.env.IsUnconfirmed && r.getNextDecree() <= r.getDecreeLimit()
+}
 
 // assignDecree appends entry as the next of the partition's history.
 func (r *Replica) assignDecree(entry model.Entry) model.Decree {

@@ -16,6 +16,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/node"
+	"github.com/pinecrest-freight/salvor/internal/node/holder"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
@@ -36,11 +37,11 @@ type diskHistory struct {
 func (s *scenario) readTree(target *sim.Node) fileTree {
 	s.t.Helper()
 	tree := fileTree{}
-	for _, directory := range []string{".", "log", "tables", "quarantine"} {
+	for _, directory := range []string{".", "log", "tables", "quarantine", holder.Directory} {
 		names, err := target.Disk.FS().List(directory)
 		require.True(s.t, err == nil || errors.Is(err, fs.ErrNotExist), "%v", err)
 		for _, name := range names {
-			if directory != "." || !slices.Contains([]string{"log", "tables", "quarantine"}, name) {
+			if directory != "." || !slices.Contains([]string{"log", "tables", "quarantine", holder.Directory}, name) {
 				tree[path.Join(directory, name)] = s.readFile(target, path.Join(directory, name))
 			}
 		}
@@ -148,7 +149,7 @@ func (h *diskHistory) listTargets() []string {
 	slices.Reverse(names)
 	isQuarantined := func(name string) bool { return strings.HasPrefix(name, "quarantine/") }
 	quarantined := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isQuarantined(name) })
-	return slices.Concat([]string{".", "log", "tables", "quarantine"}, slices.DeleteFunc(names, isQuarantined), quarantined)
+	return slices.Concat([]string{".", "log", "tables", "quarantine", holder.Directory}, slices.DeleteFunc(names, isQuarantined), quarantined)
 }
 
 // fileCase is one mistake on the nodes affected, which are a, or a and b.

@@ -224,6 +224,13 @@ func (l *metaLeader) RunParallel(count int, work func(int)) {
 	}
 }
 
+func (l *metaLeader) Go(work, done func()) {
+	l.runAfter(l.cluster.drawLatency(commitLatency), func() {
+		work()
+		done()
+	})
+}
+
 func (l *metaLeader) Propose(_ uint64, encode func() []byte) {
 	command := encode()
 	c := l.cluster

@@ -79,7 +79,7 @@
   test: TestDiskWithoutFormerDisksNeedsTheBranchOfItsPeer
 - name: history_commit_is_saved_before_it_is_applied
   file: meta/consensus/machine.go
-  text: ' && leading.barrier.awaitSaves(getPosition(entry))'
+  text: ' && a.passBarrier(leading, getPosition(entry))'
   replacement: ''
   package: meta/consensus
   test: TestCommitJustBeforeAPowerCutRevealsARestore

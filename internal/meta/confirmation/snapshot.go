@@ -1,0 +1,117 @@
+package confirmation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+const (
+	// chunkWindow bounds the bytes of a snapshot in flight to one holder, behind which an entry may have to wait.
+	chunkSize   = 512 << 10
+	chunkWindow = 2 * chunkSize
+	// snapshotInterval is the least time between the starts of two snapshots that no entry awaits.
+	snapshotInterval = time.Second
+)
+
+type snapshotPhase uint8
+
+const (
+	snapshotIdle snapshotPhase = iota
+	snapshotEncoding
+	snapshotSending
+)
+
+// snapshotTransfer is the state of the leadership's one snapshot at a time.
+type snapshotTransfer struct {
+	phase snapshotPhase
+	// id and data are set in snapshotSending.
+	id   model.HeldSnapshot
+	data []byte
+	// base is the revision of the newest snapshot that a quorum is known to hold.
+	base model.Revision
+	// isRequested is set if a holder has asked for a later base.
+	isRequested bool
+	nextStartAt time.Duration
+}
+
+func (s *snapshotTransfer) isHeldBy(h *holder) bool {
+	return s.phase == snapshotSending && h.syncedOffset == s.id.Size
+}
+
+// takeChunk returns the next chunk to send to h, or nil.
+func (s *snapshotTransfer) takeChunk(h *holder) *model.SnapshotChunk {
+	offset := max(h.sentOffset, h.syncedOffset)
+	if s.phase != snapshotSending || offset >= min(s.id.Size, h.syncedOffset+chunkWindow) {
+		return nil
+	}
+	h.sentOffset = min(offset+chunkSize, s.id.Size)
+	return &model.SnapshotChunk{Snapshot: s.id, Offset: offset, Data: s.data[offset:h.sentOffset]}
+}
+
+func (s *snapshotTransfer) handleReply(h *holder, reply *wire.HoldReply, tail *Tail) {
+	if s.phase == snapshotSending && reply.Snapshot == s.id && reply.ChunkOffset <= h.syncedOffset {
+		h.syncedOffset = max(h.syncedOffset, min(reply.ChunkEnd, s.id.Size))
+	}
+	if reply.Base.Epoch == tail.committed.Epoch && tail.IsConfirmed(reply.Base) {
+		s.raiseBase(reply.Base)
+	}
+	s.isRequested = s.isRequested || reply.NeedsSnapshot && reply.Base == s.base
+}
+
+func (s *snapshotTransfer) raiseBase(base model.Revision) {
+	if base.IsAfter(s.base) {
+		s.base, s.isRequested = base, false
+	}
+}
+
+// StartSnapshotIfDue starts a snapshot if a holder has asked for one, or if the last one precedes minRevision.
+func (t *Tracker) StartSnapshotIfDue(now time.Duration, minRevision model.Revision) {
+	transfer := &t.snapshot
+	isDue := transfer.isRequested && t.tail.confirmed.IsAfter(transfer.base) || minRevision.IsAfter(transfer.base)
+	if t.now = now; isDue && t.roster != nil && transfer.phase == snapshotIdle && now >= transfer.nextStartAt && t.selectHolders() {
+		t.startSnapshot(minRevision)
+	}
+}
+
+// ProbeHolder sends the base to the named node, whose answer tells whether it needs a later one.
+func (t *Tracker) ProbeHolder(now time.Duration, name string) {
+	if found := t.byName[name]; found != nil && t.isUsable(found) && found.state == holderIdle {
+		t.now = now
+		t.sendRequest(found, nil, nil)
+	}
+}
+
+func (t *Tracker) startSnapshot(minRevision model.Revision) {
+	t.snapshot.phase, t.snapshot.nextStartAt = snapshotEncoding, t.now+snapshotInterval
+	t.host.EncodeSnapshot(minRevision, func(id model.HeldSnapshot, data []byte) {
+		t.snapshot.phase, t.snapshot.id, t.snapshot.data = snapshotSending, id, data
+	})
+}
+
+// advanceSnapshot ends a transfer that is complete or of no use, and starts one for a gap in the tail.
+func (t *Tracker) advanceSnapshot() {
+	transfer := &t.snapshot
+	if transfer.phase == snapshotSending {
+		isAwaited := func(h *holder) bool { return h.state != holderSlow && !transfer.isHeldBy(h) }
+		isComplete := !transfer.id.Revision.IsAfter(transfer.base) && !slices.ContainsFunc(t.selected, isAwaited)
+		if isComplete || t.tail.hasGap() && t.tail.getStart().IsAfter(transfer.id.Revision) {
+			transfer.phase, transfer.id, transfer.data = snapshotIdle, model.HeldSnapshot{}, nil
+			for _, h := range t.holders {
+				h.syncedOffset, h.sentOffset = 0, 0
+			}
+		}
+	}
+	if transfer.phase == snapshotIdle && t.tail.hasGap() && len(t.selected) > 0 {
+		t.startSnapshot(t.tail.getStart())
+	}
+}
+
+func (t *Tracker) confirmSnapshot() {
+	if transfer := &t.snapshot; transfer.id.Revision.IsAfter(transfer.base) && t.roster.IsConfirmedBy(listNames(t.holders, transfer.isHeldBy)) {
+		t.tail.MarkConfirmed(transfer.id.Revision)
+		transfer.raiseBase(transfer.id.Revision)
+	}
+}

@@ -1,0 +1,83 @@
+package meta
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// rosterCheckInterval is the period at which a roster that needs no change is compared with the nodes.
+const rosterCheckInterval = 100 * time.Millisecond
+
+// newQuorumSet returns the set of the nodes of definition that are not decommissioned.
+func (l *Leader) newQuorumSet(definition *model.Definition) model.QuorumSet {
+	proposedRacks := make(map[model.NodeID]string)
+	for _, address := range l.command.Addresses {
+		proposedRacks[address.Node] = address.Rack
+	}
+	var nodes []model.RosterNode
+	for index, name := range definition.NodeNames {
+		stored, rack := l.state.GetNode(model.NodeID(index)), proposedRacks[model.NodeID(index)]
+		if stored.Address.Name != "" {
+			rack = stored.Address.Rack
+		}
+		if name != "" && !stored.Decommissioned {
+			nodes = append(nodes, model.RosterNode{Name: name, Rack: rack})
+		}
+	}
+	return model.NewQuorumSet(nodes, definition.Settings.ConfirmationQuorum)
+}
+
+// addConfirmationFields completes the next Raft entry. That of a bootstrap or an upgrade gets the first roster.
+func (l *Leader) addConfirmationFields() {
+	command := &l.command
+	command.Confirmed = l.tail.GetConfirmed()
+	if command.StartsEpoch() && command.Rebuild == nil {
+		command.Roster = &model.Roster{Current: l.newQuorumSet(l.definition.newest)}
+	}
+}
+
+// canConfirm reports whether the live nodes are a quorum of roster.
+func (l *Leader) canConfirm(roster *model.Roster) bool {
+	return roster.IsConfirmedBy(slices.DeleteFunc(roster.ListNames(), func(name string) bool {
+		return holderHost{l}.GetRun(name) == 0 || l.commits.tracker.GetFailure(name) != ""
+	}))
+}
+
+// checkFirstRoster refuses an upgrade to next after which too few nodes would be running to accept a write.
+func (l *Leader) checkFirstRoster(next *model.Definition) error {
+	if !next.HasVersion(model.ConfirmedLogVersion) || l.definition.newest.HasVersion(model.ConfirmedLogVersion) {
+		return nil
+	}
+	if set := l.newQuorumSet(next); !l.canConfirm(&model.Roster{Current: set}) {
+		return fmt.Errorf("the cluster stays at version %d: version %d stores the metadata log on %d nodes, and too few are running",
+			l.cluster.Version, next.Version, set.Quorum)
+	}
+	return nil
+}
+
+// maintainRoster proposes the next of the two entries that make the roster match the nodes, and starts the snapshots that
+// no entry awaits. It makes no change that would stop the writes.
+func (l *Leader) maintainRoster() {
+	if l.now < l.commits.nextRosterCheckAt {
+		return
+	}
+	stored := l.state.Roster
+	if stored == nil || l.halted || !l.settled || l.isRecoveringMany() || !l.isConfirmed(l.state.RosterRevision) ||
+		slices.ContainsFunc(l.listPendingCommands(), func(command *metastate.Command) bool { return command.Roster != nil }) {
+		return
+	}
+	next := &model.Roster{Current: stored.Current}
+	if stored.Former == nil {
+		next = &model.Roster{Current: l.newQuorumSet(l.state.Definition), Former: &stored.Current}
+	}
+	if (next.Former == nil || !next.Current.IsEqual(next.Former)) && l.canConfirm(next) {
+		l.command.Roster = next
+	} else {
+		l.commits.nextRosterCheckAt = l.now + rosterCheckInterval
+		l.commits.tracker.StartSnapshotIfDue(l.now, l.state.HolderRevision)
+	}
+}

@@ -1,0 +1,187 @@
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// maxReplySize is the size of entries after which a reply takes no further one.
+const maxReplySize = 2 << 20
+
+type frameLocation struct {
+	segment      segment
+	offset, size int64
+}
+
+type chunkKey struct {
+	snapshot model.HeldSnapshot
+	offset   uint64
+}
+
+// logIndex locates the frame of each entry and chunk.
+type logIndex struct {
+	entries map[model.Revision]frameLocation
+	chunks  map[chunkKey]frameLocation
+}
+
+// readSectors returns up to size bytes of held from offset, with zeros for the bad sectors at badOffsets. A missing file is empty.
+func (s *store) readSectors(held segment, offset, size int64) (sectors sectorRange, badOffsets []int64, err error) {
+	sectors = sectorRange{salt: held.Salt, firstSector: int(offset / vfs.SectorSize)}
+	file, err := s.fileSystem.Open(formatSegmentName(held.FileIndex))
+	if errors.Is(err, fs.ErrNotExist) {
+		return sectors, nil, nil
+	} else if err != nil {
+		return sectors, nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	fileSize, err := file.Size()
+	if err != nil || fileSize <= offset {
+		return sectors, nil, err
+	}
+	buffer := vfs.NewAlignedBuffer(int(min(size, fileSize-offset)))
+	count, badOffsets, err := vfs.ReadAroundBadSectors(file.ReadDeviceAt, buffer, offset)
+	if sectors.data = buffer[:count]; errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return sectors, badOffsets, err
+}
+
+// scanSegment visits the frames of held up to the first that it cannot read. It notes a loss
+// unless that frame can be a torn write, which was never acknowledged.
+func (s *store) scanSegment(held segment, visit func(frameLocation, *batch)) error {
+	var end int64
+	sectors, badOffsets, err := s.readSectors(held, 0, wire.MaxMessageSize*2)
+	for err == nil {
+		payload, isRepaired := sectors.decodeFrame(int(end / vfs.SectorSize))
+		if payload == nil {
+			break
+		}
+		if isRepaired {
+			s.catalog.EntrySize = max(s.catalog.EntrySize, s.getEntryLimit()) // The next snapshot replaces the frame.
+		}
+		var content batch
+		if err = model.Decode(payload, &content); err == nil {
+			location := frameLocation{held, end, getFrameSize(len(payload))}
+			visit(location, &content)
+			end += location.size
+		}
+	}
+	isUnreadable := held.Salt == s.getLastSegment().Salt && slices.Contains(badOffsets, end) && slices.Contains(badOffsets, end+vfs.SectorSize)
+	if err == nil && (end < held.End || isUnreadable || sectors.hasFrameAfter(int(end/vfs.SectorSize))) {
+		s.noteLoss(fmt.Sprintf("%s has no valid frame at offset %d", formatSegmentName(held.FileIndex), end))
+	}
+	return err
+}
+
+// listLog reads every segment.
+func (s *store) listLog() (*wire.HeldLogListing, error) {
+	listing, chunkEnds := &wire.HeldLogListing{}, make(map[chunkKey]uint64)
+	s.index = logIndex{make(map[model.Revision]frameLocation), make(map[chunkKey]frameLocation)}
+	for _, held := range s.catalog.Segments {
+		err := s.scanSegment(held, func(location frameLocation, content *batch) {
+			for _, entry := range content.Entries {
+				if _, isListed := s.index.entries[entry.Revision]; !isListed {
+					listing.Entries = append(listing.Entries, model.HeldEntry{Previous: entry.Previous, Revision: entry.Revision})
+				}
+				s.index.entries[entry.Revision] = location
+			}
+			for _, chunk := range content.Chunks {
+				key := chunkKey{chunk.Snapshot, chunk.Offset}
+				if _, isListed := s.index.chunks[key]; !isListed && chunk.Offset == 0 {
+					listing.Snapshots = append(listing.Snapshots, chunk.Snapshot)
+				}
+				s.index.chunks[key], chunkEnds[key] = location, chunk.Offset+uint64(len(chunk.Data))
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	listing.Snapshots = slices.DeleteFunc(listing.Snapshots, func(snapshot model.HeldSnapshot) bool {
+		key := chunkKey{snapshot: snapshot}
+		for chunkEnds[key] > key.offset {
+			key.offset = chunkEnds[key]
+		}
+		return key.offset != snapshot.Size
+	})
+	listing.Confirmed, listing.Loss = s.catalog.Confirmed, s.catalog.Loss
+	return listing, nil
+}
+
+func (s *store) scrubSegments() error {
+	_, err := s.listLog()
+	s.index = logIndex{}
+	return err
+}
+
+func (s *store) readBatch(location frameLocation) (*batch, error) {
+	sectors, _, err := s.readSectors(location.segment, location.offset, location.size)
+	if err != nil {
+		return nil, err
+	}
+	payload, _ := sectors.decodeFrame(sectors.firstSector)
+	if payload == nil {
+		return nil, fmt.Errorf("%s has no valid frame at offset %d", formatSegmentName(location.segment.FileIndex), location.offset)
+	}
+	content := &batch{}
+	return content, model.Decode(payload, content)
+}
+
+func (s *store) readEntries(revisions []model.Revision) (entries []model.HeldEntry, err error) {
+	var content *batch
+	var contentLocation frameLocation
+	for size := 0; len(revisions) > 0 && size < maxReplySize; revisions = revisions[1:] {
+		location, found := s.index.entries[revisions[0]]
+		if !found {
+			return nil, fmt.Errorf("the node holds no entry %d of term %d", revisions[0].Index, revisions[0].Term)
+		}
+		if location != contentLocation {
+			if content, err = s.readBatch(location); err != nil {
+				return nil, err
+			}
+			contentLocation = location
+		}
+		entry := content.Entries[slices.IndexFunc(content.Entries, func(entry model.HeldEntry) bool { return entry.Revision == revisions[0] })]
+		entries, size = append(entries, entry), size+entry.Msgsize()
+	}
+	return entries, nil
+}
+
+func (s *store) readChunk(key chunkKey) (*model.SnapshotChunk, error) {
+	location, found := s.index.chunks[key]
+	if !found {
+		return nil, fmt.Errorf("the node holds no chunk at offset %d of the snapshot at index %d", key.offset, key.snapshot.Revision.Index)
+	}
+	content, err := s.readBatch(location)
+	if err != nil {
+		return nil, err
+	}
+	return &content.Chunks[slices.IndexFunc(content.Chunks, func(chunk model.SnapshotChunk) bool { return chunkKey{chunk.Snapshot, chunk.Offset} == key })], nil
+}
+
+func (s *store) answerRead(request *wire.HeldLogRequest) *wire.HeldLogReply {
+	reply := &wire.HeldLogReply{ID: request.ID}
+	var err error
+	isListing := request.Snapshot == nil && len(request.Entries) == 0
+	if isListing {
+		reply.Listing, err = s.listLog()
+	} else if s.index.entries == nil {
+		_, err = s.listLog()
+	}
+	if err == nil && request.Snapshot != nil {
+		reply.Chunk, err = s.readChunk(chunkKey{*request.Snapshot, request.Offset})
+	} else if err == nil {
+		reply.Entries, err = s.readEntries(request.Entries)
+	}
+	if err != nil {
+		reply.Failure = err.Error()
+	}
+	return reply
+}

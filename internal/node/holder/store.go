@@ -1,0 +1,268 @@
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+const (
+	// Directory holds the package's files within a node's data directory.
+	Directory   = "metadata"
+	catalogFile = Directory + "/catalog"
+	// A segment has 1/segmentLogDivisor of the setting log_size, and at least minSegmentSize.
+	segmentLogDivisor = 64
+	minSegmentSize    = 64 << 10
+	maxSegmentSize    = 4 << 20
+	// entrySegmentCount is the number of segments that entries may fill before the node asks for a snapshot, unless that is larger.
+	entrySegmentCount = 2
+)
+
+// store is the files. Its methods block, and are never called concurrently.
+type store struct {
+	fileSystem  vfs.FS
+	segmentSize int64
+	// lastSalt is random in each run.
+	lastSalt uint64
+	// catalog includes the frames that the catalog file lacks. Unless isCatalogSynced is set, the file also lacks a change
+	// that must precede the next frame.
+	catalog         catalog
+	isCatalogSynced bool
+	// isInheritedSynced is set once the files that an earlier run wrote are known to be durable.
+	isInheritedSynced bool
+	// isLastSegmentClosed is set after a loss, because a scan ends at the first lost frame.
+	isLastSegmentClosed bool
+	// index is the result of the last listing.
+	index logIndex
+}
+
+func formatSegmentName(fileIndex int) string {
+	return fmt.Sprintf("%s/segment-%d", Directory, fileIndex)
+}
+
+// openStore reads the catalog and the last segment. It changes no file.
+func openStore(options Options) (*store, error) {
+	s := &store{fileSystem: options.FS, lastSalt: uint64(options.Run)}
+	s.segmentSize = min(max(options.LogSize/segmentLogDivisor/vfs.SectorSize*vfs.SectorSize, minSegmentSize), maxSegmentSize)
+	data, isDegraded, err := vfs.ReadMirrored(s.fileSystem, catalogFile)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return s, nil
+	case errors.Is(err, vfs.ErrCorrupt):
+		s.noteLoss(err.Error())
+		return s, nil
+	case err == nil:
+		s.isCatalogSynced, err = !isDegraded, model.Decode(data, &s.catalog)
+	}
+	if last := s.getLastSegment(); err == nil && last != nil {
+		err = s.scanSegment(*last, func(location frameLocation, content *batch) {
+			if location.offset >= last.End {
+				s.noteFrame(location.size, content)
+			}
+		})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the directory %s: %w", Directory, err)
+	}
+	return s, nil
+}
+
+func (s *store) getLastSegment() *segment {
+	if len(s.catalog.Segments) == 0 {
+		return nil
+	}
+	return &s.catalog.Segments[len(s.catalog.Segments)-1]
+}
+
+func (s *store) getEntryLimit() int64 {
+	return max(entrySegmentCount*s.segmentSize, s.catalog.SnapshotSize)
+}
+
+func (s *store) getSummary() Summary {
+	stored := &s.catalog
+	return Summary{stored.Confirmed, stored.Base, stored.Newest, stored.Loss, stored.Loss != "" || stored.EntrySize >= s.getEntryLimit()}
+}
+
+func (s *store) noteLoss(cause string) {
+	s.isLastSegmentClosed = true
+	if cause != s.catalog.Loss {
+		s.catalog.Loss, s.catalog.LossEnd, s.isCatalogSynced = cause, model.Revision{}, false
+	}
+}
+
+// noteFrame accounts for a frame at the end of the last segment.
+func (s *store) noteFrame(size int64, content *batch) {
+	stored, last := &s.catalog, s.getLastSegment()
+	last.End += size
+	stored.EntrySize += size
+	for _, entry := range content.Entries {
+		last.Newest = model.GetLaterRevision(last.Newest, entry.Revision)
+	}
+	for _, chunk := range content.Chunks {
+		last.Newest, stored.SnapshotSize = model.GetLaterRevision(last.Newest, chunk.Snapshot.Revision), int64(chunk.Snapshot.Size)
+		stored.EntrySize -= int64(len(chunk.Data))
+	}
+	stored.Newest, stored.Confirmed = model.GetLaterRevision(stored.Newest, last.Newest), model.GetLaterRevision(stored.Confirmed, content.Confirmed)
+}
+
+// writeRequests syncs the content of requests as one frame.
+func (s *store) writeRequests(requests []*wire.HoldRequest) error {
+	if err := s.syncInheritedFiles(); err != nil {
+		return err
+	}
+	var content batch
+	for _, request := range requests {
+		s.raiseBase(request)
+		content.Confirmed, content.Entries = model.GetLaterRevision(content.Confirmed, request.Confirmed), append(content.Entries, request.Entries...)
+		if request.Chunk != nil {
+			content.Chunks = append(content.Chunks, *request.Chunk)
+		}
+	}
+	if len(content.Entries)+len(content.Chunks) == 0 {
+		return s.syncCatalog()
+	}
+	payload := model.Append(nil, &content)
+	size := getFrameSize(len(payload))
+	if last := s.getLastSegment(); last == nil || s.isLastSegmentClosed || last.End > 0 && last.End+size > s.segmentSize {
+		if err := s.addSegment(); err != nil {
+			return err
+		}
+	}
+	// The catalog precedes the frame, which may overwrite a segment that the previous catalog lists.
+	if err := s.syncCatalog(); err != nil {
+		return err
+	}
+	if err := s.writeFrame(payload); err != nil {
+		return err
+	}
+	s.noteFrame(size, &content)
+	return nil
+}
+
+// syncInheritedFiles makes durable what the start has read. The previous run may have been killed before a sync.
+func (s *store) syncInheritedFiles() error {
+	if last := s.getLastSegment(); last != nil && !s.isInheritedSynced {
+		file, err := s.fileSystem.Open(formatSegmentName(last.FileIndex))
+		if err == nil {
+			err = errors.Join(vfs.SyncInheritedFile(file), file.Close(), s.fileSystem.SyncDirectory(Directory))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	s.isInheritedSynced = true
+	return nil
+}
+
+// raiseBase frees the segments that precede the base of request. The catalog stores both changes at once.
+func (s *store) raiseBase(request *wire.HoldRequest) {
+	stored := &s.catalog
+	if request.Base.IsAfter(stored.Base) {
+		stored.Base, stored.Confirmed = request.Base, model.GetLaterRevision(stored.Confirmed, request.Base)
+		stored.Segments = slices.DeleteFunc(stored.Segments, func(held segment) bool { return request.Base.IsAfter(held.Newest) })
+		stored.EntrySize, s.isCatalogSynced = 0, false
+	}
+	if stored.Loss != "" && stored.LossEnd == (model.Revision{}) {
+		stored.LossEnd = model.GetLaterRevision(request.Committed, stored.Newest)
+	}
+	if stored.Loss != "" && !stored.LossEnd.IsAfter(stored.Base) {
+		stored.Loss, stored.LossEnd, s.isCatalogSynced = "", model.Revision{}, false
+	}
+}
+
+func (s *store) syncCatalog() error {
+	if s.isCatalogSynced {
+		return nil
+	}
+	_, err := s.fileSystem.Stat(catalogFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = s.fileSystem.MakeDirectory(Directory)
+	}
+	if err == nil {
+		err = vfs.OverwriteMirrored(s.fileSystem, catalogFile, model.Append(nil, &s.catalog), vfs.MirrorAdjacent)
+	}
+	s.isCatalogSynced = err == nil
+	return err
+}
+
+func (s *store) writeFrame(payload []byte) (err error) {
+	last := s.getLastSegment()
+	file, err := s.fileSystem.Open(formatSegmentName(last.FileIndex))
+	if errors.Is(err, fs.ErrNotExist) {
+		s.noteLoss(err.Error())
+	}
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	file = vfs.UseDirectWrites(file)
+	return vfs.WriteDurablyAt(file, encodeFrame(last.Salt, last.End, payload), last.End)
+}
+
+// addSegment starts a segment in the first unused file.
+func (s *store) addSegment() error {
+	if err := s.allocateReserve(); err != nil {
+		return err
+	}
+	fileIndex := 0
+	for slices.ContainsFunc(s.catalog.Segments, func(held segment) bool { return held.FileIndex == fileIndex }) {
+		fileIndex++
+	}
+	if _, err := s.fileSystem.Stat(formatSegmentName(fileIndex)); err != nil || fileIndex >= s.catalog.FileCount {
+		if err := s.createFiles(fileIndex, fileIndex+1); err != nil {
+			return err
+		}
+	}
+	s.lastSalt, s.isLastSegmentClosed = xxh3.HashSeed(nil, s.lastSalt), false
+	s.catalog.Segments, s.isCatalogSynced = append(s.catalog.Segments, segment{FileIndex: fileIndex, Salt: s.lastSalt}), false
+	return nil
+}
+
+// countReservedFiles returns the number of files for the entries between two snapshots, and for both of those.
+func (s *store) countReservedFiles() int {
+	return int((s.getEntryLimit()+2*s.catalog.SnapshotSize)/s.segmentSize) + 2
+}
+
+func (s *store) lacksReserve() bool {
+	return s.isInheritedSynced && len(s.catalog.Segments) > 0 && s.catalog.FileCount < s.countReservedFiles()
+}
+
+// allocateReserve creates the unused files, unless they would take over half of the free space.
+func (s *store) allocateReserve() error {
+	first, end := s.catalog.FileCount, s.countReservedFiles()
+	if freeBytes, err := s.fileSystem.GetFreeBytes(); err != nil || first >= end || freeBytes < 2*int64(end-first)*s.segmentSize {
+		return err
+	}
+	return s.createFiles(first, end)
+}
+
+// createFiles allocates the segment files with the indexes from first to end.
+func (s *store) createFiles(first, end int) error {
+	if err := s.fileSystem.MakeDirectory(Directory); err != nil {
+		return err
+	}
+	for fileIndex := first; fileIndex < end; fileIndex++ {
+		file, err := s.fileSystem.Create(formatSegmentName(fileIndex))
+		if err != nil {
+			return err
+		}
+		if err = vfs.Allocate(file, s.segmentSize); vfs.IsFull(err) {
+			err = file.Truncate(0) // The file then grows with its frames, for which the disk may still have space.
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+	}
+	if err := s.fileSystem.SyncDirectory(Directory); err != nil {
+		return err
+	}
+	s.catalog.FileCount, s.isCatalogSynced = max(s.catalog.FileCount, end), false
+	return nil
+}
