@@ -64,9 +64,10 @@ type checker struct {
 	// approvedTokens lists the tokens that an operator has submitted.
 	approvedTokens []string
 	err            error
-	// minTermOffset is above the state's from a rollback until the rebuild.
-	// Meanwhile the records say nothing about the replicas.
-	minTermOffset uint64
+	// receipts holds every acknowledged write.
+	receipts map[observedEntry]*Call
+	// isRolledBack is set from a rollback until the rebuild. Meanwhile the records say nothing about the replicas.
+	isRolledBack bool
 	// isOutsideModel disables the checks, which hold only inside the fault model.
 	isOutsideModel bool
 }
@@ -127,7 +128,17 @@ func (c *Cluster) checkLossDetails(loss *metastate.StoredLoss, write *Call) {
 	}
 }
 
+// checkReceipt requires that no receipt repeats, even on another branch of the metadata log.
+func (c *Cluster) checkReceipt(call *Call) {
+	receipt := observedEntry{call.Partition, call.Response.Ballot, call.Response.Decree}
+	if earlier := c.checker.receipts[receipt]; earlier != nil && receipt.decree != 0 {
+		c.failf("the writes of %q and %q have the same receipt %+v", earlier.Key, call.Key, receipt)
+	}
+	c.checker.receipts[receipt] = call
+}
+
 func (c *Cluster) checkAcknowledgement(call *Call) {
+	c.checkReceipt(call)
 	truth := &c.checker.partitions[call.Partition]
 	if !slices.ContainsFunc(truth.decisions, func(stored decision) bool { return c.isLostBy(call.Partition, stored, call) }) {
 		truth.acknowledged = append(truth.acknowledged, call)
@@ -137,6 +148,9 @@ func (c *Cluster) checkAcknowledgement(call *Call) {
 
 // checkRecords examines the changes of the entry that has just been committed.
 func (c *Cluster) checkRecords() {
+	if _, isRebuild := c.findRebuildKind(); isRebuild {
+		c.checker.isRolledBack = false
+	}
 	for index, partition := range c.GetState().Partitions {
 		record, truth := partition.Record, &c.checker.partitions[index]
 		if record.Epoch == truth.epoch {
@@ -217,7 +231,7 @@ func (c *Cluster) checkEvent(record *model.Record, event *metastate.Event) {
 // checkReplicas compares every running replica with the committed record.
 func (c *Cluster) checkReplicas() {
 	defer c.checkApprovedKeys()
-	if c.GetState().TermOffset < c.checker.minTermOffset {
+	if c.checker.isRolledBack {
 		return
 	}
 	for index, partition := range c.GetState().Partitions {

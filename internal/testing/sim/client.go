@@ -57,6 +57,9 @@ type clientState struct {
 	isCongested bool
 }
 
+// ListCalls returns every request so far, in order.
+func (c *Cluster) ListCalls() []*Call { return c.clients.calls }
+
 // SetValueSize sets the size of later values.
 func (c *Cluster) SetValueSize(size int) { c.clients.valueSize = size }
 

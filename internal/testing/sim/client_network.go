@@ -54,6 +54,7 @@ func (r *nodeRun) SendClient(_ uint64, message wire.Message) {
 			c.failf("request %d was answered twice", response.ID)
 		}
 		sent.isAnswered = true
+		c.checkWriteOutcome(r, sent.call, &response)
 		if c.monitor != nil {
 			c.monitor.checkResponse(sent, &response)
 		}

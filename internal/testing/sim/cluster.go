@@ -65,10 +65,11 @@ type Cluster struct {
 	random  *rand.Rand
 	logger  *slog.Logger
 	scheduler
-	network network
-	meta    metaGroup
-	clients clientState
-	checker checker
+	network       network
+	meta          metaGroup
+	clients       clientState
+	checker       checker
+	confirmations confirmationMonitor
 	// duplicates lists the machines that share an ID with an element of Nodes, which has that ID's registered run.
 	duplicates []*Node
 	// runs keeps ended runs too.
@@ -94,6 +95,8 @@ func NewCluster(options Options) *Cluster {
 	if options.Configure != nil {
 		options.Configure(&c.Config.Settings)
 	}
+	c.confirmations.entries = make(map[model.Revision]*committedEntry)
+	c.checker.receipts = make(map[observedEntry]*Call)
 	c.checker.partitions = make([]partitionTruth, options.Partitions)
 	c.clients.routes = make([]wire.Route, options.Partitions)
 	for index := range options.Nodes {

@@ -182,7 +182,19 @@ func (c *Cluster) RollBack(length int) {
 	c.countFault("metadata rollback", length)
 	c.meta.log, c.meta.term = c.meta.log[:length:length], 0
 	c.meta.archive = c.newArchive()
-	c.meta.term, c.checker.minTermOffset = c.GetState().Applied.Term-c.GetState().TermOffset, c.GetState().TermOffset+1
+	c.meta.term, c.checker.isRolledBack = c.GetState().Applied.Term-c.GetState().TermOffset, true
+	c.confirmations.tip = c.confirmations.entries[c.GetState().Applied]
+}
+
+// IsHalted reports whether the metadata service has stored that a disk contradicts its log.
+func (c *Cluster) IsHalted() bool { return c.GetState().Rollback != "" }
+
+// findRebuildKind reports whether the last committed entry is the first of a rebuild's epoch, and of which kind.
+func (c *Cluster) findRebuildKind() (kind model.LeadershipKind, isRebuild bool) {
+	lineage := &c.GetState().Lineage
+	last := lineage.Last
+	isRebuild = last.Kind == model.LeadershipProvenRebuild || last.Kind == model.LeadershipForcedRebuild
+	return last.Kind, isRebuild && last.FirstIndex == last.LastIndex && (len(lineage.Earlier) == 0 || lineage.Earlier[len(lineage.Earlier)-1].Epoch != last.Epoch)
 }
 
 func (g *metaGroup) getNextRevision() model.Revision {
@@ -201,6 +213,7 @@ func (c *Cluster) commitProposals(count int) {
 		c.checkError(c.meta.archive.Apply(entry.revision, entry.command))
 		c.meta.archive.Flush()
 		c.followRegistrations()
+		c.addCommittedEntry()
 		if c.meta.onCommit != nil {
 			c.meta.onCommit()
 		}

@@ -83,6 +83,9 @@ func copyMessage(message wire.Message) wire.Message {
 func (c *Cluster) send(l *link, message wire.Message, receive func(wire.Message)) {
 	message = copyMessage(message)
 	c.observeEntries(message)
+	if reply, isHold := message.(*wire.HoldReply); isHold {
+		c.observeHold(c.Config.Nodes[l.from.address].Name, reply)
+	}
 	if c.monitor != nil {
 		receive = c.monitor.observeMessage(l, message, receive)
 	}

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// committedEntry is an entry that some metadata service has committed. The entries of all services form a tree.
+type committedEntry struct {
+	revision model.Revision
+	// parent is nil for the first entry, and after a forced rebuild, which continues no log.
+	parent *committedEntry
+	// roster is nil before model.ConfirmedLogVersion.
+	roster *model.Roster
+	// holders has the names of the nodes that have acknowledged the entry, or a snapshot that includes it.
+	holders     map[string]bool
+	isConfirmed bool
+}
+
+// confirmationMonitor derives from the holders' replies which entries are confirmed. It runs in scripts too.
+type confirmationMonitor struct {
+	entries map[model.Revision]*committedEntry
+	// tip is the last entry of the members' log, and lastConfirmed the end of the sequence of confirmed entries. Each may be nil.
+	tip, lastConfirmed *committedEntry
+}
+
+// isAncestorOf reports whether e is descendant or precedes it in its log.
+func (e *committedEntry) isAncestorOf(descendant *committedEntry) bool {
+	for descendant != nil && descendant != e {
+		descendant = descendant.parent
+	}
+	return descendant == e
+}
+
+func (e *committedEntry) findRoot() *committedEntry {
+	for e.parent != nil {
+		e = e.parent
+	}
+	return e
+}
+
+// hasQuorum reports whether holders satisfy each set of roster.
+func hasQuorum(roster *model.Roster, holders map[string]bool) bool {
+	return roster != nil && !slices.ContainsFunc(roster.ListSets(), func(set *model.QuorumSet) bool {
+		count, rackCounts := 0, make(map[string]int)
+		for _, node := range set.Nodes {
+			if holders[node.Name] && (set.RackCap == 0 || rackCounts[node.Rack] < set.RackCap) {
+				rackCounts[node.Rack]++
+				count++
+			}
+		}
+		return count < set.Quorum
+	})
+}
+
+// addCommittedEntry adds the entry that has just been committed to the tree. It requires that a proven rebuild keeps every confirmed entry.
+func (c *Cluster) addCommittedEntry() {
+	m, state := &c.confirmations, c.GetState()
+	entry := &committedEntry{revision: state.Applied, parent: m.tip, roster: state.Roster, holders: map[string]bool{}}
+	if kind, isRebuild := c.findRebuildKind(); isRebuild && kind == model.LeadershipForcedRebuild {
+		entry.parent = nil
+	} else if isRebuild {
+		entry.parent = m.entries[state.Lineage.Earlier[len(state.Lineage.Earlier)-1].GetLastRevision()]
+		if !m.lastConfirmed.isAncestorOf(entry) {
+			c.failf("the proven rebuild lacks the confirmed revision %v", m.lastConfirmed.revision)
+		}
+	}
+	m.entries[entry.revision], m.tip, entry.isConfirmed = entry, entry, entry.roster == nil
+}
+
+// observeHold follows a reply as the named node sends it.
+func (c *Cluster) observeHold(name string, reply *wire.HoldReply) {
+	if reply.ChunkEnd != 0 && reply.ChunkEnd == reply.Snapshot.Size {
+		c.addHolder(name, reply.Snapshot.Revision, model.Revision{})
+	}
+	if reply.Through != reply.After {
+		c.addHolder(name, reply.Through, reply.After)
+	}
+}
+
+// addHolder notes that the named node holds the entries that follow the revision after, through the revision last.
+func (c *Cluster) addHolder(name string, last, after model.Revision) {
+	m := &c.confirmations
+	if m.entries[last] == nil {
+		c.failf("%s holds revision %v, which no service has committed", name, last)
+	}
+	for entry := m.entries[last]; entry != nil && !entry.isConfirmed && entry.revision != after; entry = entry.parent {
+		entry.holders[name] = true
+	}
+	c.confirmEntries(m.entries[last])
+	c.confirmEntries(m.tip)
+}
+
+// confirmEntries confirms, in order, the entries through last that a quorum of their own or a later roster holds.
+func (c *Cluster) confirmEntries(last *committedEntry) {
+	var pending []*committedEntry
+	for entry := last; entry != nil && !entry.isConfirmed; entry = entry.parent {
+		pending = append(pending, entry)
+	}
+	for index, entry := range slices.Backward(pending) {
+		if !slices.ContainsFunc(pending[:index+1], func(later *committedEntry) bool { return hasQuorum(later.roster, entry.holders) }) {
+			return
+		}
+		c.checkSequence(entry)
+	}
+}
+
+// checkSequence confirms entry. It requires that the confirmed entries form one sequence between two forced rebuilds.
+func (c *Cluster) checkSequence(entry *committedEntry) {
+	last := c.confirmations.lastConfirmed
+	if !last.isAncestorOf(entry) && last.findRoot() == entry.findRoot() {
+		c.failf("the revisions %v and %v are both confirmed, and no log has both", last.revision, entry.revision)
+	}
+	entry.isConfirmed, c.confirmations.lastConfirmed = true, entry
+}
+
+// checkWriteOutcome requires that a primary tells the outcome of a write only under a confirmed record. A lone reader may repeat
+// the outcomes of earlier records.
+func (c *Cluster) checkWriteOutcome(run *nodeRun, call *Call, response *wire.Response) {
+	r := run.node.GetReplica(call.Partition)
+	if !call.Operation.IsWrite() || response.Status != wire.StatusOK || r == nil || r.GetRole() != model.RolePrimary {
+		return
+	}
+	if entry := c.confirmations.entries[r.GetRecord().Revision]; entry != nil && !entry.isConfirmed {
+		c.failf("%v answers a write of partition %d under the unconfirmed revision %v", run.address, call.Partition, entry.revision)
+	}
+}
