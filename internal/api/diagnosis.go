@@ -103,8 +103,12 @@ type Loss struct {
 	LikelyToTime     time.Time    `json:"likely_to_time"`
 	// Ballot is that of the last primary that may have assigned a decree at risk. An approval before cluster version 3 lacks it.
 	Ballot model.Ballot `json:"ballot,omitempty"`
-	// OwnBallots is set after a rebuild of the metadata. A decree above LastDecree is at risk too, unless it has such a ballot.
-	OwnBallots *BallotRange `json:"own_ballots,omitempty"`
+	// OwnBallots is set after a forced rebuild of the metadata. A receipt with any other ballot is at risk, whatever its decree.
+	OwnBallots model.BallotRanges `json:"own_ballots,omitempty"`
+	// OmittedBallots has those other ballots that this cluster has issued after the last record that the rebuild heard.
+	OmittedBallots model.BallotRanges `json:"omitted_ballots,omitempty"`
+	// RebuildBallot is the first ballot after that rebuild. A receipt with a lower one is also at risk above LastDecree.
+	RebuildBallot model.Ballot `json:"rebuild_ballot,omitempty"`
 }
 
 // KeyRange is the keys from Start to End, both included, that need one lost block. An empty End means

@@ -35,8 +35,8 @@ type RestoredHistory struct {
 	// FirstBallot and LastBallot bound the ballots of this cluster's writes. Every other ballot is the source's.
 	FirstBallot model.Ballot `json:"first_ballot"`
 	LastBallot  model.Ballot `json:"last_ballot"`
-	// SkippedTerms lists terms within those bounds whose ballots may be those of another restore.
-	SkippedTerms []model.TermRange `json:"skipped_terms,omitempty"`
+	// OwnBallots has the ballots within those bounds that this cluster has issued. Any other may be that of another restore.
+	OwnBallots model.BallotRanges `json:"own_ballots"`
 	// Seals lists, oldest first, the seals that end the ballots below FirstBallot.
 	Seals []RestoredSeal `json:"seals"`
 	// LostDecrees lists decrees below the last of Seals whose writes an approval has lost.

@@ -6,12 +6,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-// BallotRange is the ballots from First to Last, both included.
-type BallotRange struct {
-	First model.Ballot `json:"first"`
-	Last  model.Ballot `json:"last"`
-}
-
 // ListDecreeRanges returns, in order, exactly the decrees through LastDecree that an approval gives up.
 func (l *Loss) ListDecreeRanges() []model.DecreeRange {
 	last := model.DecreeRange{First: max(1, l.FirstDecree), Last: l.LastDecree}
@@ -36,13 +30,13 @@ func (l *Loss) CountDecrees(through model.Decree) (count int64) {
 
 // HasReceipt reports whether an approval gives up the write with that receipt.
 func (l *Loss) HasReceipt(ballot model.Ballot, decree model.Decree) bool {
-	if own := l.OwnBallots; own != nil && decree > l.LastDecree {
-		return ballot < own.First || ballot > own.Last
+	if l.IsUnlisted(ballot, decree) {
+		return true
 	}
 	hasKeptDecrees := len(l.DamagedDecrees) > 0
 	if l.LastDecreeSource == "decree_limit" && l.LastBallot == 0 && decree > l.CommittedThrough {
-		// After a rebuild of the metadata, a higher ballot may have reused the last decrees of the best copy.
-		hasKeptDecrees = ballot <= l.BestCopy.Ballot
+		// After a rebuild of the metadata, another ballot may have used the last decrees of the best copy.
+		hasKeptDecrees = ballot <= l.BestCopy.Ballot && (l.RebuildBallot == 0 || ballot == l.BestCopy.Ballot)
 	}
 	isKept := hasKeptDecrees && decree <= l.BestCopy.Decree && !model.ContainsDecree(l.DamagedDecrees, decree)
 	return max(1, l.FirstDecree) <= decree && decree <= l.LastDecree && !isKept && (l.LastBallot == 0 || ballot <= l.LastBallot)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
-	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -168,7 +167,8 @@ func (l *Leader) handleArchiveReply(read *archiveRead, reply *wire.TaskReply) {
 	}
 	record := read.task.Record
 	state := &l.partitions[record.Partition]
-	if l.isArchiveOfAnotherHistory(record, read.result.Record) {
+	// The position of another branch would hide the decrees of record from the loss report.
+	if archived := read.result.Record; archived != nil && !l.state.Contains(archived.Revision) {
 		read.result = wire.TaskReply{Error: archive.ErrForked.Error()}
 	}
 	l.checkArchivedTerm(record, read.result.Record)
@@ -179,23 +179,6 @@ func (l *Leader) handleArchiveReply(read *archiveRead, reply *wire.TaskReply) {
 	delete(l.archiveReads.requestedAt, record.Partition)
 	l.markDirty(record.Partition)
 	l.startArchiveReads()
-}
-
-// isArchiveOfAnotherHistory reports whether archived, which is nil or has a later ballot or epoch, does not continue record. The
-// archived position would then hide the decrees of record from the loss report.
-func (l *Leader) isArchiveOfAnotherHistory(record, archived *model.Record) bool {
-	if archived == nil {
-		return false
-	}
-	if !record.Rebuilt {
-		return uint64(archived.Ballot/model.BallotsPerTerm) > l.term+l.state.TermOffset
-	}
-	if l.state.Unheard.HasEntryAfterApproval(archived, record) {
-		return true
-	}
-	// The terms of two rebuilds do not order them, so archived may predate the writes that followed the approval after one.
-	hasWritesAfterRebuild := record.LostThrough >= metastate.UnknownDecreeLead && l.state.Partitions[record.Partition].Committed > record.LostThrough
-	return hasWritesAfterRebuild && archived.IsVoid(model.Position{Ballot: record.Ballot, Decree: record.LostThrough + 1})
 }
 
 // needsArchive reports whether the archive may reduce the loss of found.

@@ -243,7 +243,7 @@ func (l *Leader) describeFinding(found *finding) api.PartitionDiagnosis {
 	diagnosis.Reason += l.explainArchive(found)
 	diagnosis.WaitingFor = l.GetNodeNames(waitingFor)
 	l.describeMarkProofs(record, decision, &diagnosis)
-	diagnosis.Loss = l.AddOwnBallots(report.DescribeLoss(l.completeLoss(record, decision), decision.Point))
+	diagnosis.Loss = l.AddOwnBallots(record, report.DescribeLoss(l.completeLoss(record, decision), decision.Point))
 	if l.needsArchiveWaiver(found) {
 		diagnosis.Loss.Token += api.ArchiveWaiverSuffix
 	}

@@ -99,7 +99,7 @@ func TestNewLeaderDecidesNothingUntilEveryNodeCanHaveAnswered(t *testing.T) {
 func TestBallotIsAboveThoseOfEarlierTerms(t *testing.T) {
 	l, _ := newTestLeader()
 	receiveHeartbeats(l, roleLossReport, 0, 1, 2)
-	require.Greater(t, l.partitions[0].Round.Ballot, model.Ballot(2*model.BallotsPerTerm))
+	require.Greater(t, l.partitions[0].Round.Ballot, model.Ballot(2*model.BallotsPerLeadership))
 }
 
 func TestEvidenceNeedsTheFenceOfItsRound(t *testing.T) {

@@ -94,7 +94,7 @@ func (l *Leader) handleRegister(connection Connection, request wire.Register) {
 
 func (l *Leader) proposeRegistration(connection Connection, request wire.Register) {
 	session := l.getSession(request.Address.Node)
-	session.registering, session.lineage = connection.ID, lineageCursor{end: getDiskRevisions(request.Disk, request.Newest).LineageEnd}
+	session.registering, session.lineage = connection.ID, newLineageCursor(getDiskRevisions(request.Disk, request.Newest))
 	request.Disk = nil
 	l.command.Registrations = append(l.command.Registrations, request)
 }

@@ -243,7 +243,7 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 	}
 	if connection.ID != session.connection || heartbeat.Resume {
 		l.sendRebuiltGeneration(connection.ID, session.node)
-		session.lineage = lineageCursor{end: disk.LineageEnd}
+		session.lineage = newLineageCursor(disk)
 	}
 	session.connection = connection.ID
 	l.addresses.noteOwnIndex(l.state.GetNode(session.node).Index)

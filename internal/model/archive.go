@@ -117,20 +117,21 @@ type RestoreSource struct {
 	Fence Ballot
 	// Time is the requested restore point, in Unix nanoseconds.
 	Time int64
-	// SkippedTerms lists the terms that rebuilds of the metadata have skipped since. Another restore may have used them.
+	// SkippedTerms lists the terms that rebuilds of the metadata have skipped before LineageVersion. Another restore may have used them.
 	SkippedTerms []TermRange `json:"-"`
 }
 
 // TermRange is the terms from First to Last, both included.
 type TermRange struct {
-	First uint64 `json:"first"`
-	Last  uint64 `json:"last"`
+	First, Last uint64
 }
 
-// ContainsBallot reports whether one of ranges has the term of ballot.
-func ContainsBallot(ranges []TermRange, ballot Ballot) bool {
-	term := uint64(ballot / BallotsPerTerm)
-	return slices.ContainsFunc(ranges, func(terms TermRange) bool { return terms.First <= term && term <= terms.Last })
+// ListSkippedBallots returns the ballots of SkippedTerms.
+func (s *RestoreSource) ListSkippedBallots() (skipped BallotRanges) {
+	for _, terms := range s.SkippedTerms {
+		skipped = skipped.AddRange(BallotRange{First: GetLegacyBallotBase(terms.First), Last: GetLegacyBallotBase(terms.Last+1) - 1})
+	}
+	return skipped
 }
 
 // HoldsHistory reports whether record is sealed at a restored position. The receiver and record may be nil.

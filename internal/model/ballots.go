@@ -1,6 +1,9 @@
 package model
 
 import (
+	"bytes"
+	"encoding/json"
+	"fmt"
 	"slices"
 	"sort"
 )
@@ -71,4 +74,30 @@ func (r BallotRanges) AddRange(added BallotRange) BallotRanges {
 		added = BallotRange{First: min(added.First, r[start].First), Last: max(added.Last, r[end-1].Last)}
 	}
 	return slices.Concat(r[:start], BallotRanges{added}, r[end:])
+}
+
+// Intersect returns the ballots of r that are within bounds.
+func (r BallotRanges) Intersect(bounds BallotRange) (common BallotRanges) {
+	for _, held := range r {
+		if held.First <= bounds.Last && bounds.First <= held.Last {
+			common = append(common, BallotRange{First: max(held.First, bounds.First), Last: min(held.Last, bounds.Last)})
+		}
+	}
+	return common
+}
+
+// UnmarshalJSON also accepts the single range of a report that was saved before LineageVersion.
+func (r *BallotRanges) UnmarshalJSON(data []byte) error {
+	if bytes.HasPrefix(data, []byte("{")) {
+		data = slices.Concat([]byte("["), data, []byte("]"))
+	}
+	if err := json.Unmarshal(data, (*[]BallotRange)(r)); err != nil {
+		return err
+	}
+	for index, held := range *r {
+		if held.First > held.Last || index > 0 && held.First <= (*r)[index-1].Last {
+			return fmt.Errorf("ballot range %d to %d at index %d is empty or does not follow its predecessor", held.First, held.Last, index)
+		}
+	}
+	return nil
 }

@@ -15,6 +15,8 @@ type DiskRevisions struct {
 	LineageEnd Revision
 	// Held is the newest revision that it has stored as a holder.
 	Held Revision
+	// LineageLength counts the leaderships of its lineage. A repeated rebuild may have inserted others before LineageEnd.
+	LineageLength int
 }
 
 // LogContradiction is the evidence on a disk that a metadata log is outdated.

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *DiskRevisions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, z.Epoch.Number)
@@ -35,6 +35,7 @@ func (z *DiskRevisions) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Held")
 		return
 	}
+	o = msgp.AppendInt(o, z.LineageLength)
 	return
 }
 
@@ -113,6 +114,14 @@ func (z *DiskRevisions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LineageLength, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LineageLength")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -127,6 +136,6 @@ func (z *DiskRevisions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DiskRevisions) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Uint32Size + z.Newest.Msgsize() + z.Confirmed.Msgsize() + z.LineageEnd.Msgsize() + z.Held.Msgsize()
+	s = 1 + 1 + msgp.Uint32Size + msgp.Uint32Size + z.Newest.Msgsize() + z.Confirmed.Msgsize() + z.LineageEnd.Msgsize() + z.Held.Msgsize() + msgp.IntSize
 	return
 }

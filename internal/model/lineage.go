@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 )
@@ -61,7 +62,7 @@ func (l Leadership) hasSameStart(other Leadership) bool {
 
 // Lineage identifies every entry of one branch of the metadata log, across rebuilds. It is empty before LineageVersion.
 //
-// Its leaderships ascend by (Epoch, FirstIndex), and by BallotBase. No method changes an element of Earlier, so a copy of a
+// Its leaderships ascend by (Epoch, FirstIndex). No method changes an element of Earlier, so a copy of a
 // Lineage is independent of the original, and costs O(1).
 type Lineage struct {
 	Earlier []Leadership
@@ -109,13 +110,28 @@ func (l *Lineage) GetEnd() Revision { return l.Last.GetLastRevision() }
 
 // StartLeadership appends the leadership whose first entry has the term, index and stamp of first.
 func (l *Lineage) StartLeadership(first Revision, start LeadershipStart) {
-	base := GetNextBallotBase(max(l.Last.BallotBase, start.HeardBallot), first.Stamp)
+	previousBase := max(l.Last.BallotBase, start.HeardBallot)
+	if l.Last.Epoch.IsZero() {
+		previousBase = max(previousBase, l.Last.LastBallot) // It may span many terms.
+	}
+	base := GetNextBallotBase(previousBase, first.Stamp)
+	if start.Kind == LeadershipForcedRebuild {
+		l.OpenLastLeadership()
+	}
 	if !l.IsEmpty() {
 		l.Earlier = append(slices.Clip(l.Earlier), l.Last)
 	}
 	l.Last = Leadership{
 		Kind: start.Kind, Epoch: cmp.Or(start.Epoch, l.Last.Epoch), Term: first.Term, Stamp: first.Stamp,
 		FirstIndex: first.Index, LastIndex: first.Index, BallotBase: base, LastBallot: base, ReportsFrom: start.ReportsFrom,
+	}
+}
+
+// OpenLastLeadership adds every entry and ballot that the last leadership may have, for a lineage whose end is unknown. One
+// leadership has one log, so none of them is of another branch.
+func (l *Lineage) OpenLastLeadership() {
+	if !l.Last.Epoch.IsZero() {
+		l.Last.LastIndex, l.Last.LastBallot = math.MaxUint64, l.Last.BallotBase+BallotsPerLeadership-1
 	}
 }
 
@@ -160,22 +176,25 @@ func (l *Lineage) Contains(revision Revision) bool {
 }
 
 // ContainsBallot reports whether ballot is within the committed ballots of a leadership.
-func (l *Lineage) ContainsBallot(ballot Ballot) bool {
-	count := l.countLeaderships(func(held Leadership) bool { return held.BallotBase > ballot })
-	return count > 0 && ballot <= l.GetLeadership(count-1).LastBallot
-}
+func (l *Lineage) ContainsBallot(ballot Ballot) bool { return l.ListBallotRanges().Contains(ballot) }
 
-// ListBallotRanges returns the ballots that ContainsBallot accepts.
-func (l *Lineage) ListBallotRanges() (ranges BallotRanges) {
-	for index := range l.GetLength() {
-		held := l.GetLeadership(index)
-		if last := len(ranges) - 1; last >= 0 && ranges[last].Last+1 >= held.BallotBase {
-			ranges[last].Last = held.LastBallot
+// ListBallotRanges returns the committed ballots of all leaderships.
+func (l *Lineage) ListBallotRanges() BallotRanges {
+	ranges := make(BallotRanges, l.GetLength())
+	for index := range ranges {
+		ranges[index] = BallotRange{First: l.GetLeadership(index).BallotBase, Last: l.GetLeadership(index).LastBallot}
+	}
+	// A leadership that a repeated rebuild has inserted may have a higher base than its successor.
+	slices.SortFunc(ranges, func(a, b BallotRange) int { return cmp.Compare(a.First, b.First) })
+	merged := ranges[:0]
+	for _, next := range ranges {
+		if last := len(merged) - 1; last >= 0 && merged[last].Last+1 >= next.First {
+			merged[last].Last = max(merged[last].Last, next.Last)
 		} else {
-			ranges = append(ranges, BallotRange{First: held.BallotBase, Last: held.LastBallot})
+			merged = append(merged, next)
 		}
 	}
-	return ranges
+	return merged
 }
 
 // GetPrefix returns the lineage that ends at revision, or the empty one if l lacks that. Its last leadership keeps the ballots

@@ -56,7 +56,7 @@ func (n *Node) updateArchiver() {
 	}
 	if state.url, state.archiver, n.env.OnRelease = definition.Settings.Archive, nil, nil; state.url != "" {
 		cluster := archive.FormatClusterName(n.options.ClusterID, definition.Origin)
-		state.archiver = archiver.New(&n.env, access.OpenStore(state.url), cluster, access.Options)
+		state.archiver = archiver.New(&n.env, n.lineage.Get(), access.OpenStore(state.url), cluster, access.Options)
 		n.env.OnRelease = state.archiver.KeepEntries
 	}
 }

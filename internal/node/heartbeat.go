@@ -66,8 +66,7 @@ func (n *Node) HandleMetaMessage(message wire.Message) {
 		n.syncServiceEpoch(task.Epoch, func() { n.driver.SendMeta(&wire.TaskReply{ID: task.ID, Done: true, Dump: n.createDump(task)}) })
 		return
 	}
-	if task, isTask := message.(*wire.Task); isTask && task.Kind == wire.TaskReadLineage && !n.exited {
-		n.driver.SendMeta(&wire.TaskReply{ID: task.ID, Done: true, Lineage: n.lineage.Get()})
+	if task, isTask := message.(*wire.Task); isTask && !n.exited && n.answerLineageTask(task) {
 		return
 	}
 	if task, isTask := message.(*wire.Task); isTask && task.Kind == wire.TaskReportContents && !n.exited {

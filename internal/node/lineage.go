@@ -54,6 +54,7 @@ func (n *Node) getDiskRevisions() *model.DiskRevisions {
 	if disk.Epoch.IsZero() && disk.Held.Epoch.IsZero() {
 		return nil
 	}
+	disk.LineageLength = n.lineage.Get().GetLength()
 	disk.OmitCheckedRevisions()
 	return disk
 }
@@ -67,6 +68,28 @@ func (n *Node) getHighestBallot() model.Ballot {
 		}
 	}
 	return highest
+}
+
+// answerLineageTask reports whether task asks for a lineage.
+func (n *Node) answerLineageTask(task *wire.Task) bool {
+	reply := &wire.TaskReply{ID: task.ID, Done: true}
+	switch {
+	case task.Kind == wire.TaskReadLineage:
+		reply.Lineage = n.lineage.Get()
+	case task.Kind != wire.TaskReadArchivedLineages:
+		return false
+	case n.getOwnArchive() != nil:
+		own := n.getOwnArchive()
+		n.driver.Go(func() {
+			var err error
+			if reply.ArchivedLineages, err = own.ReadLineages(); err != nil {
+				reply.Error = err.Error()
+			}
+		}, func() { n.driver.SendMeta(reply) })
+		return true
+	}
+	n.driver.SendMeta(reply)
+	return true
 }
 
 // followLineage stores the lineage that ends at the revision of assignment. It returns false if the node has missed a part.

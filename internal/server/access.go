@@ -27,6 +27,7 @@ var requiredRoles = map[string]credentials.Role{
 	api.PathDiagnose:           credentials.RoleReader,
 	api.PathHistory:            credentials.RoleReader,
 	api.PathEvents:             credentials.RoleReader,
+	api.PathLineage:            credentials.RoleReader,
 	api.PathTimings:            credentials.RoleReader,
 	api.PathCheckStop:          credentials.RoleReader,
 	api.PathEstimateRebuild:    credentials.RoleReader,

@@ -42,6 +42,9 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	})
 	s.addArchiveHandlers(mux)
 	handleAdmin(mux, s, api.PathEvents, listEvents)
+	handleAdmin(mux, s, api.PathLineage, func(leader *meta.Leader, _ *api.Request, done func(api.Lineage, error)) {
+		done(leader.GetLineage(), nil)
+	})
 	handleAdmin(mux, s, api.PathTimings, func(leader *meta.Leader, _ *api.Request, done func(api.Timings, error)) {
 		done(leader.GetTimings(), nil)
 	})

@@ -29,6 +29,9 @@ const (
 	TaskReadArchive
 	// TaskReadLineage returns the node's lineage. A node answers it before it is registered. It needs model.LineageVersion.
 	TaskReadLineage
+	// TaskReadArchivedLineages returns the lineages in the archive. A node answers it before it is registered, if it supports
+	// model.LineageVersion.
+	TaskReadArchivedLineages
 )
 
 // The first byte of an export's cursor tells whether a key of the item's tables or an index of its entries follows.
@@ -151,4 +154,6 @@ type TaskReply struct {
 	Record *model.Record
 	// Lineage answers TaskReadLineage.
 	Lineage *model.Lineage
+	// ArchivedLineages answers TaskReadArchivedLineages. Each ends with the first entry of its last leadership.
+	ArchivedLineages []model.Lineage
 }

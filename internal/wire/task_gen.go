@@ -821,8 +821,8 @@ func (z TaskKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TaskReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendBool(o, z.Done)
 	o = msgp.AppendString(o, z.Error)
@@ -919,6 +919,14 @@ func (z *TaskReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Lineage.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ArchivedLineages)))
+	for za0006 := range z.ArchivedLineages {
+		o, err = z.ArchivedLineages[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ArchivedLineages", za0006)
 			return
 		}
 	}
@@ -1205,6 +1213,27 @@ func (z *TaskReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ArchivedLineages")
+			return
+		}
+		if cap(z.ArchivedLineages) >= int(zb0008) {
+			z.ArchivedLineages = (z.ArchivedLineages)[:zb0008]
+		} else {
+			z.ArchivedLineages = make([]model.Lineage, zb0008)
+		}
+		for za0006 := range z.ArchivedLineages {
+			bts, err = z.ArchivedLineages[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ArchivedLineages", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1260,6 +1289,10 @@ func (z *TaskReply) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Lineage.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.ArchivedLineages {
+		s += z.ArchivedLineages[za0006].Msgsize()
 	}
 	return
 }

@@ -155,7 +155,7 @@ func TestTokenBindsWhatAnApprovalLoses(t *testing.T) {
 func TestTokenIgnoresFencesAndTimes(t *testing.T) {
 	expected := computeToken(func(*tokenInput) {})
 	for name, change := range map[string]func(*tokenInput){
-		"fence ballot":          func(in *tokenInput) { in.evidence[0].Promised = openBallot + model.BallotsPerTerm },
+		"fence ballot":          func(in *tokenInput) { in.evidence[0].Promised = openBallot + model.BallotsPerLeadership },
 		"entry time":            func(in *tokenInput) { in.evidence[0].Spans[0].Time++ },
 		"seal time":             func(in *tokenInput) { in.record.Seals[0].Time++ },
 		"revision":              func(in *tokenInput) { in.record.Revision.Index++ },

@@ -19,6 +19,7 @@ func (r Reporter) ListEvents(query api.EventQuery) api.EventPage {
 		rule   string
 	}
 	page := api.EventPage{Groups: []api.EventGroup{}, Approvals: []api.Approval{}}
+	lineage := r.GetLineage()
 	groupIndexes, eventCount := map[groupKey]int{}, 0
 	for partition := query.FirstPartition; partition < model.PartitionID(len(r.source.GetState().Partitions)); partition++ {
 		if eventCount >= eventsPerPage {
@@ -27,10 +28,11 @@ func (r Reporter) ListEvents(query api.EventQuery) api.EventPage {
 		}
 		history := r.source.GetState().Partitions[partition].GetEvents()
 		eventCount += len(history)
-		missing := findMissingReports(r.source.GetState(), partition, history)
-		if restored := describeRestoredHistory(r.source.GetState(), partition, history); restored != nil {
+		missing := findMissingReports(r.source.GetState(), partition, history, lineage.RebuildBallot)
+		if restored := describeRestoredHistory(r.source.GetState(), partition, history, lineage.Ballots); restored != nil {
 			if !restored.Time.Before(query.Since) {
 				page.Restores = append(page.Restores, *restored)
+				eventCount += len(restored.OwnBallots)
 			}
 			if missing != nil && missing.Before.Before(restored.Time) && !missing.Before.IsZero() {
 				missing.Before = restored.Time // The source's approvals may be later than the new cluster's first event.
@@ -45,7 +47,10 @@ func (r Reporter) ListEvents(query api.EventQuery) api.EventPage {
 				continue
 			}
 			if event.Kind == metastate.EventApproval {
-				page.Approvals = append(page.Approvals, api.Approval{Partition: partition, Event: r.describeEvent(event)})
+				approval := api.Approval{Partition: partition, Event: r.describeEvent(partition, event)}
+				if page.Approvals = append(page.Approvals, approval); approval.Loss != nil {
+					eventCount += len(approval.Loss.OwnBallots) + len(approval.Loss.OmittedBallots)
+				}
 			}
 			key := groupKey{event.Time / int64(time.Second), event.Kind, event.Rule}
 			if _, exists := groupIndexes[key]; !exists {

@@ -13,9 +13,9 @@ func (r Reporter) GetHistory(partition model.PartitionID) api.History {
 		Approvals: []api.Event{}, DropHistory: r.GetDropHistory(partition, 0), Donations: []api.Donation{},
 	}
 	events := r.source.GetState().Partitions[partition].GetEvents()
-	history.MissingReports = findMissingReports(r.source.GetState(), partition, events)
+	history.MissingReports = findMissingReports(r.source.GetState(), partition, events, r.GetLineage().RebuildBallot)
 	for _, stored := range events {
-		event := r.describeEvent(&stored)
+		event := r.describeEvent(partition, &stored)
 		history.Events = append(history.Events, event)
 		if event.RecoveryPoint != nil {
 			history.Seals = append(history.Seals, event)
@@ -47,12 +47,12 @@ func (r Reporter) GetDropHistory(partition model.PartitionID, limit int) []api.E
 	}
 	events := make([]api.Event, len(changes))
 	for index, change := range changes {
-		events[index] = r.describeEvent(change)
+		events[index] = r.describeEvent(partition, change)
 	}
 	return events
 }
 
-func (r Reporter) describeEvent(stored *metastate.Event) api.Event {
+func (r Reporter) describeEvent(partition model.PartitionID, stored *metastate.Event) api.Event {
 	event := api.Event{
 		Epoch: stored.Epoch, Ballot: stored.Ballot, Time: ToTime(stored.Time), Kind: stored.Kind.String(), Reason: stored.Reason,
 		Dropped: r.GetNodeNames(stored.Dropped), WriteSet: r.GetNodeNames(stored.WriteSet), Operator: stored.Operator,
@@ -62,7 +62,7 @@ func (r Reporter) describeEvent(stored *metastate.Event) api.Event {
 		return event
 	}
 	event.Rule, event.Evidence = stored.Rule, describeSurvivors(stored.Evidence, r.source.GetNodeName)
-	event.Loss = r.AddOwnBallots(DescribeLoss(stored.Loss, stored.Point))
+	event.Loss = r.addOwnBallots(r.source.GetState().Partitions[partition].Record, DescribeLoss(stored.Loss, stored.Point), stored.Ballot)
 	if stored.Loss == nil || stored.Loss.First != 0 && stored.Loss.LastBallot == 0 {
 		event.RecoveryPoint = new(ToPoint(stored.Point))
 	}

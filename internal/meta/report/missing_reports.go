@@ -11,7 +11,8 @@ import (
 )
 
 // findMissingReports bounds the approved losses that partition's record shows and its events lack. It returns nil if there are none.
-func findMissingReports(state *metastate.State, partition model.PartitionID, events []metastate.Event) *api.MissingReports {
+// rebuildBallot is that of the last forced rebuild, which has removed the earlier events, or 0.
+func findMissingReports(state *metastate.State, partition model.PartitionID, events []metastate.Event, rebuildBallot model.Ballot) *api.MissingReports {
 	record := state.Partitions[partition].Record
 	if record == nil {
 		return nil
@@ -47,9 +48,8 @@ func findMissingReports(state *metastate.State, partition model.PartitionID, eve
 	missing.LastDecree = max(missing.LastDecree, findLastUnreportedEntry(record, sealApprovals))
 	if metastate.MayHaveDroppedApprovals(approvalCount) {
 		missing.LastDecree = max(missing.LastDecree, boundErasedApprovals(record, sealApprovals, math.MaxUint64))
-	} else if state.TermOffset != 0 {
-		firstOwnBallot := model.Ballot((state.TermOffset + 1) * model.BallotsPerTerm)
-		missing.LastDecree = max(missing.LastDecree, boundErasedApprovals(record, sealApprovals, firstOwnBallot))
+	} else if rebuildBallot != 0 {
+		missing.LastDecree = max(missing.LastDecree, boundErasedApprovals(record, sealApprovals, rebuildBallot))
 	}
 	for _, found := range record.Contradictions {
 		isReported := slices.ContainsFunc(contradictionApprovals, func(approval *metastate.Event) bool {

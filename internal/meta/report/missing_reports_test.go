@@ -44,6 +44,6 @@ func TestRecordBoundsTheApprovalsThatItsHistoryLacks(t *testing.T) {
 		for _, loss := range test.losses {
 			events = append(events, metastate.Event{Kind: metastate.EventApproval, Time: 9, Loss: &loss, Point: model.Position{Decree: loss.First - 1}})
 		}
-		require.Equal(t, test.expected, findMissingReports(state, 0, events), name)
+		require.Equal(t, test.expected, findMissingReports(state, 0, events, 0), name)
 	}
 }

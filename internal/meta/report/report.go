@@ -3,6 +3,7 @@
 package report
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
@@ -17,10 +18,13 @@ type Source interface {
 }
 
 // Reporter writes the reports that need a Source.
-type Reporter struct{ source Source }
+type Reporter struct {
+	source  Source
+	ballots *atomic.Pointer[ballotSummary]
+}
 
 // NewReporter returns a Reporter that reads source at each call.
-func NewReporter(source Source) Reporter { return Reporter{source} }
+func NewReporter(source Source) Reporter { return Reporter{source, &atomic.Pointer[ballotSummary]{}} }
 
 // GetNodeNames returns the name of each of nodes, and never nil.
 func (r Reporter) GetNodeNames(nodes []model.NodeID) []string {

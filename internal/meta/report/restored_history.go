@@ -10,13 +10,14 @@ import (
 )
 
 // describeRestoredHistory returns the writes of the source cluster that partition keeps, or nil if the cluster was not restored.
-func describeRestoredHistory(state *metastate.State, partition model.PartitionID, events []metastate.Event) *api.RestoredHistory {
+// issued has the ballots of the lineage.
+func describeRestoredHistory(state *metastate.State, partition model.PartitionID, events []metastate.Event, issued model.BallotRanges) *api.RestoredHistory {
 	source, record := state.Definition.GetRestoreSource(), state.Partitions[partition].Record
 	if source == nil || record == nil {
 		return nil
 	}
 	history := &api.RestoredHistory{Partition: partition, Time: ToTime(record.LastSeal().Time), FirstBallot: source.Fence, LastBallot: record.Ballot}
-	history.SkippedTerms = source.SkippedTerms
+	history.OwnBallots = issued.Intersect(model.BallotRange{First: source.Fence, Last: record.Ballot}).Subtract(source.ListSkippedBallots())
 	if index := slices.IndexFunc(events, func(event metastate.Event) bool { return event.Ballot >= source.Fence }); index >= 0 {
 		history.Time = ToTime(events[index].Time)
 	}

@@ -22,7 +22,7 @@ func TestRestoredRecordBoundsLossesOfItsSource(t *testing.T) {
 		Definition: &model.Definition{RestoreSource: &model.RestoreSource{Fence: 20}}, Partitions: []metastate.Partition{{Record: record}},
 	}
 	index := triage.LossIndex{}
-	index.AddRestoredHistory(*describeRestoredHistory(state, 0, nil))
+	index.AddRestoredHistory(*describeRestoredHistory(state, 0, nil, model.BallotRanges{{First: 20, Last: 99}}))
 	require.Equal(t, triage.MatchPartition, index.AssessKey(triage.KeyQuery{}).Match)
 	for name, test := range map[string]struct {
 		receipt  api.Point
@@ -51,9 +51,9 @@ func TestRestoredRecordBoundsContradictionsOfItsSource(t *testing.T) {
 	state := &metastate.State{
 		Definition: &model.Definition{RestoreSource: &model.RestoreSource{Fence: 20}}, Partitions: []metastate.Partition{{Record: record}},
 	}
-	require.Nil(t, findMissingReports(state, 0, nil))
+	require.Nil(t, findMissingReports(state, 0, nil, 0))
 	index := triage.LossIndex{}
-	index.AddRestoredHistory(*describeRestoredHistory(state, 0, nil))
+	index.AddRestoredHistory(*describeRestoredHistory(state, 0, nil, nil))
 	require.True(t, index.AssessKey(triage.KeyQuery{Receipt: &api.Point{Ballot: 3, Decree: 7}}).AtRisk)
 	require.False(t, index.AssessKey(triage.KeyQuery{Receipt: &api.Point{Ballot: 6, Decree: 8}}).AtRisk)
 }

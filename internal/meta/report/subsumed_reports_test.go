@@ -27,7 +27,7 @@ func TestStoredApprovalHidesNoMissingReport(t *testing.T) {
 	ofManyRanges := newApproval(1000, metastate.StoredLoss{First: 100, Last: 610, Entries: manyRanges})
 	ofSeal := newApproval(1000, metastate.StoredLoss{First: 1001, Last: 1100, Source: recovery.SourceSeal})
 	ofOwnSeal := ofSeal
-	ofOwnSeal.Point.Ballot = 2 * model.BallotsPerTerm
+	ofOwnSeal.Point.Ballot = 2 * model.BallotsPerLeadership
 	ofTail := newApproval(1000, metastate.StoredLoss{First: 1001, Last: 9000, Source: recovery.SourceDecreeLimit})
 	ofLaterTail := newApproval(5000, metastate.StoredLoss{First: 5001, Last: 9000, Source: recovery.SourceDecreeLimit})
 	ofContradiction := newApproval(1000, metastate.StoredLoss{First: 5, Last: 70, LastBallot: 2})
@@ -36,10 +36,10 @@ func TestStoredApprovalHidesNoMissingReport(t *testing.T) {
 	}
 	type events = []metastate.Event
 	for name, test := range map[string]struct {
-		record     model.Record
-		events     events
-		termOffset uint64
-		expected   model.Decree
+		record        model.Record
+		events        events
+		rebuildBallot model.Ballot
+		expected      model.Decree
 	}{
 		"missing entry":                 {newRecord(model.Seal{}, entry), events{ofTail}, 1, 51},
 		"stored entry":                  {newRecord(model.Seal{}, entry), events{ofEntry, ofTail}, 1, 0},
@@ -55,10 +55,10 @@ func TestStoredApprovalHidesNoMissingReport(t *testing.T) {
 		"longer contradiction":          {newContradicted(5, model.Position{Ballot: 2, Decree: 71}), events{ofContradiction}, 1, 71},
 		"contradiction, higher ballot":  {newContradicted(5, model.Position{Ballot: 3, Decree: 70}), events{ofContradiction}, 1, 70},
 	} {
-		state := &metastate.State{TermOffset: test.termOffset, Partitions: []metastate.Partition{{Record: &test.record}}}
+		state := &metastate.State{Partitions: []metastate.Partition{{Record: &test.record}}}
 		t.Run(name, func(t *testing.T) {
 			var lastDecree model.Decree
-			if missing := findMissingReports(state, 0, test.events); missing != nil {
+			if missing := findMissingReports(state, 0, test.events, test.rebuildBallot); missing != nil {
 				lastDecree = missing.LastDecree
 			}
 			require.Equal(t, test.expected, lastDecree)

@@ -25,7 +25,7 @@ func failOver(state *State) {
 		{Kind: EventAdd, Reason: "a learner holds every committed write", WriteSet: nodes},
 	} {
 		record := *state.Partitions[0].Record
-		record.Epoch, record.Ballot = record.Epoch+1, record.Ballot+model.BallotsPerTerm
+		record.Epoch, record.Ballot = record.Epoch+1, record.Ballot+model.BallotsPerLeadership
 		event.Epoch, event.Ballot, event.Time = record.Epoch, record.Ballot, 1<<60
 		if event.Kind == EventSeal {
 			event.Point = model.Position{Ballot: record.Ballot - 1, Decree: model.Decree(record.Epoch) << 24}

@@ -33,6 +33,9 @@ type Archiver struct {
 	options         Options
 	store           *countingStore
 	archive, reader *archive.Archive
+	// lineage is the node's. storedLeadership is the ballot base of the last leadership that the archive is known to have.
+	lineage          *model.Lineage
+	storedLeadership model.Ballot
 	// streams is sorted by partition.
 	streams     []*stream
 	byPartition map[model.PartitionID]*stream
@@ -46,8 +49,8 @@ type Archiver struct {
 }
 
 // New returns the Archiver of the named cluster.
-func New(env *replica.Environment, store archive.Store, cluster string, options Options) *Archiver {
-	a := &Archiver{env: env, options: options, store: &countingStore{Store: store}, byPartition: map[model.PartitionID]*stream{}}
+func New(env *replica.Environment, lineage *model.Lineage, store archive.Store, cluster string, options Options) *Archiver {
+	a := &Archiver{env: env, lineage: lineage, options: options, store: &countingStore{Store: store}, byPartition: map[model.PartitionID]*stream{}}
 	a.archive, a.tablePool = archive.New(a.store, cluster, options.Concurrency), env.Tables.NewWorkerPool(maxJobCount)
 	a.reader = archive.New(store, cluster, options.Concurrency)
 	// An earlier Archiver of this run has used lower sequences.

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 )
 
@@ -13,45 +12,39 @@ import (
 // batches count as uploads of that history.
 func (a *Archiver) startRecord(s *stream, finish func(error)) {
 	record, writer, isForkProven := s.replica.GetRecord(), s.writer, a.isForkProven(s)
-	followsSkippedTerms := writer.Ballot/model.BallotsPerTerm >= model.UnknownTermLead
+	lineage, followsForcedRebuild := *a.lineage, len(record.OmittedBallots) > 0
+	isLineageStored := lineage.Last.BallotBase == a.storedLeadership && (s.startCount == 1 || lineage.IsEmpty()) // A restart follows lost objects.
 	// A server without a lease may be deposed, and its batches may fill a gap of its successor. An audit checks it instead.
-	mustCheckBallot := s.conflictAt != 0 || followsSkippedTerms && a.env.HasLease()
-	if followsSkippedTerms && !mustCheckBallot {
+	mustCheckBallot := s.conflictAt != 0 || followsForcedRebuild && a.env.HasLease()
+	if followsForcedRebuild && !mustCheckBallot {
 		s.base = baseUnknown
 	}
-	committed := getCommittedPoint(s.replica)
-	hasWriteAfterConflict := committed.Position.Ballot == writer.Ballot && committed.Position.Decree > s.conflictDecree
+	committed := s.replica.GetCommitted()
+	hasWriteAfterConflict := committed.Ballot == writer.Ballot && committed.Decree > s.conflictDecree
 	a.runRequests(func() (err error) {
 		if mustCheckBallot {
 			err = a.archive.CheckBallot(record.Partition, writer.Ballot)
+		}
+		if err == nil && !isLineageStored {
+			err = a.archive.PutLineage(lineage)
 		}
 		switch {
 		case err == nil:
 			return a.archive.PutRecord(writer, record)
 		case isForkProven && errors.Is(err, archive.ErrHigherBallot):
-			return cmp.Or(a.maybePutForkMarker(record, committed, hasWriteAfterConflict), err)
+			return cmp.Or(a.maybePutForkMarker(record, &lineage, committed, hasWriteAfterConflict), err)
 		default:
 			return err
 		}
-	}, func() { s.record, s.conflictAt = record, 0 }, finish)
+	}, func() { s.record, s.conflictAt, a.storedLeadership = record, 0, lineage.Last.BallotBase }, finish)
 }
 
 // maybePutForkMarker runs on a worker. A server that is only outdated stores no marker, which would discard a complete archive.
-func (a *Archiver) maybePutForkMarker(record *model.Record, committed archive.Point, hasWriteAfterConflict bool) error {
-	if !hasWriteAfterConflict {
-		if isDivergent, err := a.archive.HasDivergentWrite(record, committed); !isDivergent {
-			return err
-		}
+func (a *Archiver) maybePutForkMarker(record *model.Record, lineage *model.Lineage, committed model.Position, hasWriteAfterConflict bool) error {
+	if lacksWrite, err := a.archive.LacksUnreportedWrite(lineage, committed, hasWriteAfterConflict); !lacksWrite {
+		return err
 	}
 	return a.archive.PutForkMarker(record.Partition, record.Ballot)
-}
-
-func getCommittedPoint(r *replica.Replica) archive.Point {
-	point := archive.Point{Position: r.GetCommitted(), Time: r.GetManifest().Time}
-	if entries := r.GetCommittedEntries(); len(entries) > 0 {
-		point.Time = entries[len(entries)-1].Time
-	}
-	return point
 }
 
 // noteConflict takes the result of a job. After a conflict, only startRecord runs.

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/tools/load"
 )
@@ -81,13 +84,31 @@ func runCheck(command *cobra.Command, paths []string, flags checkFlags) error {
 	if len(operations) == 0 {
 		return errors.New("the histories hold no operation")
 	}
-	result := history.Check(operations, history.Options{
-		Losses: losses, PartitionCount: files[0].PartitionCount, Timeout: flags.timeout, RequiresFinalReads: hasCluster,
-	})
+	options := history.Options{Losses: losses, PartitionCount: files[0].PartitionCount, Timeout: flags.timeout, RequiresFinalReads: hasCluster}
+	if hasOpenReport := slices.ContainsFunc(losses, func(loss history.Loss) bool { return loss.Report.IsOpen() }); hasOpenReport && hasCluster {
+		if options.Lineage, err = fetchLineage(command); err != nil {
+			return fmt.Errorf("the report of a forced rebuild needs the cluster's lineage: %w", err)
+		}
+	} else if hasOpenReport {
+		command.PrintErrln("Without --cluster, the report of a forced rebuild tolerates only the losses within its decrees.")
+	}
+	result := history.Check(operations, options)
 	if err := printResult(command, result, func(output io.Writer) { printCheckResult(output, result) }); err != nil {
 		return err
 	}
 	return result.GetError()
+}
+
+func fetchLineage(command *cobra.Command) (*api.Lineage, error) {
+	cluster, err := loadCluster(command)
+	if err != nil {
+		return nil, err
+	}
+	client, err := admin.OpenClient(cluster, os.Getenv(credentialVariable))
+	if err != nil {
+		return nil, fmt.Errorf("%w; $%s selects another operator or reader credential", err, credentialVariable)
+	}
+	return client.GetLineage(command.Context())
 }
 
 func loadLosses(paths []string) ([]history.Loss, error) {

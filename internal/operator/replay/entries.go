@@ -39,7 +39,7 @@ func (r *lossReplay) readEntries(ctx context.Context) ([]*candidate, error) {
 	entries := make(map[api.Point]candidate)
 	for _, item := range r.Items {
 		overlapsItem := func(loss *api.Loss) bool {
-			return loss.FirstDecree <= item.LastDecree && (item.FirstDecree <= loss.LastDecree || loss.OwnBallots != nil)
+			return loss.FirstDecree <= item.LastDecree && item.FirstDecree <= loss.LastDecree || loss.IsOpen()
 		}
 		if r.findLoss(overlapsItem) == nil {
 			continue

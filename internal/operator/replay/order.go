@@ -59,7 +59,7 @@ func (r *lossReplay) selectNewest(checkpoints []*lostCheckpoint, versions, entri
 // different write has a higher ballot. The decrees of an unheard rebuild are not comparable with those of another history.
 func hasConflictingOrder(writes []*candidate) bool {
 	first := writes[0]
-	return first.loss.OwnBallots != nil && first.order.Decree > first.loss.LastDecree &&
+	return first.loss.IsOpen() && first.order.Decree > first.loss.LastDecree &&
 		slices.ContainsFunc(writes, func(other *candidate) bool {
 			return other.order.Ballot > first.order.Ballot && !other.hasSameEffect(first)
 		})

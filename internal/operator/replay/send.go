@@ -37,9 +37,13 @@ type candidate struct {
 	isInferred bool
 	// isUncertain is set unless the write is known to be its key's newest. It is then only evaluated, as in a dry run.
 	isUncertain bool
+	// hasForeignVersion is set if a lost write of the key is of another branch, so that the newest one is unknown.
+	hasForeignVersion bool
 	// outcome is empty until it is known.
 	outcome Outcome
 }
+
+func (c *candidate) isForeign() bool { return c.loss.IsForeign(c.order.Ballot, c.order.Decree) }
 
 func (r *lossReplay) queueWrite(ctx context.Context, write candidate) error {
 	// The history has used the decrees of a contradiction again.
@@ -50,12 +54,18 @@ func (r *lossReplay) queueWrite(ctx context.Context, write candidate) error {
 		write.since = min(write.since, write.loss.FirstDecree-1)
 	}
 	// The history continues after LastDecree, which can be below the decrees of an unheard rebuild.
-	if write.loss.OwnBallots != nil {
+	if write.loss.IsOpen() {
 		write.since = min(write.since, write.loss.LastDecree)
 	}
 	// Ballots never fall within one history. So this write is of another than the best copy, whose writes below since may be newer.
 	if best := write.loss.BestCopy; write.order.Ballot < best.Ballot && write.since > best.Decree {
 		write.isUncertain = true
+	}
+	// After a fork, the best copy may have used the decree of this write, and lower ones, for newer writes.
+	write.isUncertain = write.isUncertain || write.loss.IsOpen() && write.order.Ballot < write.loss.BestCopy.Ballot
+	write.hasForeignVersion = write.isForeign() || slices.ContainsFunc(write.versions, (*candidate).isForeign)
+	if write.hasForeignVersion && write.Operation != api.OperationDamaged {
+		write.outcome = ""
 	}
 	if r.pending = append(r.pending, write); len(r.pending) < MaxPendingCount {
 		return nil
@@ -89,10 +99,13 @@ func (r *lossReplay) sendPending(ctx context.Context) error {
 }
 
 func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, error) {
-	if write.isInferred {
+	if write.isInferred || write.hasForeignVersion {
 		if isPresent, err := r.isPresent(ctx, write); err != nil || isPresent {
 			return OutcomePresent, err
 		}
+	}
+	if write.hasForeignVersion {
+		return OutcomeUndecidable, nil
 	}
 	response, err := r.Store.Execute(ctx, r.newRequest(write))
 	switch {

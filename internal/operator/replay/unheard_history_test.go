@@ -7,17 +7,35 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-// The entries are of an unheard rebuild. The checkpoint has later writes under lower decrees, which a second approval has lost.
+// The entries follow an approval that the rebuild did not hear. The checkpoint has later writes under lower decrees, which a second approval has lost.
 func TestWriteAboveTheReportSupersedesNoCheckpointOfAHigherBallot(t *testing.T) {
 	expected := map[string]version{"changed": {"kept", 101}, "unchanged": {"kept", 5}}
 	f := newFixture(maps.Clone(expected))
-	f.loss.OwnBallots = &api.BallotRange{First: lastBallot, Last: lastBallot}
+	f.loss.OwnBallots, f.loss.OmittedBallots = model.BallotRanges{{First: lastBallot, Last: lastBallot}}, model.BallotRanges{{First: 5, Last: 5}}
 	f.laterApprovals = []api.Event{{Loss: &api.Loss{FirstDecree: 102, LastDecree: 200, Ballot: lastBallot}}}
 	f.addItem(503, newWrite(5, 501, "set", "changed"), newWrite(5, 502, "set", "unchanged"), newWrite(5, 503, "set", "other"))
 	f.addTables(110, 1, map[string]version{"changed": {"newest", 105}, "unchanged": {"newest", 106}})
 	require.Equal(t, []string{"other@503 applied", "unchanged@502 undecidable", "changed@501 undecidable"}, f.runReplay(t, Options{}))
 	expected["other"] = version{"lost503", 1000}
+	require.Equal(t, expected, f.keys)
+}
+
+func TestWriteOfAnotherBranchIsNeverReplayed(t *testing.T) {
+	const foreignBallot = lastBallot + 2
+	expected := map[string]version{"newer": {"kept", 8}, "shared": {"kept", 2}}
+	f := newFixture(maps.Clone(expected))
+	f.loss.OwnBallots, f.loss.RebuildBallot = model.BallotRanges{{Last: lastBallot + 1}}, lastBallot+1
+	f.addItem(12, newWrite(lastBallot, 11, "set", "both"), newWrite(lastBallot, 12, "set", "own"))
+	f.addItem(501, newWrite(foreignBallot, 9, "set", "newer"), newWrite(foreignBallot, 50, "set", "both"), newWrite(foreignBallot, 501, "set", "absent"))
+	f.addTables(6, 1, map[string]version{"shared": {"kept", 2}, "table": {"lost", 6}})
+	f.items[len(f.items)-1].LastBallot = foreignBallot
+	require.ElementsMatch(t, []string{
+		"absent@501 undecidable", "both@50 undecidable", "both@11 undecidable", "newer@9 undecidable", "table@6 undecidable",
+		"shared@2 already_present", "own@12 applied",
+	}, f.runReplay(t, Options{}))
+	expected["own"] = version{"lost12", 1000}
 	require.Equal(t, expected, f.keys)
 }

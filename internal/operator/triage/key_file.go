@@ -108,7 +108,7 @@ func cutReceipt(line []byte) (key []byte, numbers [3]uint64, found bool) {
 		}
 		key = bytes.TrimRight(key[:separatorIndex], " \t,;[")
 	}
-	if numbers[1] < model.BallotsPerTerm || numbers[2] == 0 || len(key) == 0 {
+	if numbers[1] < model.BallotsPerLeadership || numbers[2] == 0 || len(key) == 0 {
 		return line, numbers, false
 	}
 	return key, numbers, true

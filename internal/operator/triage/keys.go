@@ -183,14 +183,11 @@ func matchRestoredHistory(history *api.RestoredHistory, receipt *api.Point) Matc
 	if receipt == nil {
 		return MatchPartition
 	}
-	if model.ContainsBallot(history.SkippedTerms, receipt.Ballot) {
-		return MatchReceipt
-	}
-	if history.FirstBallot <= receipt.Ballot && receipt.Ballot <= history.LastBallot {
+	if history.OwnBallots.Contains(receipt.Ballot) {
 		return MatchNone
 	}
 	index := slices.IndexFunc(history.Seals, func(seal api.RestoredSeal) bool { return seal.Fence > receipt.Ballot })
-	if index < 0 {
+	if index < 0 || receipt.Ballot >= history.FirstBallot {
 		return MatchReceipt
 	}
 	switch seal := history.Seals[index]; {

@@ -38,8 +38,8 @@ func ExplainLoss(loss *api.Loss) (facts []Fact) {
 			{"Kept", explainKept(loss)}, {"At risk", formatDecrees(loss, loss.LastDecree)},
 			{"Certainly lost", explainCertainLoss(loss)}, {"Likely end", explainLikelyEnd(loss)}, {"Proven bound", explainBound(loss)},
 		}
-		if own := loss.OwnBallots; own != nil {
-			addFact("Also at risk", "each higher decree whose ballot is not from %d to %d, after an earlier rebuild that no heard node saw", own.First, own.Last)
+		if loss.IsOpen() {
+			addFact("Also at risk", "each write under a ballot that the forced rebuild did not keep; `salvor diagnose --keys` checks receipts")
 		}
 	}
 	if len(facts) > 0 {

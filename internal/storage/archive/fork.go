@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +14,7 @@ import (
 
 var (
 	// ErrHigherBallot means that the writer is deposed, or that the archive holds another history.
-	ErrHigherBallot = errors.New("the archive has a record with a higher ballot")
+	ErrHigherBallot = errors.New("the archive has a later history")
 	// ErrForked means that the partition has a fork marker.
 	ErrForked = errors.New("the archive holds another history than the cluster served after a metadata rebuild, and lacks the writes since; " +
 		"give the cluster a new one with `salvor settings set archive=URL`")
@@ -36,36 +35,22 @@ func (a *Archive) PutForkMarker(partition model.PartitionID, ballot model.Ballot
 	return a.putObject(formatName(a.getPartitionDirectory(partition), forkKey{ballot}), encodeEnvelope(&model.Record{}))
 }
 
-// HasDivergentWrite reports whether committed, the last committed entry of the server of record, is a write outside the archived
-// history. An entry that precedes the archived seal that excludes it is none: it was unacknowledged, or its loss was approved.
-func (a *Archive) HasDivergentWrite(record *model.Record, committed Point) (bool, error) {
-	listed, err := a.readListing(record.Partition, nil)
-	if err != nil || listed.record == nil {
-		return false, err
+// LacksUnreportedWrite reports whether the archive, which refuses a server with lineage, lacks a write of that server that no
+// loss report covers. committed is the server's last committed entry, and isRefused tells that it has followed the refusal.
+func (a *Archive) LacksUnreportedWrite(lineage *model.Lineage, committed model.Position, isRefused bool) (bool, error) {
+	stored, err := a.ReadLineages()
+	lacksWrite := isRefused
+	for _, other := range stored {
+		if lineage.Contains(other.GetEnd()) {
+			continue
+		}
+		if fork := other.FindFork(lineage); fork.Epoch == lineage.GetEpoch() && other.HasReportedFrom(fork) {
+			return false, nil // A forced rebuild has replaced the server's metadata service.
+		}
+		other.OpenLastLeadership()
+		lacksWrite = lacksWrite || committed.Decree > 0 && !other.ContainsBallot(committed.Ballot)
 	}
-	archived, position := listed.record, committed.Position
-	_, seal := archived.GetDecreeBound(position.Ballot)
-	if seal == nil || archived.IsValid(position, 0) && !archived.ConflictsWithSeal(position) {
-		return false, nil
-	}
-	followsOtherApproval := slices.ContainsFunc(record.Seals, func(own model.Seal) bool {
-		followsRebuild := own.Fence/model.BallotsPerTerm >= model.UnknownTermLead
-		return own.Approved && followsRebuild && position.Decree > record.LostThrough && !hasApproval(archived, own)
-	})
-	sealTime := seal.Time
-	if seal.Approved && !hasApproval(record, *seal) {
-		sealTime = getApprovalTime(*seal)
-	}
-	return followsOtherApproval || committed.Time > sealTime, nil
-}
-
-func getApprovalTime(seal model.Seal) int64 { return cmp.Or(seal.ApprovalTime, seal.Time) }
-
-// hasApproval reports whether a seal of record has the approval of approved.
-func hasApproval(record *model.Record, approved model.Seal) bool {
-	return slices.ContainsFunc(record.Seals, func(seal model.Seal) bool {
-		return seal.Approved && getApprovalTime(seal) == getApprovalTime(approved)
-	})
+	return lacksWrite && err == nil, err
 }
 
 // CheckBallot returns ErrForked or ErrHigherBallot if a reader would not follow the server of partition at ballot.

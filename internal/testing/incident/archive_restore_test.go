@@ -14,7 +14,11 @@ import (
 
 // newEmptyCluster returns a healthy cluster with another number of nodes.
 func (s *scenario) newEmptyCluster() *scenario {
-	options := sim.Options{Seed: s.seed + 1000*uint64(len(s.Nodes)), Nodes: len(s.Nodes) + 1, Partitions: s.Config.Partitions, Configure: configureArchive}
+	return s.newEmptyClusterWithSeed(s.seed + 1000*uint64(len(s.Nodes)))
+}
+
+func (s *scenario) newEmptyClusterWithSeed(seed uint64) *scenario {
+	options := sim.Options{Seed: seed, Nodes: len(s.Nodes) + 1, Partitions: s.Config.Partitions, Configure: configureArchive}
 	target := &scenario{Cluster: sim.NewCluster(options), t: s.t, seed: s.seed, keyCount: s.keyCount}
 	s.t.Cleanup(target.Close)
 	target.waitUntilHealthy()

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
@@ -74,14 +73,13 @@ func TestKeyLookupMatchesWritesOfAnotherRestore(t *testing.T) {
 		s.writeKey()
 		require.NoError(s.t, s.SyncArchive())
 		request := s.planRestore(archive.Latest)
-		restoreAfter := func(delay time.Duration) *scenario {
-			target := s.newEmptyCluster()
-			target.Run(delay)
+		restoreCluster := func(seed uint64) *scenario { // The clocks of both clusters are equal.
+			target := s.newEmptyClusterWithSeed(seed)
 			require.NoError(s.t, target.RestoreArchive(s.Cluster, request))
 			target.waitUntilHealthy()
 			return target
 		}
-		first, second := restoreAfter(0), restoreAfter(10*time.Second)
+		first, second := restoreCluster(s.seed+1000), restoreCluster(s.seed+2000)
 		firstWrite, secondWrite := first.writeKey(), second.writeKey()
 		require.NotEqual(s.t, firstWrite.Response.Ballot, secondWrite.Response.Ballot)
 		require.Equal(s.t, triage.MatchReceipt, second.matchReceipt(firstWrite, time.Time{}))
@@ -94,8 +92,7 @@ func TestRebuiltClusterMatchesWritesOfALaterRestore(t *testing.T) {
 		s.writeKey()
 		require.NoError(s.t, s.SyncArchive())
 		request := s.planRestore(archive.Latest)
-		first, second := s.newEmptyCluster(), s.newEmptyCluster()
-		second.Run(10 * time.Second)
+		first, second := s.newEmptyCluster(), s.newEmptyClusterWithSeed(s.seed+1000)
 		for _, target := range []*scenario{first, second} {
 			require.NoError(s.t, target.RestoreArchive(s.Cluster, request))
 			target.waitUntilHealthy()
@@ -108,11 +105,11 @@ func TestRebuiltClusterMatchesWritesOfALaterRestore(t *testing.T) {
 		require.Equal(s.t, triage.MatchReceipt, first.matchReceipt(write, time.Time{}))
 		require.Equal(s.t, triage.MatchNone, first.matchReceipt(own, time.Time{}))
 
-		// The skipped terms outlast the metadata, and include no write of this cluster.
+		// The lineage outlasts the metadata, and includes every write of this cluster.
 		last := first.approveAndWrite(first.rebuildWithout(gone, first.getServer()))
 		require.Equal(s.t, triage.MatchReceipt, first.matchReceipt(write, time.Time{}))
 		for _, kept := range append(earlier, own, last) {
-			require.False(s.t, model.ContainsBallot(first.GetState().Definition.RestoreSource.SkippedTerms, kept.Response.Ballot))
+			require.True(s.t, first.GetLeader().ListEvents(api.EventQuery{}).Restores[0].OwnBallots.Contains(kept.Response.Ballot))
 		}
 	})
 }

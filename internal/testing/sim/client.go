@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	metareport "github.com/pinecrest-freight/salvor/internal/meta/report"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
@@ -223,6 +224,7 @@ func (c *Cluster) verifyHistoryWithReports(listReports func(model.PartitionID) [
 			options.Losses = append(options.Losses, history.Loss{Partition: partition, Report: report})
 		}
 	}
+	options.Lineage = new(metareport.NewReporter(c.meta.archive).GetLineage())
 	result := history.Check(c.listOperations(), options)
 	return result, result.GetError()
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
@@ -25,6 +26,8 @@ type Options struct {
 	// Clocks and ExpiryTolerance bound the time of an expiry. The default tolerance is one second.
 	Clocks          Clocks
 	ExpiryTolerance time.Duration
+	// Lineage is the cluster's present one. Without it, an open report tolerates no loss outside its decrees.
+	Lineage *api.Lineage
 }
 
 // Check tests operations for lost acknowledged writes, values without an applied put, duplicate receipts,
@@ -48,7 +51,7 @@ func Check(operations []Operation, options Options) *Result {
 			result.UnknownWriteCount++
 		}
 	}
-	losses := indexLosses(operations, options.Losses)
+	losses := indexLosses(operations, options.Losses, options.Lineage)
 	keys := slices.Sorted(maps.Keys(operationsByKey))
 	keyResults := make([]keyResult, len(keys))
 	runOnWorkers(len(keys), func(index int) {

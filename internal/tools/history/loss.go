@@ -59,17 +59,17 @@ type lossBounds struct {
 	end int64
 	// blockEnd is the same for BestCopy, which no write in a lost block follows.
 	blockEnd int64
-	// ownBallotsEnd is the first return of an acknowledged write above LastDecree under one of OwnBallots, which follows the approval.
-	ownBallotsEnd int64
+	// lineage is Options.Lineage.
+	lineage *api.Lineage
 }
 
 // partitionLosses holds the loss reports of one partition.
 type partitionLosses []*lossBounds
 
-func indexLosses(operations []Operation, losses []Loss) map[model.PartitionID]partitionLosses {
+func indexLosses(operations []Operation, losses []Loss, lineage *api.Lineage) map[model.PartitionID]partitionLosses {
 	index := map[model.PartitionID]partitionLosses{}
 	for _, loss := range losses {
-		bounds := &lossBounds{Loss: loss.Report, start: math.MinInt64, end: math.MaxInt64, blockEnd: math.MaxInt64, ownBallotsEnd: math.MaxInt64}
+		bounds := &lossBounds{Loss: loss.Report, start: math.MinInt64, end: math.MaxInt64, blockEnd: math.MaxInt64, lineage: lineage}
 		index[loss.Partition] = append(index[loss.Partition], bounds)
 	}
 	for operationIndex := range operations {
@@ -83,9 +83,6 @@ func indexLosses(operations []Operation, losses []Loss) map[model.PartitionID]pa
 			}
 			if write.Receipt.Decree >= bounds.LastDecree {
 				bounds.end = min(bounds.end, write.Return)
-			}
-			if bounds.OwnBallots != nil && write.Receipt.Decree > bounds.LastDecree && !bounds.HasReceipt(write.Receipt.Ballot, write.Receipt.Decree) {
-				bounds.ownBallotsEnd = min(bounds.ownBallotsEnd, write.Return)
 			}
 			if last := bounds.BestCopy.Decree; last != 0 && write.Receipt.Decree >= last && write.Receipt.Ballot >= bounds.BestCopy.Ballot {
 				bounds.blockEnd = min(bounds.blockEnd, write.Return)
@@ -109,10 +106,21 @@ func (l partitionLosses) findDecreeRange(write *Operation, deadline int64) *loss
 	return nil
 }
 
-// hasReceiptOf reports whether the approval gives up write. Later rebuilds and elections issue ballots outside OwnBallots too.
+// hasReceiptOf reports whether the approval gives up write. A saved report cannot list the ballots of later leaderships, so only
+// the present lineage shows an unlisted ballot to be of an omitted branch. A later forced rebuild may have omitted any of them.
 func (b *lossBounds) hasReceiptOf(write *Operation) bool {
-	followsApproval := write.Receipt.Decree > b.LastDecree && write.Call > b.ownBallotsEnd
-	return !followsApproval && b.HasReceipt(write.Receipt.Ballot, write.Receipt.Decree)
+	ballot, decree := write.Receipt.Ballot, write.Receipt.Decree
+	if !b.IsUnlisted(ballot, decree) {
+		return b.HasReceipt(ballot, decree)
+	}
+	switch rebuildBallot := cmp.Or(b.RebuildBallot, b.OwnBallots[0].First); {
+	case b.lineage == nil:
+		return b.FirstDecree <= decree && decree <= b.LastDecree
+	case b.lineage.Ballots.Contains(ballot):
+		return ballot < rebuildBallot
+	default:
+		return b.lineage.RebuildBallot == rebuildBallot
+	}
 }
 
 // isContradicted reports whether the report of a contradiction has the receipt of write.

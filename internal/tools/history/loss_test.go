@@ -79,28 +79,37 @@ func TestLossReportOfAnotherPartitionToleratesNothing(t *testing.T) {
 	require.Equal(t, 1, Check(operations, Options{PartitionCount: 1, Losses: losses}).LostWriteCount)
 }
 
-// checkWithOwnBallots checks operations against a report of the decrees 10 to 20, whose own ballots are 100 to 199.
-func checkWithOwnBallots(operations ...Operation) *Result {
-	report := api.Loss{FirstDecree: 10, LastDecree: 20, OwnBallots: &api.BallotRange{First: 100, Last: 199}}
-	return Check(operations, Options{PartitionCount: 1, Losses: []Loss{{Report: report}}})
-}
-
 func setReceipt(write Operation, ballot model.Ballot, decree model.Decree) Operation {
 	write.Receipt.Ballot, write.Receipt.Decree = ballot, decree
 	return write
 }
 
-func TestOwnBallotsTolerateNoLossOfAWriteAfterTheApproval(t *testing.T) {
-	own := setReceipt(newPut(2, 20, 21), 100, 21)
-	own.Key = "other"
-	require.NoError(t, checkWithOwnBallots(setReceipt(newPut(1, 10, 11), 500, 50), own, newFinalGet(0, 50)).GetError())
-	require.Equal(t, 1, checkWithOwnBallots(own, setReceipt(newPut(3, 30, 31), 500, 50), newFinalGet(0, 50)).LostWriteCount)
-}
-
-// The history starts after a further rebuild, so none of its receipts shows that the report is older.
-func TestSavedReportToleratesTheLossesOfALaterHistory(t *testing.T) {
-	result := checkWithOwnBallots(setReceipt(newPut(3, 30, 31), 500, 50), newFinalGet(0, 50))
-	knownbug.ExpectSymptom(t, 348, result.LostWriteCount == 0, "a report tolerates the loss of a write that follows it")
+// The report is of a forced rebuild at ballot 100, and was saved before any ballot above 199 existed.
+func TestSavedReportToleratesAnUnlistedBallotOnlyOfAnOmittedBranch(t *testing.T) {
+	saved := model.BallotRanges{{First: 1, Last: 10}, {First: 100, Last: 199}}
+	report := api.Loss{FirstDecree: 10, LastDecree: 20, OwnBallots: saved, RebuildBallot: 100}
+	newLineage := func(rebuildBallot, first model.Ballot) *api.Lineage {
+		return &api.Lineage{RebuildBallot: rebuildBallot, Ballots: saved.AddRange(model.BallotRange{First: first, Last: first + 9})}
+	}
+	for name, test := range map[string]struct {
+		lineage           *api.Lineage
+		ballot            model.Ballot
+		decree            model.Decree
+		expectedLostCount int
+	}{
+		"omitted branch":                   {newLineage(100, 300), 500, 50, 0},
+		"omitted record":                   {newLineage(100, 30), 30, 5, 0},
+		"omitted record, later rebuild":    {newLineage(300, 30), 30, 5, 0},
+		"own ballot":                       {newLineage(100, 300), 150, 50, 1},
+		"later election":                   {newLineage(100, 500), 500, 50, 1},
+		"later forced rebuild":             {newLineage(300, 300), 500, 50, 1},
+		"no lineage":                       {nil, 500, 50, 1},
+		"no lineage, decree of the report": {nil, 500, 15, 0},
+	} {
+		operations := []Operation{setReceipt(newPut(3, 30, 31), test.ballot, test.decree), newFinalGet(0, 50)}
+		result := Check(operations, Options{PartitionCount: 1, Losses: []Loss{{Report: report}}, Lineage: test.lineage})
+		require.Equal(t, test.expectedLostCount, result.LostWriteCount, name)
+	}
 }
 
 func TestParseLossReportReadsDiagnosisAndHistory(t *testing.T) {

@@ -19,37 +19,13 @@
   test: TestDeposedPrimaryWithAFastClockStoresNoForkMarker
 - name: archive_with_a_higher_term_is_no_survivor
   file: meta/archive_evidence.go
-  text: 'uint64(archived.Ballot/model.BallotsPerTerm) > l.term+l.state.TermOffset'
+  text: '!l.state.Contains(archived.Revision)'
   replacement: 'false'
   package: testing/incident
   test: TestArchiveOfAnotherHistoryIsNoSurvivor
-- name: rebuild_adopts_no_other_archived_history
-  file: meta/archive_evidence.go
-  text: 'return hasWritesAfterRebuild &&'
-  replacement: 'return false && hasWritesAfterRebuild &&'
-  package: testing/incident
-  test: TestRebuildWithSlowClocksAdoptsNoArchiveOfAnotherHistory
 - name: skipped_terms_are_at_risk
   file: operator/triage/keys.go
-  text: 'model.ContainsBallot(history.SkippedTerms, receipt.Ballot)'
-  replacement: 'false'
+  text: 'history.OwnBallots.Contains(receipt.Ballot)'
+  replacement: 'history.FirstBallot <= receipt.Ballot'
   package: testing/incident
   test: TestRebuiltClusterMatchesWritesOfALaterRestore
-- name: fork_marker_needs_a_divergent_write
-  file: node/archiver/record.go
-  text: 'if !hasWriteAfterConflict {'
-  replacement: 'if false {'
-  package: testing/incident
-  test: TestReplacedServiceStoresAForkMarkerOnlyAfterAWrite
-- name: write_after_a_conflict_needs_no_clock
-  file: node/archiver/record.go
-  text: 'if !hasWriteAfterConflict {'
-  replacement: 'if true {'
-  package: testing/incident
-  test: TestReplacedServiceStoresAForkMarkerOnlyAfterAWrite
-- name: archived_approval_covers_no_later_write
-  file: meta/archive_evidence.go
-  text: 'l.state.Unheard.HasEntryAfterApproval(archived, record)'
-  replacement: 'false'
-  package: testing/incident
-  test: TestRebuildKeepsWritesThatFollowAnArchivedApproval

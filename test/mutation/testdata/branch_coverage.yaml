@@ -18,7 +18,7 @@
   test: TestInheritedApprovalExcusesOnlyUncommittedEntriesOfItsBranch
 - name: own_ballots_excuse_no_later_write
   file: tools/history/loss.go
-  text: 'write.Call > b.ownBallotsEnd'
-  replacement: 'false'
+  text: 'return ballot < rebuildBallot'
+  replacement: 'return true'
   package: tools/history
-  test: TestOwnBallotsTolerateNoLossOfAWriteAfterTheApproval
+  test: TestSavedReportToleratesAnUnlistedBallotOnlyOfAnOmittedBranch

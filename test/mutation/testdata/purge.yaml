@@ -18,7 +18,7 @@
   test: TestStoredApprovalHidesNoMissingReport
 - name: missing_report_bounds_erased_approvals
   file: meta/report/missing_reports.go
-  text: 'state.TermOffset != 0'
+  text: 'rebuildBallot != 0'
   replacement: 'false'
   package: meta/report
   test: TestStoredApprovalHidesNoMissingReport
