@@ -19,8 +19,11 @@ type commitState struct {
 	// pending holds those entries. Their commands are the first of Leader.proposals.
 	pending []pendingEntry
 	// runs holds, by name, the runs that they register. A run that is known to have ended is zero.
-	runs              map[string]registeredRun
-	nextRosterCheckAt time.Duration
+	runs map[string]registeredRun
+	// keepsEarlierEpochs is wire.HoldRequest.KeepsEarlierEpochs as of checkedBase.
+	keepsEarlierEpochs bool
+	checkedBase        model.Revision
+	nextRosterCheckAt  time.Duration
 }
 
 type pendingEntry struct {
@@ -30,7 +33,7 @@ type pendingEntry struct {
 }
 
 func (l *Leader) startCommits() {
-	l.commits = commitState{tracker: confirmation.NewTracker(holderHost{l}, &l.tail), runs: make(map[string]registeredRun)}
+	l.commits = commitState{tracker: confirmation.NewTracker(holderHost{l}, &l.tail), runs: make(map[string]registeredRun), keepsEarlierEpochs: true}
 	if l.state.Roster != nil {
 		l.commits.tracker.SetRoster(l.state.Roster)
 	}

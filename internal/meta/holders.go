@@ -43,6 +43,11 @@ func (h holderHost) GetRun(name string) model.RunID { return h.findRun(name).run
 func (h holderHost) IsDiskUnusable(name string) bool { return h.findSession(name).stats.DiskUnusable }
 
 func (h holderHost) SendRequest(name string, request *wire.HoldRequest) {
+	// Only a rebuild, which starts a new Leader, suspends a partition.
+	if state := &h.commits; request.Base != state.checkedBase && state.keepsEarlierEpochs {
+		state.checkedBase, state.keepsEarlierEpochs = request.Base, h.hasUnprovenPartition()
+	}
+	request.KeepsEarlierEpochs = h.commits.keepsEarlierEpochs
 	h.driver.SendNode(h.findRun(name).connection, request)
 }
 

@@ -47,10 +47,17 @@ func (l *Leader) canConfirm(roster *model.Roster) bool {
 	}))
 }
 
-// checkFirstRoster refuses an upgrade to next after which too few nodes would be running to accept a write.
-func (l *Leader) checkFirstRoster(next *model.Definition) error {
+func (l *Leader) hasUnprovenPartition() bool {
+	return slices.ContainsFunc(l.state.Partitions, func(partition metastate.Partition) bool { return partition.Record.Rebuilt })
+}
+
+// checkFirstEpoch refuses an upgrade to next if holders could not confirm its state, or must not.
+func (l *Leader) checkFirstEpoch(next *model.Definition) error {
 	if !next.HasVersion(model.ConfirmedLogVersion) || l.definition.newest.HasVersion(model.ConfirmedLogVersion) {
 		return nil
+	}
+	if l.hasUnprovenPartition() {
+		return fmt.Errorf("the cluster stays at version %d: a partition has not recovered since `salvor meta rebuild`; see `salvor diagnose`", l.cluster.Version)
 	}
 	if set := l.newQuorumSet(next); !l.canConfirm(&model.Roster{Current: set}) {
 		return fmt.Errorf("the cluster stays at version %d: version %d stores the metadata log on %d nodes, and too few are running",

@@ -76,5 +76,5 @@ func (l *Leader) newUpgradedDefinition() (*model.Definition, error) {
 	if next.HasVersion(3) && !l.definition.newest.HasVersion(3) {
 		next.UpgradeTermOffset = l.state.TermOffset
 	}
-	return &next, l.checkFirstRoster(&next)
+	return &next, l.checkFirstEpoch(&next)
 }

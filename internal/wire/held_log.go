@@ -13,6 +13,8 @@ type HoldRequest struct {
 	Committed model.Revision
 	// Confirmed is a confirmed revision. So is Base, whose snapshot a quorum holds: the node may delete older data.
 	Confirmed, Base model.Revision
+	// KeepsEarlierEpochs exempts the data of the epochs before that of Base, with which a repeated rebuild may yet find a proof.
+	KeepsEarlierEpochs bool
 	// Entries is consecutive.
 	Entries []model.HeldEntry
 	Chunk   *model.SnapshotChunk
@@ -59,6 +61,8 @@ type HeldLogReply struct {
 type HeldLogListing struct {
 	// Confirmed is the newest revision that the node knows to be confirmed.
 	Confirmed model.Revision
+	// EarlierConfirmed has the same for each earlier epoch whose data the node keeps.
+	EarlierConfirmed []model.Revision
 	// Snapshots lists the complete snapshots.
 	Snapshots []model.HeldSnapshot
 	// Entries lacks each Command.

@@ -10,26 +10,34 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *HeldLogListing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Confirmed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Confirmed")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Snapshots)))
-	for za0001 := range z.Snapshots {
-		o, err = z.Snapshots[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierConfirmed)))
+	for za0001 := range z.EarlierConfirmed {
+		o, err = z.EarlierConfirmed[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Snapshots", za0001)
+			err = msgp.WrapError(err, "EarlierConfirmed", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Snapshots)))
+	for za0002 := range z.Snapshots {
+		o, err = z.Snapshots[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshots", za0002)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
-	for za0002 := range z.Entries {
-		o, err = z.Entries[za0002].MarshalMsg(o)
+	for za0003 := range z.Entries {
+		o, err = z.Entries[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0002)
+			err = msgp.WrapError(err, "Entries", za0003)
 			return
 		}
 	}
@@ -57,18 +65,18 @@ func (z *HeldLogListing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Snapshots")
+			err = msgp.WrapError(err, "EarlierConfirmed")
 			return
 		}
-		if cap(z.Snapshots) >= int(zb0002) {
-			z.Snapshots = (z.Snapshots)[:zb0002]
+		if cap(z.EarlierConfirmed) >= int(zb0002) {
+			z.EarlierConfirmed = (z.EarlierConfirmed)[:zb0002]
 		} else {
-			z.Snapshots = make([]model.HeldSnapshot, zb0002)
+			z.EarlierConfirmed = make([]model.Revision, zb0002)
 		}
-		for za0001 := range z.Snapshots {
-			bts, err = z.Snapshots[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.EarlierConfirmed {
+			bts, err = z.EarlierConfirmed[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Snapshots", za0001)
+				err = msgp.WrapError(err, "EarlierConfirmed", za0001)
 				return
 			}
 		}
@@ -78,18 +86,39 @@ func (z *HeldLogListing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Snapshots")
+			return
+		}
+		if cap(z.Snapshots) >= int(zb0003) {
+			z.Snapshots = (z.Snapshots)[:zb0003]
+		} else {
+			z.Snapshots = make([]model.HeldSnapshot, zb0003)
+		}
+		for za0002 := range z.Snapshots {
+			bts, err = z.Snapshots[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshots", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
 			err = msgp.WrapError(err, "Entries")
 			return
 		}
-		if cap(z.Entries) >= int(zb0003) {
-			z.Entries = (z.Entries)[:zb0003]
+		if cap(z.Entries) >= int(zb0004) {
+			z.Entries = (z.Entries)[:zb0004]
 		} else {
-			z.Entries = make([]model.HeldEntry, zb0003)
+			z.Entries = make([]model.HeldEntry, zb0004)
 		}
-		for za0002 := range z.Entries {
-			bts, err = z.Entries[za0002].UnmarshalMsg(bts)
+		for za0003 := range z.Entries {
+			bts, err = z.Entries[za0003].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Entries", za0002)
+				err = msgp.WrapError(err, "Entries", za0003)
 				return
 			}
 		}
@@ -119,12 +148,16 @@ func (z *HeldLogListing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HeldLogListing) Msgsize() (s int) {
 	s = 1 + z.Confirmed.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Snapshots {
-		s += z.Snapshots[za0001].Msgsize()
+	for za0001 := range z.EarlierConfirmed {
+		s += z.EarlierConfirmed[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Entries {
-		s += z.Entries[za0002].Msgsize()
+	for za0002 := range z.Snapshots {
+		s += z.Snapshots[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Entries {
+		s += z.Entries[za0003].Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.Loss)
 	return
@@ -540,8 +573,8 @@ func (z *HoldReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -562,6 +595,7 @@ func (z *HoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Base")
 		return
 	}
+	o = msgp.AppendBool(o, z.KeepsEarlierEpochs)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		o, err = z.Entries[za0001].MarshalMsg(o)
@@ -623,6 +657,14 @@ func (z *HoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepsEarlierEpochs, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsEarlierEpochs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -677,7 +719,7 @@ func (z *HoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HoldRequest) Msgsize() (s int) {
-	s = 1 + z.Run.Msgsize() + z.Committed.Msgsize() + z.Confirmed.Msgsize() + z.Base.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Run.Msgsize() + z.Committed.Msgsize() + z.Confirmed.Msgsize() + z.Base.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -111,7 +112,8 @@ func (s *store) listLog() (*wire.HeldLogListing, error) {
 		}
 		return key.offset != snapshot.Size
 	})
-	listing.Confirmed, listing.Loss = s.catalog.Confirmed, s.catalog.Loss
+	listing.Confirmed, listing.EarlierConfirmed = s.catalog.Confirmed, slices.Clone(s.catalog.EarlierConfirmed)
+	listing.Loss = cmp.Or(s.catalog.Loss, s.catalog.EarlierLoss)
 	return listing, nil
 }
 

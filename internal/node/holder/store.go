@@ -103,13 +103,14 @@ func (s *store) noteFrame(size int64, content *batch) {
 	last.End += size
 	stored.EntrySize += size
 	for _, entry := range content.Entries {
-		last.Newest = model.GetLaterRevision(last.Newest, entry.Revision)
+		last.addRevision(entry.Revision)
 	}
 	for _, chunk := range content.Chunks {
-		last.Newest, stored.SnapshotSize = model.GetLaterRevision(last.Newest, chunk.Snapshot.Revision), int64(chunk.Snapshot.Size)
-		stored.EntrySize -= int64(len(chunk.Data))
+		last.addRevision(chunk.Snapshot.Revision)
+		stored.SnapshotSize, stored.EntrySize = int64(chunk.Snapshot.Size), stored.EntrySize-int64(len(chunk.Data))
 	}
-	stored.Newest, stored.Confirmed = model.GetLaterRevision(stored.Newest, last.Newest), model.GetLaterRevision(stored.Confirmed, content.Confirmed)
+	stored.Newest = model.GetLaterRevision(stored.Newest, last.Newest)
+	stored.raiseConfirmed(content.Confirmed)
 }
 
 // writeRequests syncs the content of requests as one frame.
@@ -119,7 +120,9 @@ func (s *store) writeRequests(requests []*wire.HoldRequest) error {
 	}
 	var content batch
 	for _, request := range requests {
-		s.raiseBase(request)
+		if s.catalog.applyBase(request) {
+			s.isCatalogSynced = false
+		}
 		content.Confirmed, content.Entries = model.GetLaterRevision(content.Confirmed, request.Confirmed), append(content.Entries, request.Entries...)
 		if request.Chunk != nil {
 			content.Chunks = append(content.Chunks, *request.Chunk)
@@ -159,22 +162,6 @@ func (s *store) syncInheritedFiles() error {
 	}
 	s.isInheritedSynced = true
 	return nil
-}
-
-// raiseBase frees the segments that precede the base of request. The catalog stores both changes at once.
-func (s *store) raiseBase(request *wire.HoldRequest) {
-	stored := &s.catalog
-	if request.Base.IsAfter(stored.Base) {
-		stored.Base, stored.Confirmed = request.Base, model.GetLaterRevision(stored.Confirmed, request.Base)
-		stored.Segments = slices.DeleteFunc(stored.Segments, func(held segment) bool { return request.Base.IsAfter(held.Newest) })
-		stored.EntrySize, s.isCatalogSynced = 0, false
-	}
-	if stored.Loss != "" && stored.LossEnd == (model.Revision{}) {
-		stored.LossEnd = model.GetLaterRevision(request.Committed, stored.Newest)
-	}
-	if stored.Loss != "" && !stored.LossEnd.IsAfter(stored.Base) {
-		stored.Loss, stored.LossEnd, s.isCatalogSynced = "", model.Revision{}, false
-	}
 }
 
 func (s *store) syncCatalog() error {
@@ -245,24 +232,25 @@ func (s *store) allocateReserve() error {
 
 // createFiles allocates the segment files with the indexes from first to end.
 func (s *store) createFiles(first, end int) error {
-	if err := s.fileSystem.MakeDirectory(Directory); err != nil {
-		return err
-	}
-	for fileIndex := first; fileIndex < end; fileIndex++ {
-		file, err := s.fileSystem.Create(formatSegmentName(fileIndex))
-		if err != nil {
-			return err
+	var files []vfs.File
+	err := s.fileSystem.MakeDirectory(Directory)
+	for fileIndex := first; fileIndex < end && err == nil; fileIndex++ {
+		var file vfs.File
+		if file, err = s.fileSystem.Create(formatSegmentName(fileIndex)); err != nil {
+			break
 		}
-		if err = vfs.Allocate(file, s.segmentSize); vfs.IsFull(err) {
+		if files, err = append(files, file), vfs.Allocate(file, s.segmentSize); vfs.IsFull(err) {
 			err = file.Truncate(0) // The file then grows with its frames, for which the disk may still have space.
 		}
-		if err := errors.Join(err, file.Close()); err != nil {
-			return err
-		}
 	}
-	if err := s.fileSystem.SyncDirectory(Directory); err != nil {
-		return err
+	for _, file := range files { // The syncs follow all allocations, so they share one commit of the file system's journal.
+		err = errors.Join(err, file.Sync(), file.Close())
 	}
-	s.catalog.FileCount, s.isCatalogSynced = max(s.catalog.FileCount, end), false
-	return nil
+	if err == nil {
+		err = s.fileSystem.SyncDirectory(Directory)
+	}
+	if err == nil {
+		s.catalog.FileCount, s.isCatalogSynced = max(s.catalog.FileCount, end), false
+	}
+	return err
 }

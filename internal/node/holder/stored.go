@@ -19,6 +19,9 @@ type catalog struct {
 	// Loss tells of acknowledged data that may be missing. LossEnd is zero, or a revision that is not before that data.
 	Loss    string
 	LossEnd model.Revision
+	// EarlierConfirmed is as in wire.HeldLogListing. EarlierLoss is a Loss that now concerns only those epochs.
+	EarlierConfirmed []model.Revision
+	EarlierLoss      string
 }
 
 type segment struct {
@@ -27,6 +30,8 @@ type segment struct {
 	// End is the offset after the last frame, and Newest the newest revision of an entry or a snapshot before it.
 	End    int64
 	Newest model.Revision
+	// FirstEpoch is the epoch of its first entry or snapshot.
+	FirstEpoch model.ServiceEpoch
 }
 
 // batch is the payload of a frame.

@@ -123,8 +123,8 @@ func (z *batch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Confirmed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Confirmed")
@@ -157,6 +157,15 @@ func (z *catalog) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LossEnd")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierConfirmed)))
+	for za0002 := range z.EarlierConfirmed {
+		o, err = z.EarlierConfirmed[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierConfirmed", za0002)
+			return
+		}
+	}
+	o = msgp.AppendString(o, z.EarlierLoss)
 	return
 }
 
@@ -254,6 +263,35 @@ func (z *catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierConfirmed")
+			return
+		}
+		if cap(z.EarlierConfirmed) >= int(zb0003) {
+			z.EarlierConfirmed = (z.EarlierConfirmed)[:zb0003]
+		} else {
+			z.EarlierConfirmed = make([]model.Revision, zb0003)
+		}
+		for za0002 := range z.EarlierConfirmed {
+			bts, err = z.EarlierConfirmed[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierConfirmed", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EarlierLoss, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierLoss")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -272,21 +310,30 @@ func (z *catalog) Msgsize() (s int) {
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
 	}
-	s += msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Loss) + z.LossEnd.Msgsize()
+	s += msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Loss) + z.LossEnd.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.EarlierConfirmed {
+		s += z.EarlierConfirmed[za0002].Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.EarlierLoss)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *segment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt(o, z.FileIndex)
 	o = msgp.AppendUint64(o, z.Salt)
 	o = msgp.AppendInt64(o, z.End)
 	o, err = z.Newest.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Newest")
+		return
+	}
+	o, err = z.FirstEpoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FirstEpoch")
 		return
 	}
 	return
@@ -333,6 +380,14 @@ func (z *segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.FirstEpoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstEpoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -347,6 +402,6 @@ func (z *segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *segment) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + z.Newest.Msgsize()
+	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + z.Newest.Msgsize() + z.FirstEpoch.Msgsize()
 	return
 }
