@@ -40,3 +40,45 @@
   replacement: ''
   package: node/lineagelog
   test: TestReplayIgnoresRecordsThatAreOlderThanTheSideFile
+- name: lineage_side_file_has_the_lineage
+  file: node/log.go
+  text: 'live = n.lineage.AppendRecords(live)'
+  replacement: ''
+  package: testing/incident
+  test: TestNodeKeepsTheWholeLineageThroughReclamationsOfItsLog
+- name: lineage_epoch_outlasts_the_run
+  file: node/identity.go
+  text: 'ServiceEpoch: stored.ServiceEpoch,'
+  replacement: ''
+  package: testing/incident
+  test: TestSyncedServiceEpochSurvivesAPowerCutAndHaltsTheLowerService
+- name: lineage_higher_epoch_halts
+  file: meta/disk_check.go
+  text: 'disk.Epoch.IsAfter(lineage.GetEpoch())'
+  replacement: 'false'
+  package: testing/incident
+  test: TestSyncedServiceEpochSurvivesAPowerCutAndHaltsTheLowerService
+- name: lineage_lower_epoch_assigns_nothing
+  file: node/heartbeat.go
+  text: 'n.isEpochRefused(assignment.Revision.Epoch)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestNodeIgnoresTheMessagesOfALowerServiceEpoch
+- name: lineage_lower_epoch_fences_nothing
+  file: node/heartbeat.go
+  text: ' && !n.isEpochRefused(message.Epoch)'
+  replacement: ''
+  package: testing/incident
+  test: TestNodeIgnoresTheMessagesOfALowerServiceEpoch
+- name: lineage_ballot_needs_the_first_entry
+  file: meta/leader.go
+  text: ' && l.hasBallotBase()'
+  replacement: ''
+  package: testing/incident
+  test: TestLeaderIssuesNoBallotBeforeItsFirstEntryIsStored
+- name: lineage_ballots_continue_above_version_3
+  file: model/lineage.go
+  text: 'max(previousBase, l.Last.LastBallot)'
+  replacement: 'max(previousBase, 0)'
+  package: model
+  test: TestFirstEpochContinuesAboveTheBallotsOfUnrecordedTerms
