@@ -19,10 +19,9 @@ func (s *scenario) requestDump(node *sim.Node, epoch model.ServiceEpoch) (dump *
 		if reply, isReply := message.(*wire.TaskReply); isReply && reply.Dump != nil {
 			dump = reply.Dump
 		}
-		return sim.Deliver
+		return sim.Hold
 	}
-	s.ElectLeader()
-	s.PauseLeader(waitTimeout) // It only gives the node a connection.
+	s.ElectLeader() // It only gives the node a connection.
 	s.Run(quietPeriod)
 	node.ReceiveFromLeader(&wire.Task{Kind: wire.TaskDumpRecords, Name: wire.DumpWithLineage, Epoch: epoch})
 	s.waitUntil("the node has sent its dump", func() bool { return dump != nil })
@@ -46,7 +45,8 @@ func TestNodeKeepsTheWholeLineageThroughReclamationsOfItsLog(t *testing.T) {
 		s.DeposeLeader(0)
 		s.cutPower(s.c)
 		s.c.Start()
-		stored, expected := s.requestDump(s.c, model.ServiceEpoch{}).Lineage, s.GetState().Lineage
+		expected := s.GetState().Lineage
+		stored := s.requestDump(s.c, model.ServiceEpoch{}).Lineage
 		require.Equal(s.t, expected.Earlier, stored.Earlier)
 		require.Equal(s.t, expected.ListBallotRanges(), stored.ListBallotRanges())
 		require.True(s.t, stored.Contains(s.GetRecord(0).Revision))
