@@ -264,6 +264,9 @@ type TaskState struct {
 	Errors []string `json:"errors"`
 	// Unreachable names the nodes that are down or did not answer.
 	Unreachable []string `json:"unreachable"`
+	// LostBlocks and DamagedEntries name what a finished scrub could not repair in the replicas.
+	LostBlocks     []LostBlock      `json:"lost_blocks,omitempty"`
+	DamagedEntries []DamagedEntries `json:"damaged_entries,omitempty"`
 }
 
 // String lists the counts.

@@ -15,6 +15,8 @@ type Diagnosis struct {
 	LocalErrors []string `json:"local_errors"`
 	// Unresponsive names the live nodes that sent no evidence in time, or have yet to read a damaged file after a restart.
 	Unresponsive []string `json:"unresponsive"`
+	// Unverified lists the partitions that were approved before their tables were verified, until that has finished.
+	Unverified []model.PartitionID `json:"unverified,omitempty"`
 	Provenance
 	// Conditions is that of the Status.
 	Conditions []Condition `json:"conditions"`
@@ -91,6 +93,8 @@ type Loss struct {
 	Keys      []Text     `json:"keys"`
 	KeyRanges []KeyRange `json:"key_ranges"`
 	Token     string     `json:"token"`
+	// Tables tells whether KeyRanges is complete. It is nil for a contradiction, and in the history.
+	Tables *TableVerification `json:"tables,omitempty"`
 	// LastBallot is nonzero when a copy has returned with committed writes that the partition lacks. The decrees of
 	// higher ballots are not lost, and BestCopy is the partition's present history.
 	LastBallot model.Ballot `json:"last_ballot,omitempty"`

@@ -149,12 +149,14 @@ func (l *Leader) listDiagnosedPartitions(partition *model.PartitionID) (partitio
 }
 
 // addUnreportedPartitions returns the sorted union of listed and the partitions whose server has had no occasion to report its lost
-// blocks: it has sent no periodic heartbeat since it applied the partition's record.
+// blocks: it has sent no periodic heartbeat since it applied the partition's record, or it may still be verifying an approved copy.
 func (l *Leader) addUnreportedPartitions(listed []model.PartitionID) []model.PartitionID {
 	all := slices.Clone(listed)
 	for index := range l.partitions {
 		id := model.PartitionID(index)
 		if server := l.getReportedServer(id); server != nil && l.getRecord(id).Revision.IsAfter(l.getSession(server.Node).changesRevision) {
+			all = append(all, id)
+		} else if isSealedByApproval(l.getRecord(id)) {
 			all = append(all, id)
 		}
 	}
@@ -164,6 +166,7 @@ func (l *Leader) addUnreportedPartitions(listed []model.PartitionID) []model.Par
 
 // DiagnoseBriefly is Diagnose without the drop histories, which are half of its size.
 func (l *Leader) DiagnoseBriefly(partition *model.PartitionID, done func(api.Diagnosis, error)) {
+	l.requestTableVerification(partition)
 	listed := l.listDiagnosedPartitions(partition)
 	surveyed := listed
 	if partition == nil {
@@ -185,6 +188,9 @@ func (l *Leader) DiagnoseBriefly(partition *model.PartitionID, done func(api.Dia
 					diagnosis.Partitions = append(diagnosis.Partitions, l.describeSilentServer(found, server))
 				}
 				continue
+			}
+			if isVerifyingApprovedCopy(found) {
+				diagnosis.Unverified = append(diagnosis.Unverified, found.record.Partition)
 			}
 			// A serving partition whose server gave no evidence may seem to have lost decrees.
 			_, isListed := slices.BinarySearch(listed, found.record.Partition)
@@ -244,6 +250,7 @@ func (l *Leader) describeFinding(found *finding) api.PartitionDiagnosis {
 	diagnosis.WaitingFor = l.GetNodeNames(waitingFor)
 	l.describeMarkProofs(record, decision, &diagnosis)
 	diagnosis.Loss = l.AddOwnBallots(report.DescribeLoss(l.completeLoss(record, decision), decision.Point))
+	report.AddTableVerification(diagnosis.Loss, decision)
 	if l.needsArchiveWaiver(found) {
 		diagnosis.Loss.Token += api.ArchiveWaiverSuffix
 	}

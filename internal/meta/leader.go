@@ -81,6 +81,8 @@ type Leader struct {
 	// progress holds the committed points to save at nextProgressAt.
 	progress       []wire.Progress
 	nextProgressAt time.Duration
+	// nextTableVerificationAt is when the leader repeats its wire.VerifyTables.
+	nextTableVerificationAt time.Duration
 	// retiredBytesCopied is the bytes copied by runs that have ended.
 	retiredBytesCopied int64
 }
@@ -197,6 +199,7 @@ func (l *Leader) tick() {
 		}
 	}
 	l.tickHandoffs()
+	l.tickTableVerification()
 	if l.now >= l.nextProgressAt && !l.halted {
 		l.command.Progress, l.progress = append(l.command.Progress, l.progress...), nil
 		l.nextProgressAt = l.now + l.cluster.Settings.ProgressInterval/5

@@ -25,10 +25,7 @@ const (
 
 // Recover permits the proven recovery of partition, or of all if that is nil, for as long as the request runs.
 func (l *Leader) Recover(partition *model.PartitionID, done func(api.Recovery, error)) {
-	first, end := model.PartitionID(0), model.PartitionID(len(l.partitions))
-	if partition != nil {
-		first, end = *partition, *partition+1
-	}
+	first, end := l.getPartitionRange(partition)
 	for id := first; id < end; id++ {
 		if l.getActiveServer(id) == nil {
 			l.partitions[id].awaited = true

@@ -42,6 +42,10 @@ func (l *Leader) askForTask(
 
 // PollTask starts the checkpoint or scrub id on every live node that does not know it, and returns its state.
 func (l *Leader) PollTask(kind wire.TaskKind, id uint64, done func(api.TaskState, error)) {
+	if kind == wire.TaskScrub {
+		l.requestTableVerification(nil) // A node scrubs a copy without a role only on that request.
+		done = l.wrapWithDamageSurvey(done)
+	}
 	l.pollTaskOnce(kind, id, func(state api.TaskState, err error) {
 		if err == nil && state.Done && state.BlocksRepaired > 0 && state.BlocksUnrepairable > 0 {
 			l.pollTaskOnce(kind, id, done) // A backup may have answered before a salvage, and its primary after it.
@@ -49,6 +53,22 @@ func (l *Leader) PollTask(kind wire.TaskKind, id uint64, done func(api.TaskState
 			done(state, err)
 		}
 	})
+}
+
+// wrapWithDamageSurvey returns a function that names what a finished scrub could not repair, and then calls done.
+func (l *Leader) wrapWithDamageSurvey(done func(api.TaskState, error)) func(api.TaskState, error) {
+	return func(state api.TaskState, err error) {
+		if err != nil || !state.Done || state.BlocksUnrepairable == 0 {
+			done(state, err)
+			return
+		}
+		l.surveyPartitions(l.listDiagnosedPartitions(nil), func(findings []finding, _ []model.NodeID, err error) {
+			for index := range findings {
+				l.AddDamage(&state, findings[index].decision.ListNodeSurvivors())
+			}
+			done(state, err)
+		})
+	}
 }
 
 func (l *Leader) pollTaskOnce(kind wire.TaskKind, id uint64, done func(api.TaskState, error)) {

@@ -1,6 +1,6 @@
 package model
 
-//msgp:vartuple Span KnownKey Evidence
+//msgp:vartuple Span KnownKey Evidence TableVerification
 
 // Tail tells whether the end of a replica's log is known to be its true end.
 type Tail uint8
@@ -60,6 +60,14 @@ type Evidence struct {
 	CanSkipDamage bool
 	// IsUnprepared is set from cluster version 3 on, if a fetched checkpoint or a repaired entry awaits a full or stalled disk.
 	IsUnprepared bool
+	// Tables is nil in the answer to a fence, and before TableVerificationVersion.
+	Tables *TableVerification
+}
+
+// TableVerification is a copy's progress in reading its tables from the device. Once the two sizes are equal, its evidence
+// has every lost block.
+type TableVerification struct {
+	TotalBytes, VerifiedBytes int64
 }
 
 // GetPrepared returns the position of the last entry, damaged or not.

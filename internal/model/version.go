@@ -28,6 +28,8 @@ const (
 	ArchiveBacklogVersion ClusterVersion = 4
 	// ConfirmedLogVersion permits the messages and files with which nodes hold and confirm the metadata log.
 	ConfirmedLogVersion ClusterVersion = 4
+	// TableVerificationVersion permits wire.VerifyTables and Evidence.Tables.
+	TableVerificationVersion ClusterVersion = 4
 )
 
 // completeVersion3Suffix ends the Build of a program whose Max is 3, if it knows every field of that version.

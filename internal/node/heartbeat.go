@@ -78,6 +78,8 @@ func (n *Node) HandleMetaMessage(message wire.Message) {
 		n.handleFence(message)
 	case *wire.Task:
 		n.handleTask(message)
+	case *wire.VerifyTables:
+		n.getTableVerifier().RequestPartitions(message.Partitions, message.IsUrgent)
 	}
 }
 
@@ -131,6 +133,9 @@ func (n *Node) applyRecord(record *model.Record) {
 	previousRole := r.GetRole()
 	r.ApplyRecord(record)
 	n.health.probes.arePartnersKnown = false
+	if role := r.GetRole(); role != previousRole && role.IsServer() {
+		n.env.Tables.RecheckLostBlocks(record.Partition, r.GetManifest())
+	}
 	switch role := r.GetRole(); {
 	case record.FindCopy(n.env.Node) == nil && previousRole == model.RoleRetired:
 		delete(n.byPartition, record.Partition)
@@ -163,6 +168,9 @@ func (n *Node) handleFence(fence *wire.Fence) {
 			r := n.getOrEmptyReplica(item.Partition)
 			if reply.Evidence[index] = r.GetEvidence(item.Epoch, member); item.Ballot != 0 && r.HasEntriesInFlight() {
 				n.repeatEvidence(item)
+			}
+			if fence.Survey != 0 {
+				n.addTableVerification(&reply.Evidence[index], r)
 			}
 			reply.HasUnreadFiles = reply.HasUnreadFiles || fence.Survey != 0 && r.HasUnreadFiles()
 		}

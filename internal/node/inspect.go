@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
@@ -101,6 +102,9 @@ func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 		if options.VerifyTables {
 			if inspected.BadTables, err = findBadTables(n.store, r.GetPartition(), r.GetManifest()); err != nil {
 				return nil, err
+			}
+			if size := r.GetManifest().GetSize(); !slices.ContainsFunc(inspected.BadTables, func(bad BadTable) bool { return len(bad.BadBlocks) > 0 }) {
+				inspected.Evidence.Tables = &model.TableVerification{TotalBytes: size, VerifiedBytes: size}
 			}
 		}
 		inspection.Replicas = append(inspection.Replicas, inspected)

@@ -39,6 +39,7 @@ func (n *Node) scheduleScrub(r *replica.Replica) {
 
 func (n *Node) tickScrub(now time.Duration) {
 	n.advanceVerifications()
+	n.tickTableVerifier()
 	n.loadOrSaveScrubPlan(now)
 	n.advanceScrub()
 }
@@ -85,8 +86,7 @@ func (n *Node) scrubTables(replicas []*replica.Replica, throttled bool, done fun
 		partitions[index] = r.GetPartition()
 	}
 	return n.env.Tables.Scrub(func(partition model.PartitionID) *model.Manifest {
-		// A copy without a role may be stale, and no peer keeps the tables of a stale manifest.
-		if r := n.byPartition[partition]; r != nil && r.GetRole() != model.RoleNone {
+		if r := n.byPartition[partition]; r != nil && n.mayServeTables(r) {
 			return r.GetScrubManifest()
 		}
 		return nil
@@ -100,6 +100,7 @@ func (n *Node) startScrub(started *task) {
 	runningCount := 3
 	quarantined := n.scrubQuarantinedTables(false, func() { runningCount-- })
 	tables := n.scrubTables(n.replicas, false, func() { runningCount-- })
+	tables.SetFileCallback(n.getTableVerifier().MarkVerified)
 	n.scrubNodeFiles(func(counts wire.ScrubCounts, err error) {
 		fileCounts, fileErr = counts, err
 		runningCount--

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/storage/scrub"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -29,6 +30,8 @@ type task struct {
 type taskState struct {
 	tasks []*task
 	scrub backgroundScrub
+	// tableVerifier is nil until the first call of getTableVerifier.
+	tableVerifier *scrub.Verifier
 }
 
 func (n *Node) handleTask(request *wire.Task) {

@@ -34,6 +34,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[PeerProbe](),
 	reflect.TypeFor[Revocations](),
 	reflect.TypeFor[CommitReport](),
+	reflect.TypeFor[VerifyTables](),
 }
 
 // preencoded is a message with the result of AppendMessage.

@@ -75,6 +75,9 @@ type Decision struct {
 	WaitingFor []model.NodeID
 	// Loss is nil when nothing is at risk. Lost table blocks and contradictions give a Loss without a Problem.
 	Loss *Loss
+	// TableState and Tables tell whether Loss.Blocks is complete. They are zero without a Loss, and for a contradiction.
+	TableState TableState
+	Tables     model.TableVerification
 }
 
 // GetVerdict returns VerdictProven, VerdictUnproven or VerdictDamaged.
@@ -144,6 +147,7 @@ func DecideWithMarks(record *model.Record, savedCommitted model.Decree, evidence
 	decision.Loss = reportLoss(record, &decision, end, readable)
 	if decision.Loss != nil && !decision.Loss.IsContradiction() {
 		decision.WaitingFor = listUsefulNodes(record, &decision)
+		decision.TableState, decision.Tables = sumTableVerification(decision.Survivors)
 	}
 	return decision
 }

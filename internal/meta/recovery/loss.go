@@ -47,7 +47,7 @@ type Loss struct {
 
 // reportLoss returns the loss report of decision, or nil when nothing is at risk.
 func reportLoss(record *model.Record, decision *Decision, end bound, readable readableHistory) *Loss {
-	loss := &Loss{Source: SourceBlock, Blocks: listLostBlocks(record, decision.Survivors)}
+	loss := &Loss{Source: SourceBlock, Blocks: listLostBlocks(record, listTableSources(decision.Survivors))}
 	var kept model.Position
 	if decision.Problem != ProblemNone {
 		loss.reportDecrees(record, decision, end, readable)

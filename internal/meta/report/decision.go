@@ -19,6 +19,7 @@ func DescribeDecision(record *model.Record, decision *recovery.Decision, getNode
 		Survivors: describeSurvivors(metastate.SummarizeSurvivors(decision.Survivors), getNodeName),
 		Loss:      DescribeLoss((*metastate.StoredLoss)(decision.Loss), decision.Point),
 	}
+	AddTableVerification(diagnosis.Loss, decision)
 	if decision.Problem == recovery.ProblemNone && !decision.Loss.IsContradiction() {
 		diagnosis.RecoveryPoint = new(ToPoint(decision.Point))
 	}
@@ -162,10 +163,7 @@ func DescribeLoss(loss *metastate.StoredLoss, kept model.Position) *api.Loss {
 		described.Keys = append(described.Keys, key)
 	}
 	for _, block := range loss.Blocks {
-		described.KeyRanges = append(described.KeyRanges, api.KeyRange{
-			Start: block.Keys.Start, End: block.Keys.End,
-			File: block.File.FormatName(), Block: block.Block,
-		})
+		described.KeyRanges = append(described.KeyRanges, describeBlock(block))
 	}
 	return described
 }

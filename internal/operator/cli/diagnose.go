@@ -18,7 +18,7 @@ var stateDead = wire.StateDead.String()
 
 func newDiagnoseCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "diagnose [--partition N | --key K | --keys FILE] [--csv]",
+		Use:   "diagnose [--partition N | --key K | --keys FILE] [--csv] [--wait 1h]",
 		Short: "Explain why partitions are dead or damaged, and what would recover them",
 		Long: `Explain why partitions are dead or damaged, and what would recover them. Changes nothing.
 The exit code is 3 if any partition is dead or has unrepairable damage, the network is split, or a live node has a local error or
@@ -34,20 +34,26 @@ gives a provisional diagnosis from the processes that run.`,
 	command.Flags().BoolVar(&lookup.isEscaped, "escaped", false, "with --keys: a backslash in the file starts a Go escape")
 	since := addParsedFlag(command, "since", "with --keys: ignore the losses that were approved before `TIME`", parseTime)
 	command.Flags().BoolVar(&lookup.isCSV, "csv", false, "print one row for each loss report, worst first, or for each key of --keys")
+	wait := addParsedFlag(command, "wait",
+		"wait for up to `DURATION` until the tables of the loss reports are verified (default 10s with --keys, and otherwise 0)", parseDuration)
 	command.MarkFlagsMutuallyExclusive("partition", "key", "keys")
 	command.MarkFlagsMutuallyExclusive("partition", "key", "csv")
 	command.PreRunE = checkDiagnoseFlags
 	return newOperatorCommand(command, func(o operation) error {
-		switch {
-		case o.Flag("keys").Changed:
-			lookup.since = since.getOrDefault(time.Time{})
+		if o.Flag("keys").Changed {
+			lookup.since, lookup.wait = since.getOrDefault(time.Time{}), wait.getOrDefault(defaultKeyLookupWait)
 			return diagnoseKeys(o, &lookup)
+		}
+		if key.value != nil {
+			partition.value = new(model.PartitionForKey(*key.value, o.cluster.Partitions))
+			o.PrintErrf("Key %s is in partition %d.\n", formatKey(*key.value), *partition.value)
+		}
+		if err := waitForVerification(o, partition.value, nil, wait.getOrDefault(0)); err != nil {
+			return err
+		}
+		switch {
 		case lookup.isCSV:
 			return printReportTable(o)
-		case key.value != nil:
-			id := model.PartitionForKey(*key.value, o.cluster.Partitions)
-			o.PrintErrf("Key %s is in partition %d.\n", formatKey(*key.value), id)
-			return diagnosePartition(o, id)
 		case partition.value != nil:
 			return diagnosePartition(o, *partition.value)
 		case isJSON(o.Command):

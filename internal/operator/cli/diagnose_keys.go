@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
 
@@ -20,6 +21,8 @@ type keyLookup struct {
 	isEscaped, isCSV bool
 	// since excludes earlier approvals.
 	since time.Time
+	// wait bounds the wait for the verification of the keys' partitions.
+	wait time.Duration
 }
 
 // keySummary follows the keys in the document of `diagnose --keys`.
@@ -57,6 +60,13 @@ func readKeyFile(o operation, lookup *keyLookup) ([]triage.KeyQuery, error) {
 func diagnoseKeys(o operation, lookup *keyLookup) error {
 	queries, err := readKeyFile(o, lookup)
 	if err != nil {
+		return err
+	}
+	selection := map[model.PartitionID]bool{}
+	for index := range queries {
+		selection[queries[index].Partition] = true
+	}
+	if err := waitForVerification(o, nil, selection, lookup.wait); err != nil {
 		return err
 	}
 	// The approvals come second, so that a report that is approved in between is in at least one of the two.
@@ -156,6 +166,8 @@ func printKeysAtRisk(destination io.Writer, risks iter.Seq[triage.KeyRisk]) erro
 
 func describeKeyRisk(risk *triage.KeyRisk) string {
 	switch {
+	case risk.Match == triage.MatchUnverified:
+		return "the tables are unverified, so it may be in a bad block: keep the other disks"
 	case risk.IsUnexamined && risk.Match == triage.MatchPartition:
 		return "its server sent no evidence in time, so it may be in a lost block: diagnose again"
 	case risk.PrecedesRestore && risk.Match == triage.MatchReceipt:

@@ -42,7 +42,7 @@ func newScrubCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "scrub [--wait 5m]",
 		Short: "Verify every block, and repair the bad ones from other copies",
-		Long: `Verify every block on the live nodes, and repair the bad ones from other copies.
+		Long: `Verify every block on the live nodes, also of dead partitions. Repair the bad ones from other copies, and name the lost ones.
 The exit code is 3 if a block is unrepairable, a node is unreachable or reports an error, or the scrub outlasts --wait.`,
 	}
 	newTaskContext := addWaitFlag(command, defaultTaskWait)
@@ -71,6 +71,12 @@ func printScrub(output io.Writer, state *api.TaskState, suggest suggester) {
 	fmt.Fprintln(output, formatScrubCounts(state)+".")
 	if !state.Done {
 		fmt.Fprintln(output, "The scrub did not finish within --wait.")
+	}
+	for _, block := range state.LostBlocks {
+		fmt.Fprintf(output, "Lost: partition %d on %s, keys %s\n", block.Partition, block.Node, formatKeyRange(block.KeyRange))
+	}
+	for _, entries := range state.DamagedEntries {
+		fmt.Fprintf(output, "Damaged: partition %d on %s, decrees %d to %d\n", entries.Partition, entries.Node, entries.First, entries.Last)
 	}
 	printUnreachable(output, state.Unreachable)
 	printRows(output, state.Errors, maxListedRows, func(message string) string { return "Error: " + message })

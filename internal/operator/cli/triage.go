@@ -33,6 +33,7 @@ func printTriage(output io.Writer, summary *triage.Summary, suggest suggester) {
 		printTable(output, "COUNT\tVERDICT\tEXAMPLE\tCAUSE", summary.Causes, func(cause triage.CauseCount) string {
 			return fmt.Sprintf("%d\t%s\t%d\t%s", cause.Count, cause.Verdict, cause.Example, cause.Description)
 		})
+		printVerificationProgress(output, summary.Unverified)
 		printPowerOnPlans(output, summary)
 	}
 	printNextCommands(output, summary, suggest)

@@ -21,6 +21,8 @@ const (
 	ImpactLosesHours
 	ImpactLosesMinutes
 	ImpactLosesSeconds
+	// ImpactUnverified replaces the next two until the tables are verified.
+	ImpactUnverified
 	// ImpactLosesKnownKeys loses single writes whose keys the report lists.
 	ImpactLosesKnownKeys
 	// ImpactLikelyNone keeps the whole log of a lone witness.
@@ -32,7 +34,8 @@ const (
 // String returns the impact as reports show it.
 func (i Impact) String() string {
 	return [...]string{
-		"restarts empty", "loses blocks", "loses hours", "loses minutes", "loses seconds", "loses known keys", "likely loses nothing", "already lost",
+		"restarts empty", "loses blocks", "loses hours", "loses minutes", "loses seconds", "tables unverified",
+		"loses known keys", "likely loses nothing", "already lost",
 	}[i]
 }
 
@@ -44,6 +47,7 @@ func GetLikelyDuration(loss *api.Loss) (time.Duration, bool) {
 // ClassifyLoss returns the impact of an approval of loss.
 func ClassifyLoss(loss *api.Loss, survivors []api.Survivor) Impact {
 	isLikelyEmpty := loss.Ballot != 0 && loss.CountDecrees(loss.LikelyLastDecree) == 0
+	hasWitness := slices.ContainsFunc(survivors, func(survivor api.Survivor) bool { return survivor.Witness })
 	switch duration, isKnown := GetLikelyDuration(loss); {
 	case loss.LastBallot != 0:
 		return ImpactAlreadyLost
@@ -51,7 +55,9 @@ func ClassifyLoss(loss *api.Loss, survivors []api.Survivor) Impact {
 		return ImpactRestartsEmpty
 	case len(loss.KeyRanges) > 0:
 		return ImpactLosesBlocks
-	case isLikelyEmpty && slices.ContainsFunc(survivors, func(survivor api.Survivor) bool { return survivor.Witness }):
+	case loss.HasUnverifiedTables() && (isLikelyEmpty && hasWitness || loss.HasAllKeys):
+		return ImpactUnverified
+	case isLikelyEmpty && hasWitness:
 		return ImpactLikelyNone
 	case isLikelyEmpty:
 		return ImpactLosesSeconds // Nothing tells of the writes since the last saved committed point.

@@ -17,6 +17,8 @@ type Match uint8
 // Matches.
 const (
 	MatchNone Match = iota
+	// MatchUnverified: the partition's tables have not been read, so the key may be in a bad block.
+	MatchUnverified
 	// MatchPartition: any write of the key within the time window may be lost.
 	MatchPartition
 	// MatchKeyRange: the key needs a lost block, whenever it was written.
@@ -28,7 +30,9 @@ const (
 )
 
 // String returns the match's name in operator output.
-func (m Match) String() string { return [...]string{"", "partition", "key_range", "key", "receipt"}[m] }
+func (m Match) String() string {
+	return [...]string{"", "unverified", "partition", "key_range", "key", "receipt"}[m]
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (m Match) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
@@ -83,6 +87,10 @@ func NewLossIndex(diagnosis *api.Diagnosis, approvals []api.Approval) LossIndex 
 		}
 		index[partition.ID] = append(index[partition.ID], indexedLoss{Loss: loss})
 	}
+	for _, partition := range diagnosis.Unverified {
+		tables := &api.TableVerification{State: string(recovery.TablesVerifying)}
+		index[partition] = append(index[partition], indexedLoss{Loss: api.Loss{Tables: tables}})
+	}
 	for _, approval := range approvals {
 		index[approval.Partition] = append(index[approval.Partition], indexedLoss{Loss: *approval.Loss, isApproved: true})
 	}
@@ -131,6 +139,9 @@ func (x LossIndex) AssessKey(query KeyQuery) KeyRisk {
 		isInLostBlock := loss.IsInLostBlock(query.Key)
 		if isInLostBlock {
 			match = max(match, MatchKeyRange)
+		}
+		if loss.HasUnverifiedTables() {
+			match, fromTime = max(match, MatchUnverified), time.Time{}
 		}
 		if match == MatchNone {
 			continue

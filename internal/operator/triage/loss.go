@@ -45,6 +45,9 @@ func ExplainLoss(loss *api.Loss) (facts []Fact) {
 	if len(facts) > 0 {
 		addFact("Written between", "%s and %s", FormatTime(loss.FromTime), FormatTime(loss.ToTime))
 	}
+	if loss.Tables != nil && (loss.Tables.TotalBytes > 0 || loss.HasUnverifiedTables()) {
+		addFact("Tables", "%s", explainTables(loss.Tables))
+	}
 	if len(loss.KeyRanges) > 0 {
 		addFact("Lost blocks", "%d; keys in these ranges may be lost:", len(loss.KeyRanges))
 	}

@@ -26,6 +26,8 @@ type Summary struct {
 	UnprovableExample *model.PartitionID `json:"unprovable_example"`
 	// Unresponsive names the live nodes that sent no evidence in time.
 	Unresponsive []string `json:"unresponsive"`
+	// Unverified sums the loss reports whose tables are not verified.
+	Unverified VerificationProgress `json:"unverified"`
 	// Provisional is that of the diagnosis.
 	Provisional bool `json:"provisional"`
 	// LacksQuorum is also set for the diagnosis of a leader that can commit nothing.
@@ -52,6 +54,7 @@ func Summarize(diagnosis *api.Diagnosis, nodes []api.NodeStatus, isRecoveryManua
 	var requirements []requirement
 	for index := range diagnosis.Partitions {
 		partition := &diagnosis.Partitions[index]
+		summary.Unverified.AddReport(partition.Loss)
 		cause, requiredCount := classifyPartition(partition, isRecoveryManual)
 		if summary.LacksQuorum && requiredCount == 0 {
 			cause = causeAwaitsQuorum

@@ -43,6 +43,8 @@ type Pass struct {
 	err         error
 	done        func()
 	losses      map[model.PartitionID]partitionLoss
+	// fileCallback is that of SetFileCallback, or nil.
+	fileCallback func(model.PartitionID, model.TableFile)
 }
 
 // partitionLoss is the number of a partition's lost blocks that a pass has counted, and its manifest at the first.
@@ -86,6 +88,11 @@ func Start(
 
 // SetRate sets the bytes per second of a throttled scrub.
 func (s *Pass) SetRate(rate int64) { s.rate = max(rate, MinRate) }
+
+// SetFileCallback has callback called for each file whose every block is then intact, repaired or known to be lost.
+func (s *Pass) SetFileCallback(callback func(model.PartitionID, model.TableFile)) {
+	s.fileCallback = callback
+}
 
 // GetCounts returns the progress so far. Checked equals Total at the end, unless GetError is not nil.
 func (s *Pass) GetCounts() wire.ScrubCounts { return s.counts }
@@ -199,6 +206,9 @@ func (w *scrubWorker) checkChunk() {
 			return
 		}
 		isWhole := len(w.unrepairable) == 0 && w.err == nil
+		if w.err == nil && w.fileCallback != nil {
+			w.fileCallback(w.partition, file)
+		}
 		w.finishFile()
 		if !isWhole || m.Store.GetPresence(table.GetKey(w.partition, &file)) != wire.FilePartial {
 			next()

@@ -22,6 +22,9 @@ type LostFile struct {
 	blocks map[int64]lostBlock
 	// sorted is the result of getLostBlocks. Each change of blocks resets it to nil.
 	sorted []model.LostBlock
+	// recheckWaiters holds the operations that await the recheckCount running calls of RecheckLostBlocks.
+	recheckCount   int
+	recheckWaiters []func()
 }
 
 type lostBlock struct {

@@ -22,7 +22,15 @@ type blockKey struct {
 // RunWithRepair runs work again after repairing each bad block that it reports. For a lost block, done
 // receives an error that matches both table.ErrDamaged and *table.CorruptionError. The caller pins the files.
 func (m *Manager) RunWithRepair(pool *WorkerPool, work func() error, done func(error)) {
-	m.runWithRetries(pool, m.repairBlocks, work, done)
+	if len(m.lostFiles) == 0 {
+		m.runWithRetries(pool, m.repairBlocks, work, done)
+		return
+	}
+	m.runWithRetries(pool, m.repairBlocks, work, func(err error) {
+		if !m.awaitRecheck(err, func() { m.RunWithRepair(pool, work, done) }) {
+			done(err)
+		}
+	})
 }
 
 type repairFunc func(partition model.PartitionID, file model.TableFile, blocks []int64, done func(error))

@@ -48,6 +48,9 @@ func (s *schedule) recordBadSectors(before fault.Image, sectors ...fault.Sector)
 		var key table.FileKey
 		_, err := fmt.Sscanf(sector.File, "tables/%d-%d-%d-%d-%d-%x.",
 			&key.Partition, &key.ID.Ballot, &key.ID.Sequence, &key.ID.Part, &key.Size, &key.DigestPrefix)
+		if err == nil {
+			s.recordTableDamage(key.Partition)
+		}
 		if err == nil && !slices.ContainsFunc(s.badSectors, func(bad badSector) bool { return bad.file == key && bad.offset == sector.Offset }) {
 			s.tracef("first damage of %v", sector)
 			s.badSectors = append(s.badSectors, badSector{key, sector.Offset, readSector(fileSystem, sector)})

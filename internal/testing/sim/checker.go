@@ -54,6 +54,7 @@ type partitionTruth struct {
 	reports []api.Loss
 	// approvedRanges holds the keys of the approved blocks.
 	approvedRanges []model.KeyRange
+	safeKeys       safeKeyChecker
 }
 
 // checker holds the state of the safety checks. It shares no logic with the code under test.
@@ -69,6 +70,8 @@ type checker struct {
 	minTermOffset uint64
 	// isOutsideModel disables the checks, which hold only inside the fault model.
 	isOutsideModel bool
+	// knowsTableDamage is set if recordTableDamage learns of all damage to the tables of running nodes.
+	knowsTableDamage bool
 }
 
 // Err returns the first violation of safety, or nil.
@@ -110,6 +113,7 @@ func (c *Cluster) isLostBy(partition model.PartitionID, stored decision, write *
 			partition, receipt.Decree, stored.loss.First, stored.loss.Last)
 	}
 	c.checkLossDetails(stored.loss, write)
+	c.checkLostWrite(stored.loss.Token, write)
 	return true
 }
 
@@ -179,6 +183,7 @@ func (c *Cluster) checkEvent(record *model.Record, event *metastate.Event) {
 	switch event.Kind {
 	case metastate.EventSeal:
 		c.Coverage["rule "+event.Rule]++
+		truth.safeKeys.approved = nil
 		if event.Rule == "all_copies" {
 			// A seal that was lost with the metadata before any replica had learnt of it never took effect.
 			truth.decisions = slices.DeleteFunc(truth.decisions, func(earlier decision) bool { return earlier.fence > truth.appliedBallot })
@@ -188,6 +193,7 @@ func (c *Cluster) checkEvent(record *model.Record, event *metastate.Event) {
 		}
 	case metastate.EventApproval:
 		c.Coverage["approval "+event.Loss.Source]++
+		truth.safeKeys.approved = truth.safeKeys.shownByToken[event.Loss.Token]
 		truth.reports = append(truth.reports, *report.DescribeLoss(event.Loss, event.Point))
 		for _, block := range event.Loss.Blocks {
 			truth.approvedRanges = append(truth.approvedRanges, block.Keys)

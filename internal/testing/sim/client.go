@@ -133,6 +133,7 @@ func (c *Cluster) Get(key string) *Call { return c.RouteRequest(wire.OperationGe
 
 func (c *Cluster) answerCall(call *Call, response wire.Response) {
 	call.Answered, call.Response, call.answeredAt, call.inFlight = true, response, c.now+1, nil
+	c.checkDamagedRead(call)
 	if call.IsOK() && call.Operation == wire.OperationGet && response.Found {
 		call.Value = c.decodeValue(call, response.Value)
 	} else if call.IsOK() && call.Extension != nil {

@@ -270,6 +270,7 @@ func (s *schedule) approveLoss(*Node) {
 	StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.Diagnosis, error)) {
 		leader.Diagnose(nil, done)
 	}, func(diagnosis api.Diagnosis, _ error) {
+		s.recordShownReports(&diagnosis)
 		for _, partition := range slices.DeleteFunc(diagnosis.Partitions, func(p api.PartitionDiagnosis) bool { return p.Loss == nil }) {
 			s.runDuringFaults(s.drawPause()/4, func() {
 				s.checker.approvedTokens = append(s.checker.approvedTokens, partition.Loss.Token)

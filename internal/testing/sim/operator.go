@@ -49,6 +49,7 @@ func (c *Cluster) Diagnose(partition model.PartitionID) (api.PartitionDiagnosis,
 	if err != nil {
 		return api.PartitionDiagnosis{}, err
 	}
+	c.recordShownReports(&diagnosis)
 	return diagnosis.Partitions[0], nil
 }
 

@@ -56,3 +56,13 @@ func TestLossComparisonRefusesEachWrongReport(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterReportOfAKeyThatWasCalledSafeFailsTheDrill(t *testing.T) {
+	newApproval := func(state, start, end string) api.Approval {
+		loss := &api.Loss{Tables: &api.TableVerification{State: state}, KeyRanges: []api.KeyRange{{Start: api.Text(start), End: api.Text(end)}}}
+		return api.Approval{Event: api.Event{Loss: loss}}
+	}
+	require.ErrorContains(t, checkSafeKeys([]api.Approval{newApproval("verified", "a", "c"), newApproval("verified", "x", "z")}), "reported as safe")
+	require.NoError(t, checkSafeKeys([]api.Approval{newApproval("verified", "a", "z"), newApproval("verified", "x", "z")}))
+	require.NoError(t, checkSafeKeys([]api.Approval{newApproval("unverified", "a", "c"), newApproval("verified", "x", "z")}))
+}

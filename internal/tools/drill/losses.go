@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
 
@@ -42,7 +43,7 @@ func (d *drill) approveReports(ctx context.Context) error {
 		var group errgroup.Group
 		group.SetLimit(maxParallelApprovals)
 		for _, partition := range diagnosis.Partitions {
-			if partition.Loss != nil && diagnosis.IsComplete() {
+			if partition.Loss != nil && diagnosis.IsComplete() && !partition.Loss.IsVerifyingTables() {
 				reportsByToken[partition.Loss.Token] = partition.Loss
 				group.Go(func() error {
 					_, err := d.admin.Approve(ctx, partition.ID, partition.Loss.Token, approvalOperator)
@@ -56,13 +57,36 @@ func (d *drill) approveReports(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(waitErr, err)
 	}
+	firstIndex := len(d.approvals)
 	for _, approval := range events.Approvals {
 		if shown, isOwn := reportsByToken[approval.Loss.Token]; isOwn {
 			approval.Loss = shown // The promise concerns what the operator saw before the approval.
 			d.approvals = append(d.approvals, approval)
 		}
 	}
-	return waitErr
+	return errors.Join(waitErr, checkSafeKeys(d.approvals[firstIndex:]))
+}
+
+// checkSafeKeys requires that, of the approvals of one step, none has a lost block whose keys an earlier one called safe. The
+// check of the history then covers every key that was called safe, since it tolerates only the losses in the reports.
+func checkSafeKeys(approvals []api.Approval) error {
+	verifiedReports := map[model.PartitionID]*api.Loss{}
+	for _, approval := range approvals {
+		earlier := verifiedReports[approval.Partition]
+		if earlier == nil {
+			if !approval.Loss.HasUnverifiedTables() {
+				verifiedReports[approval.Partition] = approval.Loss
+			}
+			continue
+		}
+		for _, keys := range approval.Loss.KeyRanges {
+			if !earlier.IsInLostBlock(keys.Start) || !earlier.IsInLostBlock(keys.End) {
+				return fmt.Errorf(`the keys "%s" to "%s" of partition %d were reported as safe, and were unreadable after the approval`,
+					keys.Start, keys.End, approval.Partition)
+			}
+		}
+	}
+	return nil
 }
 
 // listApprovedLosses returns the losses that the check of the history tolerates.

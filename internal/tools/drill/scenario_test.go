@@ -15,7 +15,7 @@ import (
 )
 
 func TestBuiltInScenariosAreValid(t *testing.T) {
-	require.Equal(t, []string{"bad-sectors", "chaos", "dark-site", "long-outage", "power-event", "racks-destroyed", "rebuild-storm", "rolling-restart"}, ListBuiltIns())
+	require.Equal(t, []string{"bad-sectors", "chaos", "dark-site", "lone-survivor", "long-outage", "power-event", "racks-destroyed", "rebuild-storm", "rolling-restart"}, ListBuiltIns())
 	for _, name := range ListBuiltIns() {
 		_, err := LoadScenario(name)
 		require.NoError(t, err)

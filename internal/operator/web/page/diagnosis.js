@@ -6,7 +6,7 @@ import { createCode, createElement, createParagraph, createTable, formatCount } 
  * @typedef {{name: string, total: number}} Step
  * @typedef {{verdict: string, description: string, count: number, example: number}} Cause
  * @typedef {{causes: Cause[], power_on_racks: Step[], power_on_nodes: Step[], unprovable: number, unresponsive: string[] | null,
- *   provisional: boolean, plan_explanation: string}} Triage
+ *   provisional: boolean, plan_explanation: string, unverified: {reports: number}}} Triage
  * @typedef {{label: string, text: string}} Fact
  * @typedef {{title: string, facts: Fact[], keys: string[] | null, key_ranges: {start: string, end: string}[] | null}} LossReport
  * @typedef {{node: string, ballot: number, committed: number, prepared: number, witness: boolean, tail_verified: boolean}} Survivor
@@ -30,6 +30,9 @@ export function renderTriage(triage) {
     formatCount(cause.count), cause.verdict, cause.description, createElement("a", { href: `#${cause.example}` }, String(cause.example)),
   ]);
   const content = [createTable(["Count", "Verdict", "Cause", "Example"], rows)];
+  if (triage.unverified.reports > 0) {
+    content.push(createParagraph(`Loss reports with UNVERIFIED tables: ${formatCount(triage.unverified.reports)}. Keep the other disks.`));
+  }
   if (triage.power_on_nodes.length > 0) {
     content.push(
       createElement("h3", {}, triage.plan_explanation),

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
+)
+
+const (
+	// defaultKeyLookupWait is enough to read a few partitions.
+	defaultKeyLookupWait = 10 * time.Second
+	// The interval between two diagnoses doubles from minVerificationPollInterval to maxVerificationPollInterval.
+	minVerificationPollInterval = 50 * time.Millisecond
+	maxVerificationPollInterval = 2 * time.Second
+)
+
+// waitForVerification returns once no table of a selected partition's loss report is being verified, or after timeout. It
+// diagnoses only partition, unless that is nil. A nil selection selects every partition, and the nodes read any other first.
+func waitForVerification(o operation, partition *model.PartitionID, selection map[model.PartitionID]bool, timeout time.Duration) error {
+	deadline, printProgress := time.Now().Add(timeout), newProgressPrinter(o.ErrOrStderr())
+	for interval := minVerificationPollInterval; time.Now().Before(deadline); interval = min(2*interval, maxVerificationPollInterval) {
+		if observation, err := o.observeCluster(partition); err != nil || observation.Status.Provisional {
+			return err
+		}
+		diagnosis, err := diagnoseSelection(o, partition)
+		if err != nil {
+			return err
+		}
+		var progress triage.VerificationProgress
+		var first *model.PartitionID
+		for _, found := range diagnosis.Partitions {
+			if selection == nil || selection[found.ID] {
+				if progress.AddReport(found.Loss); first == nil && progress.VerifyingCount > 0 {
+					first = &found.ID
+				}
+			}
+		}
+		for _, approved := range diagnosis.Unverified {
+			if first == nil && (selection == nil || selection[approved]) {
+				first, progress.VerifyingCount = &approved, 1
+			}
+		}
+		if first == nil {
+			return nil
+		}
+		printProgress("Verifying the tables of %s: %s left", formatCount(progress.VerifyingCount, "loss report"),
+			formatBytes(progress.TotalBytes-progress.VerifiedBytes))
+		if selection != nil {
+			if _, err := o.client.Diagnose(o.Context(), first); err != nil {
+				return err
+			}
+		}
+		if err := sleep.ForDuration(o.Context(), min(interval, time.Until(deadline))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func printVerificationProgress(output io.Writer, progress triage.VerificationProgress) {
+	if progress.ReportCount > 0 {
+		fmt.Fprintf(output, "The tables of %s are UNVERIFIED: %s.\n", formatCount(progress.ReportCount, "loss report"), triage.UnverifiedWarning)
+	}
+	if progress.VerifyingCount > 0 {
+		fmt.Fprintf(output, "The nodes are reading those of %d, with %s left. `diagnose --wait 1h` follows that.\n",
+			progress.VerifyingCount, formatBytes(progress.TotalBytes-progress.VerifiedBytes))
+	}
+}

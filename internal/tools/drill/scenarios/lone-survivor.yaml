@@ -1,0 +1,18 @@
+# Two of three racks are destroyed, and the third has bad table sectors. No key that a report called safe may be lost or unreadable.
+version: 1
+cluster: {nodes: 3, racks: 3, partitions: 8, settings: {isolation_timeout: 5s}}
+load: {rate: 500, keys: 20000}
+timeout: 2m
+steps:
+  - fill: {}
+  - checkpoint: {}
+  - phase: destroyed
+  - power_cut: {targets: [nodes]}
+  - wipe: [r1, r2]
+  - corrupt: {targets: [r0], sectors: 12, files: table}
+  - start: {targets: [stopped]}
+  - approve_losses: {}
+  - wait: healthy
+  - scrub: {}
+  - phase: after
+  - sleep: 1s
