@@ -31,7 +31,9 @@ gives a provisional diagnosis from the processes that run.`,
 	var lookup keyLookup
 	command.Flags().StringVar(&lookup.path, "keys", "",
 		"tell which keys of `FILE` (- for standard input) a loss may affect; one key a line, optionally followed by its receipt")
-	command.Flags().BoolVar(&lookup.isEscaped, "escaped", false, "with --keys: a backslash in the file starts a Go escape")
+	format := addParsedFlag(command, "keys-format", "with --keys: the `FORMAT` of the file, which is text, csv or json", triage.ParseKeyFormat)
+	delimiter := addParsedFlag(command, "delimiter", "with --keys-format csv: the `CHARACTER` between two fields (default ,)", parseDelimiter)
+	isEscaped := command.Flags().Bool("escaped", false, "with --keys: a backslash in the file starts a Go escape")
 	since := addParsedFlag(command, "since", "with --keys: ignore the losses that were approved before `TIME`", parseTime)
 	command.Flags().BoolVar(&lookup.isCSV, "csv", false, "print one row for each loss report, worst first, or for each key of --keys")
 	wait := addParsedFlag(command, "wait",
@@ -42,6 +44,12 @@ gives a provisional diagnosis from the processes that run.`,
 	return newOperatorCommand(command, func(o operation) error {
 		if o.Flag("keys").Changed {
 			lookup.since, lookup.wait = since.getOrDefault(time.Time{}), wait.getOrDefault(defaultKeyLookupWait)
+			lookup.file = triage.KeyFile{Format: format.getOrDefault(""), Delimiter: delimiter.getOrDefault(0)}
+			if *isEscaped {
+				lookup.file.Escaping = triage.EscapingGo
+			} else if o.Flag("escaped").Changed {
+				lookup.file.Escaping = triage.EscapingNone
+			}
 			return diagnoseKeys(o, &lookup)
 		}
 		if key.value != nil {
@@ -70,6 +78,8 @@ func checkDiagnoseFlags(command *cobra.Command, _ []string) error {
 		return newUsageError("--csv and --json exclude each other")
 	case (isGiven("escaped") || isGiven("since")) && !isGiven("keys"):
 		return newUsageError("--escaped and --since need --keys")
+	case isGiven("keys-format") && !isGiven("keys") || isGiven("delimiter") && !isGiven("keys-format"):
+		return newUsageError("--keys-format needs --keys, and --delimiter needs --keys-format csv")
 	}
 	return nil
 }

@@ -54,11 +54,15 @@ func TestKeysStayInertInEveryOutput(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "keys.txt")
 	require.NoError(t, os.WriteFile(path, []byte(strings.Join(keys, "\n")), 0o600))
 	for _, format := range []string{"--json", "--csv", "--json=false"} {
-		result := runCommandLine(t, "diagnose", "--keys", path, format)
+		result := runCommandLine(t, "diagnose", "--keys", path, "--keys-format=text", format)
+		if outputPath := path + format; format != "--json=false" {
+			require.NoError(t, os.WriteFile(outputPath, []byte(result.stdout), 0o600))
+			require.Equal(t, result.stdout, runCommandLine(t, "diagnose", "--keys", outputPath, format).stdout, "the output reads back")
+		}
 		require.Contains(t, result.stderr, "At risk: 12 of 12 keys")
 		require.False(t, strings.ContainsAny(result.stdout, "\x1b\u202e\u009b\uFFFD"), result.stdout)
 	}
-	for index, row := range parseCSV(t, runCommandLine(t, "diagnose", "--keys", path, "--csv"))[1:] {
+	for index, row := range parseCSV(t, runCommandLine(t, "diagnose", "--keys", path, "--keys-format=text", "--csv"))[1:] {
 		require.Regexp(t, `^[a\\][^;]*$`, row[0])
 		var key api.Text
 		require.NoError(t, key.UnmarshalText([]byte(row[0])))

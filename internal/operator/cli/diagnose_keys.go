@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
@@ -17,8 +18,9 @@ import (
 
 // keyLookup holds the flags of `diagnose --keys`.
 type keyLookup struct {
-	path             string
-	isEscaped, isCSV bool
+	path  string
+	file  triage.KeyFile
+	isCSV bool
 	// since excludes earlier approvals.
 	since time.Time
 	// wait bounds the wait for the verification of the keys' partitions.
@@ -40,6 +42,14 @@ func parseTime(text string) (time.Time, error) {
 	return moment, nil
 }
 
+func parseDelimiter(text string) (rune, error) {
+	delimiter, _, rest, err := strconv.UnquoteChar(text, 0)
+	if err != nil || rest != "" {
+		return 0, errors.New(`expected one character, or \t`)
+	}
+	return delimiter, nil
+}
+
 func readKeyFile(o operation, lookup *keyLookup) ([]triage.KeyQuery, error) {
 	input := o.InOrStdin()
 	if lookup.path != "-" {
@@ -50,7 +60,8 @@ func readKeyFile(o operation, lookup *keyLookup) ([]triage.KeyQuery, error) {
 		defer file.Close()
 		input = file
 	}
-	queries, err := triage.KeyFile{PartitionCount: o.cluster.Partitions, IsEscaped: lookup.isEscaped}.ReadQueries(input)
+	lookup.file.PartitionCount = o.cluster.Partitions
+	queries, err := lookup.file.ReadQueries(input)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", lookup.path, err)
 	}
@@ -139,7 +150,7 @@ func printKeyDocument(stream *listStream, risks iter.Seq[triage.KeyRisk], summar
 
 func printKeyTable(output io.Writer, risks iter.Seq[triage.KeyRisk]) error {
 	table := csv.NewWriter(output) // Its Error method reports a write error.
-	_ = table.Write([]string{"key", "partition", "ballot", "decree", "at_risk", "match", "from_time", "to_time", "approved"})
+	_ = table.Write(triage.KeyColumns)
 	for risk := range risks {
 		var ballot, decree string
 		if risk.Receipt != nil {

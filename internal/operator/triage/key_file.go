@@ -5,11 +5,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"strconv"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -22,24 +21,9 @@ const (
 	linePadding = " \t\uFEFF"
 )
 
-// KeyQuery is one line of a key file.
-type KeyQuery struct {
-	Key       api.Text          `json:"key"`
-	Partition model.PartitionID `json:"partition"`
-	// Receipt is nil unless the line has one.
-	Receipt *api.Point `json:"receipt,omitempty"`
-}
-
-// KeyFile describes a text with one key a line. The receipt of a write may follow its key.
-type KeyFile struct {
-	PartitionCount int
-	// IsEscaped is set if a backslash starts a Go escape, as in Salvor's output.
-	IsEscaped bool
-}
-
-// ReadQueries reads UTF-8, or UTF-16 with a byte order mark, with any line ends. It skips blank lines.
-func (f KeyFile) ReadQueries(input io.Reader) (queries []KeyQuery, err error) {
-	lines := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+// parseLines takes any line ends, and skips blank lines.
+func (f KeyFile) parseLines(content []byte) (queries []KeyQuery, err error) {
+	lines := bufio.NewScanner(bytes.NewReader(content))
 	lines.Split(splitLines)
 	lineNumber := 1
 	for ; lines.Scan(); lineNumber++ {
@@ -52,7 +36,7 @@ func (f KeyFile) ReadQueries(input io.Reader) (queries []KeyQuery, err error) {
 		}
 	}
 	if errors.Is(lines.Err(), bufio.ErrTooLong) {
-		return nil, fmt.Errorf("line %d is longer than any key; expected one key a line", lineNumber)
+		return nil, fmt.Errorf("line %d is longer than any key; expected one key a line, or --keys-format", lineNumber)
 	}
 	return queries, lines.Err()
 }
@@ -65,33 +49,38 @@ func splitLines(data []byte, isEnd bool) (advance int, line []byte, err error) {
 	return bufio.ScanLines(data, isEnd)
 }
 
-// parseLine refuses quotes, empty columns and a receipt of another partition: as part of a key, each would silently give
-// the answer for another key.
-func (f KeyFile) parseLine(line []byte) (query KeyQuery, err error) {
+func (f KeyFile) parseLine(line []byte) (KeyQuery, error) {
 	key, numbers, hasReceipt := cutReceipt(line)
-	if query.Key = bytes.Clone(key); f.IsEscaped {
-		err = query.Key.UnmarshalText(key)
+	record, excerpt := keyRecord{Key: string(key)}, api.Text(line[:min(len(line), 100)])
+	if hasReceipt {
+		record.Partition, record.Ballot, record.Decree = &numbers[0], &numbers[1], &numbers[2]
 	}
-	query.Partition = model.PartitionForKey(query.Key, f.PartitionCount)
-	switch {
-	case err != nil:
-	case len(query.Key) > model.MaxKeySize:
-		err = fmt.Errorf("the key has %d bytes, expected at most %d", len(query.Key), model.MaxKeySize)
-	case bytes.ContainsAny(key, "\t\x00"):
-		err = fmt.Errorf(`"%s" has a tab or a zero byte, expected a key and optionally PARTITION BALLOT DECREE; `+
-			"such a key needs Go escapes, and UTF-16 needs a byte order mark", api.Text(line[:min(len(line), 100)]))
-	case !f.IsEscaped && len(key) > 1 && key[0] == '"' && key[len(key)-1] == '"':
-		err = fmt.Errorf("%s is quoted; remove the quotes of a CSV export, or pass --escaped if the key has them", query.Key)
-	case bytes.HasSuffix(key, []byte(",")) || bytes.HasSuffix(key, []byte(";")):
-		err = fmt.Errorf(`"%s" ends in a separator; remove the empty columns of a CSV export, `+
-			"or pass --escaped and use a Go escape if the key ends in it", query.Key)
-	case hasReceipt && numbers[0] != uint64(query.Partition):
-		err = fmt.Errorf(`key "%s" is in partition %d, and its receipt names partition %d; `+
-			"a key that ends in three numbers needs a Go escape for a separator", query.Key, query.Partition, numbers[0])
-	case hasReceipt:
-		query.Receipt = &api.Point{Ballot: model.Ballot(numbers[1]), Decree: model.Decree(numbers[2])}
+	if bytes.ContainsAny(key, "\t\x00") {
+		return KeyQuery{}, fmt.Errorf(`"%s" has a tab or a zero byte, expected a key and optionally PARTITION BALLOT DECREE; `+
+			"such a key needs Go escapes, UTF-16 needs a byte order mark, and a table needs --keys-format csv", excerpt)
 	}
-	return query, err
+	if ambiguity := findAmbiguity(record.Key, hasReceipt); ambiguity != "" && f.Format != FormatText {
+		return KeyQuery{}, fmt.Errorf(`"%s" has %s, so it may not be one key; pass --keys-format csv or json, `+
+			"or --keys-format text if the key is exactly that", excerpt, ambiguity)
+	}
+	return f.newQuery(record)
+}
+
+// findAmbiguity returns what suggests that another format has produced key, or "". The partition of a receipt confirms the
+// separators in its key.
+func findAmbiguity(key string, hasReceipt bool) string {
+	switch first, _ := utf8.DecodeRuneInString(key); {
+	case strings.Contains(key, `"`) || unicode.Is(unicode.Quotation_Mark, first) || first == '[' || first == '`':
+		return "a quote or a bracket"
+	case strings.ContainsFunc(key, func(character rune) bool { return !unicode.IsPrint(character) }):
+		return "an unprintable character"
+	case !hasReceipt && strings.ContainsAny(key, " ,;|"):
+		return "a separator without a valid receipt"
+	case roundedNumber.MatchString(key):
+		return "the form of a number that a spreadsheet has rounded"
+	default:
+		return ""
+	}
 }
 
 // cutReceipt splits the last three numbers off line, if they can be a receipt and a key precedes them.

@@ -30,7 +30,7 @@ func TestKeyFileReadsTheSameHoweverItWasSaved(t *testing.T) {
 		wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
 		require.NoError(t, err)
 		for _, content := range []string{text, wide} {
-			actual, err := testKeyFile.ReadQueries(iotest.OneByteReader(strings.NewReader(content)))
+			actual, err := KeyFile{PartitionCount: 64, Format: FormatText}.ReadQueries(iotest.OneByteReader(strings.NewReader(content)))
 			require.NoError(t, err)
 			require.Equal(t, expected, actual, "%q", content)
 		}
@@ -51,11 +51,16 @@ func TestKeyFileErrorsNameTheLine(t *testing.T) {
 func FuzzKeyFile(f *testing.F) {
 	f.Add([]byte("\xff\xfek\x00\r\x00"))
 	f.Add([]byte("key\\x00 [0, 1000001, 5]\r\n"))
+	f.Add([]byte("key,ballot,decree\na,1,2\n"))
+	f.Add([]byte(`{"keys": ["a", {"key": "b", "receipt": {"ballot": 1, "decree": 2}}]}`))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		file := KeyFile{PartitionCount: 1, IsEscaped: true}
-		if _, err := file.ReadQueries(strings.NewReader(string(content))); err != nil {
-			require.NotContains(t, err.Error(), "\x1b")
+		for _, format := range []KeyFormat{"", FormatText, FormatCSV, FormatJSON} {
+			file := KeyFile{PartitionCount: 1, Format: format, Escaping: EscapingGo}
+			if _, err := file.ReadQueries(strings.NewReader(string(content))); err != nil {
+				require.NotContains(t, err.Error(), "\x1b")
+			}
 		}
+		file := KeyFile{PartitionCount: 1, Escaping: EscapingGo}
 		if len(content) > 0 && len(content) <= model.MaxKeySize {
 			queries, err := file.ReadQueries(strings.NewReader(strings.ReplaceAll(fmt.Sprintf(" % x", content), " ", `\x`)))
 			require.NoError(t, err)
@@ -117,7 +122,7 @@ func TestMissingReportsPutEarlierWritesAtRisk(t *testing.T) {
 
 func TestQuotedKeyOfACSVExportIsRefused(t *testing.T) {
 	_, err := KeyFile{PartitionCount: 8}.ReadQueries(strings.NewReader(`"parcel:1"`))
-	require.ErrorContains(t, err, "is quoted")
+	require.ErrorContains(t, err, "has a quote")
 }
 
 func TestKeysOfAPartitionWithAnUnresponsiveServerAreAtRisk(t *testing.T) {
