@@ -76,7 +76,7 @@ func (c *Cluster) checkLostWrite(token string, write *Call) {
 
 // checkDamagedRead requires that the approved report did not call the key of read safe, while one of its survivors serves.
 func (c *Cluster) checkDamagedRead(read *Call) {
-	if read.Operation != wire.OperationGet || read.Response.Status != wire.StatusDamaged || !c.checker.knowsTableDamage {
+	if read.Operation != wire.OperationGet || read.Response.Status != wire.StatusDamaged || !c.checker.knowsTableDamage || c.GetRecord(read.Partition) == nil {
 		return
 	}
 	truth, server := &c.checker.partitions[read.Partition], c.GetRecord(read.Partition).FindServer()

@@ -1,0 +1,48 @@
+- name: dead_partition_is_verified_without_a_request
+  file: meta/leader.go
+  text: 'l.tickTableVerification()'
+  replacement: ''
+  package: testing/incident
+  test: TestKeysReportedAsSafeAreReadableAfterTheApproval
+- name: verification_reads_the_tables
+  file: storage/scrub/verifier.go
+  text: 'pending: slices.Clone(manifest.Files), '
+  replacement: ''
+  package: testing/incident
+  test: TestKeysReportedAsSafeAreReadableAfterTheApproval
+- name: unverified_report_calls_no_key_safe
+  file: operator/triage/keys.go
+  text: 'if loss.HasUnverifiedTables() {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestUnverifiedReportCallsNoKeySafeAndCanBeApproved
+- name: early_approval_calls_no_key_safe
+  file: meta/diagnose.go
+  text: 'if isVerifyingApprovedCopy(found) {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestUnverifiedReportCallsNoKeySafeAndCanBeApproved
+- name: scrub_covers_dead_partitions
+  file: node/scrub.go
+  text: 'n.mayServeTables(r)'
+  replacement: 'r.GetRole() != model.RoleNone'
+  package: testing/incident
+  test: TestScrubNamesTheLostBlocksOfADeadPartition
+- name: new_server_rechecks_lost_blocks
+  file: node/heartbeat.go
+  text: 'n.env.Tables.RecheckLostBlocks(record.Partition, r.GetManifest())'
+  replacement: ''
+  package: testing/incident
+  test: TestBlockThatALoneSurvivorLacksIsReadableOnceASecondCopyReturns
+- name: report_omits_replaced_tables
+  file: meta/recovery/loss.go
+  text: 'listTableSources(decision.Survivors)'
+  replacement: 'decision.Survivors'
+  package: testing/incident
+  test: TestReportOmitsTheBlocksOfTablesThatTheApprovalReplaces
+- name: ambiguous_key_line_is_refused
+  file: operator/triage/key_file.go
+  text: 'ambiguity != "" && f.Format != FormatText'
+  replacement: 'false'
+  package: operator/triage
+  test: TestKeyFileWithoutAFormatRefusesOtherFormats
