@@ -14,7 +14,7 @@ import (
 
 var reportColumns = []string{
 	"partition", "impact", "certainly_lost", "likely_lost", "at_most_lost", "likely_seconds", "lost_blocks", "first_decree", "last_decree",
-	"from_time", "likely_to_time", "to_time", "waiting_for", "verdict", "reason", "token", "approval_command", "tables",
+	"from_time", "likely_to_time", "to_time", "waiting_for", "verdict", "reason", "token", "approval_command",
 }
 
 // diagnoseAll returns the diagnosis of the whole cluster, and prints on standard error what limits it.
@@ -55,15 +55,16 @@ func printReportTable(o operation) error {
 
 func formatReportRow(partition *api.PartitionDiagnosis, suggest suggester) []string {
 	loss := partition.Loss
-	var seconds, command, tableState string
+	var seconds, command string
 	if duration, isKnown := triage.GetLikelyDuration(loss); isKnown {
 		seconds = fmt.Sprintf("%.1f", max(0, duration.Seconds()))
 	}
 	if loss.Token != "" {
 		command = suggest.formatApproval(partition)
 	}
-	if loss.Tables != nil {
-		tableState = loss.Tables.State
+	reason := partition.Reason
+	if loss.HasUnverifiedTables() {
+		reason += ", the tables are UNVERIFIED: " + triage.UnverifiedWarning
 	}
 	return []string{
 		fmt.Sprint(partition.ID), triage.ClassifyLoss(loss, partition.Survivors).String(), fmt.Sprint(loss.CountDecrees(loss.CommittedThrough)),
@@ -71,7 +72,7 @@ func formatReportRow(partition *api.PartitionDiagnosis, suggest suggester) []str
 		fmt.Sprint(len(loss.KeyRanges)), fmt.Sprint(loss.FirstDecree), fmt.Sprint(loss.LastDecree),
 		formatTimeCell(loss.FromTime), formatTimeCell(loss.LikelyToTime), formatTimeCell(loss.ToTime),
 		formatTextCell(api.Text(strings.Join(partition.WaitingFor, " "))), partition.Verdict,
-		formatTextCell(api.Text(strings.ReplaceAll(partition.Reason, ";", ","))), loss.Token, command, tableState,
+		formatTextCell(api.Text(strings.ReplaceAll(reason, ";", ","))), loss.Token, command,
 	}
 }
 

@@ -19,7 +19,7 @@ func TestLoadAndDrillRefuseInvalidArguments(t *testing.T) {
 		"load --protocol http":                     "expected one of: go resp",
 		"load --history h --no-history":            "none of the others",
 		"drill":                                    "accepts 1 arg",
-		"drill power":                              "one of bad-sectors, chaos, lone-survivor, long-outage, power-event, racks-destroyed, rebuild-storm, rolling-restart",
+		"drill power":                              "one of bad-sectors, chaos, dark-site, lone-survivor, long-outage, power-event, racks-destroyed, rebuild-storm, rolling-restart",
 		"drill chaos --nodes 2":                    "invalid cluster",
 		"drill chaos --rate 1000000000":            "rate is 1000000000",
 	} {

@@ -4,7 +4,7 @@
   replacement: ''
   package: testing/incident
   test: TestKeysReportedAsSafeAreReadableAfterTheApproval
-- name: verification_reads_the_tables
+- name: verifier_reads_the_tables
   file: storage/scrub/verifier.go
   text: 'pending: slices.Clone(manifest.Files), '
   replacement: ''
