@@ -13,7 +13,7 @@ import (
 // Condition is what must be true of a key for a write to be applied.
 type Condition uint8
 
-// Conditions. A write that has one, or an expiry, fails with ErrInvalid before `salvor upgrade finalize`.
+// Conditions.
 const (
 	IfAbsent  = Condition(wire.ConditionAbsent)
 	IfPresent = Condition(wire.ConditionPresent)

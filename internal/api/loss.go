@@ -65,20 +65,3 @@ func (l *Loss) CompleteEstimate() {
 		l.LikelyToTime = l.ToTime
 	}
 }
-
-// CompleteEstimates supplies what a leader of cluster version 2 does not send during a rolling upgrade.
-func (d *Diagnosis) CompleteEstimates() {
-	for _, partition := range d.Partitions {
-		if partition.Loss != nil {
-			partition.Loss.CompleteEstimate()
-		}
-	}
-}
-
-func (h *History) CompleteEstimates() {
-	for _, event := range slices.Concat(h.Events, h.Seals, h.Approvals) {
-		if event.Loss != nil {
-			event.Loss.CompleteEstimate()
-		}
-	}
-}

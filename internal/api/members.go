@@ -1,8 +1,6 @@
 package api
 
 import (
-	"errors"
-
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 )
 
@@ -13,9 +11,6 @@ const (
 	// PathView takes an optional Partition. It returns a member's encoded state or, on a node's first port, a wire.NodeView.
 	PathView = "/v1/view"
 )
-
-// ErrUnsupported marks a process that is running, and whose program lacks an endpoint.
-var ErrUnsupported = errors.New("the process runs an older program")
 
 // MetaStatus describes one metadata member.
 type MetaStatus struct {
@@ -61,8 +56,7 @@ type Provenance struct {
 	Metadata    MetadataQuorum `json:"metadata"`
 }
 
-// LacksQuorum reports whether the metadata service is known to be unable to decide. A leader whose program ends at cluster
-// version 2 sends a zero Provenance.
+// LacksQuorum reports whether the metadata service is known to be unable to decide.
 func (p Provenance) LacksQuorum() bool { return p.Provisional || p.Metadata.Advice != "" }
 
 // MetadataQuorum tells whether the metadata service can decide, and otherwise what it needs.

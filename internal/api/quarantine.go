@@ -3,15 +3,11 @@ package api
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
-
-// ErrQuarantineVersion refuses a replay or a purge.
-var ErrQuarantineVersion = errors.New("this command needs cluster version 3: upgrade every process, and run `salvor upgrade finalize`")
 
 // The values of QuarantinedWrite.Operation.
 const (
@@ -51,7 +47,7 @@ type QuarantineItem struct {
 	Committed   model.Decree      `json:"committed"`
 	EntryCount  int               `json:"entry_count"`
 	TableBytes  int64             `json:"table_bytes"`
-	// LastBallot is the ballot of LastDecree. CheckpointDecree is 0 without a checkpoint. Both are 0 before cluster version 3.
+	// LastBallot is the ballot of LastDecree. CheckpointDecree is 0 without a checkpoint.
 	LastBallot       model.Ballot `json:"last_ballot,omitempty"`
 	CheckpointDecree model.Decree `json:"checkpoint_decree,omitempty"`
 	// ErasedBelow is above the decree of each delete that merges have erased from the checkpoint, or 0 if that is unknown.

@@ -71,8 +71,6 @@ func (l *Leader) checkRestoredPositions(request *api.RestoreRequest) error {
 func (l *Leader) decodeRestoredRecords(request *api.RestoreRequest) ([]model.Record, error) {
 	if _, err := request.Source.URL.Parse(); err != nil {
 		return nil, err
-	} else if !l.cluster.HasVersion(model.ArchiveVersion) {
-		return nil, fmt.Errorf("a restore needs cluster version %d; run `salvor upgrade finalize` first", model.ArchiveVersion)
 	} else if len(request.Partitions) != len(l.partitions) {
 		return nil, fmt.Errorf("the archive has %d partitions, and the cluster has %d", len(request.Partitions), len(l.partitions))
 	}

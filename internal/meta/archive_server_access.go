@@ -137,7 +137,7 @@ func (l *Leader) checkServerArchiveAccess(found *finding) error {
 // maybeRevokeArchiveWaiver makes a stored approval await the archive once another node has read what the server has not. It
 // reports whether it has proposed a record.
 func (l *Leader) maybeRevokeArchiveWaiver(record *model.Record) bool {
-	if len(record.AcceptedBlocks) == 0 || record.AwaitsArchive || !l.state.Definition.HasVersion(3) {
+	if len(record.AcceptedBlocks) == 0 || record.AwaitsArchive {
 		return false
 	}
 	server := l.getActiveServer(record.Partition)

@@ -21,7 +21,7 @@ func (l *Leader) isArchiveReadPending(found *finding) bool {
 
 // needsArchiveWaiver reports whether found has lost blocks, and its reason says that no node has read the archive.
 func (l *Leader) needsArchiveWaiver(found *finding) bool {
-	if loss := found.decision.Loss; loss == nil || len(loss.Blocks) == 0 || !l.state.Definition.HasVersion(3) {
+	if loss := found.decision.Loss; loss == nil || len(loss.Blocks) == 0 {
 		return false
 	}
 	if !l.mayBenefitFromArchive(found) || found.decision.UsesArchive() || l.checkServerArchiveAccess(found) != nil {
@@ -53,7 +53,7 @@ func (l *Leader) mustAwaitArchive(record *model.Record, decision *recovery.Decis
 	if len(decision.Loss.Blocks) == 0 {
 		return record.AwaitsArchive
 	}
-	if !l.state.Definition.HasVersion(3) || !l.cluster.HasArchive(record) {
+	if !l.cluster.HasArchive(record) {
 		return false
 	}
 	// A waiver does not extend to the blocks of an earlier approval.

@@ -58,7 +58,7 @@ func (l *Leader) planContradictionApproval(record *model.Record, pending *approv
 	}
 	l.proposeRecord(next, &metastate.Event{
 		Kind: metastate.EventApproval, Reason: l.ExplainContradictions(record), Operator: pending.operator,
-		Loss:  l.newApprovedLoss(record, &recovery.Decision{Loss: loss}),
+		Loss:  l.completeLoss(record, &recovery.Decision{Loss: loss}),
 		Point: decision.Point, Evidence: metastate.SummarizeSurvivors(decision.Survivors),
 	})
 }

@@ -35,12 +35,6 @@ func newDefinition(file *config.Cluster, state *metastate.State, version model.C
 		Version: version, Partitions: file.Partitions, Recovery: file.Recovery, Settings: file.Settings, Origin: unrecordedOrigin,
 		NodeNames: make([]string, max(len(state.Nodes), len(file.Nodes))),
 	}
-	if version < model.MarkVersion {
-		definition.Settings.MarkHolders = 0
-	}
-	if version < model.ArchiveVersion {
-		definition.Settings.Archive, definition.Settings.ArchiveRetention = "", 0
-	}
 	for index := range state.Nodes {
 		definition.NodeNames[index] = state.Nodes[index].Address.Name
 	}
@@ -64,7 +58,7 @@ func listFileAddresses(file *config.Cluster, definition *model.Definition) (addr
 	return addresses
 }
 
-// loadDefinition derives s.cluster from the state. It fails if this program cannot run in the cluster.
+// loadDefinition derives s.cluster from the state. It fails if this program cannot read the state.
 func (s *Service) loadDefinition() error {
 	switch stored := s.state.Definition; {
 	case stored != nil:
@@ -72,7 +66,7 @@ func (s *Service) loadDefinition() error {
 		s.cluster.Settings.Lease = max(stored.Settings.Lease, stored.FormerLease)
 		s.cluster.Settings.IsolationTimeout = max(stored.Settings.IsolationTimeout, stored.FormerIsolationTimeout)
 	case len(s.state.Partitions) > 0: // Format version 1 left the definition to the cluster file.
-		s.cluster = newDefinition(s.file, s.state, model.MinClusterVersion)
+		s.cluster = newImplicitDefinition(s.file, s.state)
 		s.cluster.Partitions = len(s.state.Partitions)
 	default:
 		s.cluster = &model.Definition{Version: model.MinClusterVersion, Settings: s.file.Settings}
@@ -82,17 +76,14 @@ func (s *Service) loadDefinition() error {
 		s.nodeIDs[name] = model.NodeID(index)
 	}
 	delete(s.nodeIDs, "")
-	return model.GetSoftware().CheckVersion(s.cluster.Version)
+	return model.GetSoftware().CheckStoredVersion(s.cluster.Version)
 }
 
-// startDefinition begins a leadership. It stores the definition that a state of format version 1 lacks.
+// startDefinition begins a leadership.
 func (l *Leader) startDefinition() {
 	l.definition = definitionState{newest: l.state.Definition, changedAt: l.now}
 	l.definition.relocations.pending = make(map[model.PartitionID]model.Relocation)
-	if l.state.Definition == nil && l.bootstrapped && !l.halted {
-		l.proposeDefinition(l.cluster)
-		l.command.Addresses = listFileAddresses(l.file, l.cluster)
-	}
+	l.maybeProposeMigration()
 	if stored := l.state.Definition; stored != nil {
 		for _, difference := range l.file.DescribeDifferences(config.ListSettings(stored.Recovery, stored.Settings)) {
 			l.logger.Warn("the stored setting applies", "difference", difference)

@@ -1,8 +1,6 @@
 package meta
 
 import (
-	"slices"
-
 	"github.com/pinecrest-freight/salvor/internal/meta/detector"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -42,18 +40,6 @@ func (l *Leader) updateImpairments() {
 func (l *Leader) getRebuildRate(node model.NodeID) float64 {
 	session := l.getSession(node)
 	return session.rebuild.receiveRate + session.rebuild.sendRate
-}
-
-// blameStalledPrimary stands in for the probes until the cluster version permits them. It blames a primary that asks to
-// drop all of its backups, although they send heartbeats.
-func (l *Leader) blameStalledPrimary(primary *model.Copy, backups []*model.Copy) {
-	isWorking := func(backup *model.Copy) bool {
-		return l.holdsRole(backup) && l.getSession(backup.Node).health == healthUp && l.canStoreEntries(backup.Node)
-	}
-	if !l.cluster.HasVersion(wire.HealthVersion) && slices.ContainsFunc(backups, isWorking) {
-		l.detector.BlameUnreachable(primary.Node)
-		l.updateHealth(l.getSession(primary.Node), eventBlamed)
-	}
 }
 
 // isReportedImpaired reports whether the status names the node as impaired. That lasts through the pauses of a pausing node.

@@ -209,7 +209,7 @@ func (l *Leader) tick() {
 
 func (l *Leader) flush() {
 	l.now = l.driver.Now()
-	if !l.settled && l.state.Definition != nil {
+	if !l.settled && l.hasSupportedDefinition() {
 		l.settled = l.bootstrapped && l.now-l.startedAt >= settleTimeout && l.registerRestartedNodes() ||
 			!slices.ContainsFunc(l.sessions, func(s *session) bool { return !s.isLive() })
 	}
@@ -262,8 +262,7 @@ func (l *Leader) proposeCommand() {
 	}
 	command := l.command
 	command.Stamp, l.command, l.proposals = l.stamp, metastate.Command{}, append(l.proposals, &command)
-	definition := l.state.Definition
-	l.driver.Propose(l.term, func() []byte { return command.Encode(definition) })
+	l.driver.Propose(l.term, command.Encode)
 }
 
 // listPendingCommands returns the entries in flight and the next one, in order.

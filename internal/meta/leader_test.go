@@ -107,6 +107,9 @@ func TestEvidenceNeedsTheFenceOfItsRound(t *testing.T) {
 		evidence := model.Evidence{Epoch: 1, Member: model.Member{Generation: 1}, Promised: promised, Tail: model.TailVerified}
 		l.HandleNodeMessage(getTestConnection(0), &wire.FenceReply{Run: testRun, Evidence: []model.Evidence{evidence}})
 		l.Flush()
+		driver.now += 60 * time.Millisecond // A direct opening waits for the evidence of a further member.
+		l.Tick()
+		l.Flush()
 	}
 	receiveEvidence(l.partitions[0].Round.Ballot - 1)
 	require.Zero(t, driver.proposalCount)

@@ -56,15 +56,6 @@ func (l *Leader) completeLoss(record *model.Record, decision *recovery.Decision)
 	return &loss
 }
 
-// newApprovedLoss is completeLoss with only the fields that the cluster version can store.
-func (l *Leader) newApprovedLoss(record *model.Record, decision *recovery.Decision) *metastate.StoredLoss {
-	loss := l.completeLoss(record, decision)
-	if !l.state.Definition.HasVersion(3) {
-		loss.Ballot, loss.LikelyLast, loss.LikelyToTime, loss.HasAllKeys = 0, 0, 0, false
-	}
-	return loss
-}
-
 // findWriteSetEnd returns two wall times: when the first member of record's write set fell silent, and after which the
 // write set provably acknowledges nothing. Silence alone proves nothing, since the members may only be cut off from
 // the metadata service. The proofs are the primary's isolation timeout, and the clean stop of any member.

@@ -36,11 +36,6 @@ func (l *Leader) isRecoveringMany() bool {
 	return l.now < state.endsAt && l.now-state.startedAt < baseDeferral+time.Duration(len(l.partitions))*deferralPerPartition
 }
 
-// announcesMassRecovery returns wire.Assignment.IsMassRecovery.
-func (l *Leader) announcesMassRecovery() bool {
-	return l.isRecoveringMany() && l.state.Definition.HasVersion(3)
-}
-
 // updateMassRecovery follows advancingCount, and plans the deferred partitions at the end.
 func (l *Leader) updateMassRecovery() {
 	state := &l.massRecovery

@@ -162,7 +162,7 @@ func (l *Leader) expandTargets(targets []string) (nodes, members []string, err e
 		return slices.ContainsFunc(targets, isNamed)
 	}
 	for index, name := range l.cluster.NodeNames {
-		if node := model.NodeID(index); name != "" && isSelected(name, l.getRack(node), l.getReportedZone(node)) {
+		if node := model.NodeID(index); name != "" && isSelected(name, l.getRack(node), l.getZone(node)) {
 			nodes = append(nodes, name)
 		}
 	}
@@ -175,14 +175,4 @@ func (l *Leader) expandTargets(targets []string) (nodes, members []string, err e
 		return nil, nil, fmt.Errorf("the cluster has no node %q, and no such member, rack or zone", unmatched[0])
 	}
 	return nodes, members, nil
-}
-
-// getReportedZone returns node's stored zone or else, since cluster version 2 stores none, that of the cluster file.
-func (l *Leader) getReportedZone(node model.NodeID) string {
-	if !l.cluster.HasVersion(3) {
-		if index, found := l.file.FindNode(l.GetNodeName(node)); found {
-			return l.file.Nodes[index].Zone
-		}
-	}
-	return l.getZone(node)
 }

@@ -66,9 +66,6 @@ func (l *Leader) queueActions(partition model.PartitionID, actions *planner.Acti
 	for _, node := range actions.DroppedNodes {
 		l.getSession(node).droppedAt = l.now
 	}
-	if len(actions.LostBackups) > 0 {
-		l.blameStalledPrimary(record.FindServer(), actions.LostBackups)
-	}
 	if actions.QueuesHandoff {
 		l.partitions[partition].HandoffPhase, l.handoffs.queue = planner.HandoffQueued, append(l.handoffs.queue, partition)
 	}

@@ -157,7 +157,7 @@ func mergeViews(file *config.Cluster, states []*metastate.State, views []*wire.N
 		}
 	}
 	if state.Definition == nil {
-		state.Definition = newDefinition(file, state, model.MinClusterVersion)
+		state.Definition = newImplicitDefinition(file, state)
 	}
 	for index, node := range file.Nodes {
 		if id, found := state.Definition.FindNode(node.Name); found && state.GetNode(id).Address.Name == "" {

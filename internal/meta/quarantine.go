@@ -59,7 +59,7 @@ func (l *Leader) PollQuarantineList(request *api.Request, done func(api.Quaranti
 	})
 }
 
-// newPolledTask returns the task of request. The tool of an earlier release sends no TaskID, and does not poll.
+// newPolledTask returns the task of request. A caller that does not poll sends no TaskID.
 func (l *Leader) newPolledTask(request *api.Request, kind wire.TaskKind) *wire.Task {
 	return &wire.Task{ID: cmp.Or(request.TaskID, l.newReplyID()), Kind: kind}
 }
@@ -110,10 +110,6 @@ func (l *Leader) PollQuarantinePage(request *api.Request, done func(api.Quaranti
 
 // PollPurge starts the deletion id of the quarantine items names on the named node, unless it runs, and returns its state.
 func (l *Leader) PollPurge(id uint64, nodeName string, names []string, done func(api.TaskState, error)) {
-	if !l.state.Definition.HasVersion(3) {
-		done(api.TaskState{}, api.ErrQuarantineVersion)
-		return
-	}
 	l.runNodeTask(nodeName, &wire.Task{ID: id, Kind: wire.TaskPurgeQuarantine, Names: names}, func(reply *wire.TaskReply, err error) {
 		if errors.Is(err, errNoAnswer) && l.findSession(nodeName).isLive() {
 			err = nil

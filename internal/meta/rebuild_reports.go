@@ -42,7 +42,7 @@ func (l *Leader) lacksCopy(node model.NodeID, partition model.PartitionID) bool 
 	known, stored := &l.getSession(node).rebuild, l.state.GetNode(node)
 	if known.heldRun != stored.Address.Run {
 		// The report of a new run follows within a round trip, and only a node that has changed its disk is worth that wait.
-		if !l.cluster.HasVersion(3) || stored.Generation <= 1 || !l.getSession(node).isLive() {
+		if stored.Generation <= 1 || !l.getSession(node).isLive() {
 			return false
 		}
 	} else if _, isHeld := slices.BinarySearch(known.held, partition); isHeld {

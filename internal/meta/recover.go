@@ -218,7 +218,7 @@ func (l *Leader) planApproval(record *model.Record) {
 	pending.stored = true
 	event := &metastate.Event{
 		Kind: metastate.EventApproval, Reason: l.ExplainDecision(record, &decision),
-		Operator: pending.operator, Loss: l.newApprovedLoss(record, &decision),
+		Operator: pending.operator, Loss: l.completeLoss(record, &decision),
 	}
 	event.Loss.Token = pending.token
 	awaitsArchive := l.mustAwaitArchive(record, &decision, pending.token)

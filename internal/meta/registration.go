@@ -73,7 +73,7 @@ func (l *Leader) handleRegister(connection Connection, request wire.Register) {
 	}
 	l.checkRollback(connection.Name, request.Newest)
 	l.requestContents(connection)
-	if l.halted || l.state.Definition == nil || request.Address.Run == 0 {
+	if l.halted || !l.hasSupportedDefinition() || request.Address.Run == 0 {
 		return
 	}
 	node, isKnown := l.nodeIDs[connection.Name]
@@ -181,7 +181,7 @@ func (l *Leader) answerRegistration(connection uint64, request *wire.Register) {
 	if reply.Current == reply.Run && !request.Stored {
 		reply.Definition, session.connection = l.state.Definition, max(session.connection, connection)
 		l.markHeard(session)
-		reply.IsMassRecovery = l.announcesMassRecovery()
+		reply.IsMassRecovery = l.isRecoveringMany()
 	}
 	l.driver.SendNode(connection, reply)
 }

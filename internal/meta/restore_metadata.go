@@ -134,7 +134,7 @@ func (l *Leader) mergeDefinitions(dumps map[string]*wire.RecordDump, otherNames 
 	origin := l.findNewestDefinition(dumps, func(dump *wire.RecordDump) bool { return len(dump.Records) > 0 }).GetOrigin()
 	newest := l.findNewestDefinition(dumps, func(dump *wire.RecordDump) bool { return origin == 0 || dump.Definition.Origin == origin })
 	if newest = cmp.Or(newest, l.state.Definition); newest == nil {
-		newest = newDefinition(l.file, l.state, model.MinClusterVersion)
+		newest = newImplicitDefinition(l.file, l.state)
 	}
 	merged := *newest
 	for _, dump := range dumps {

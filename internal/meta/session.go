@@ -222,7 +222,7 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 	}
 	l.checkRollback(connection.Name, heartbeat.Applied)
 	switch {
-	case l.halted || l.state.Definition == nil:
+	case l.halted || !l.hasSupportedDefinition():
 		return
 	case session == nil || heartbeat.Run != l.getRun(session.node):
 		refuse("another run of the node has registered since")
@@ -340,13 +340,11 @@ func (l *Leader) flushSession(session *session) {
 			Run: run, After: session.sent, Revision: l.state.Applied, Renewal: session.renewal, Probe: session.probe, Nonce: session.challenge.nonce,
 			Budget: l.getBudget(session.node), Lease: definition.Settings.Lease, IsolationTimeout: definition.Settings.IsolationTimeout,
 		}
-		if definition.HasVersion(wire.HealthVersion) {
-			assignment.Health = l.detector.GetCheck(session.node)
-		}
+		assignment.Health = l.detector.GetCheck(session.node)
 		assignment.Marks, assignment.Time = l.takeMarkAssignment(session), l.getTimeAssignment(session.node)
 		session.sentRenewals.noteRenewal(assignment.Renewal, l.now)
 		assignment.FullNodes = l.listFullNodes()
-		assignment.IsMassRecovery = l.announcesMassRecovery()
+		assignment.IsMassRecovery = l.isRecoveringMany()
 		if session.sent < definition.Revision.Index {
 			assignment.Definition = definition
 		}

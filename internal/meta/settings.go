@@ -6,7 +6,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/planner"
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 )
 
@@ -30,12 +29,6 @@ func (l *Leader) SetSettings(assignments []string, done func(api.Settings, error
 	err := config.AssignSettings(&next.Recovery, &next.Settings, assignments)
 	if lease := next.Settings.Lease; err == nil && lease != previous.Lease && lease < minLease {
 		err = fmt.Errorf("lease: expected at least %v, found %v", minLease, lease)
-	}
-	if err == nil && next.Settings.MarkHolders != 0 && !next.HasVersion(model.MarkVersion) {
-		err = fmt.Errorf("mark_holders: needs cluster version %d; run `salvor upgrade finalize` first", model.MarkVersion)
-	}
-	if err == nil && (next.Settings.Archive != "" || next.Settings.ArchiveRetention != 0) && !next.HasVersion(model.ArchiveVersion) {
-		err = fmt.Errorf("archive: needs cluster version %d; run `salvor upgrade finalize` first", model.ArchiveVersion)
 	}
 	if err != nil {
 		done(api.Settings{}, err)

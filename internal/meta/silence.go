@@ -46,9 +46,6 @@ func (l *Leader) getIsolationTime(session *session, run model.RunID) time.Durati
 
 // tickSilences proposes a Silence for each run whose isolation timeout has passed.
 func (l *Leader) tickSilences() {
-	if !l.state.Definition.HasVersion(3) {
-		return
-	}
 	for _, session := range l.sessions {
 		state := &session.silence
 		if run := state.watched; run != 0 && run != state.proposed && l.state.GetNode(session.node).FindSilence(run) == 0 {

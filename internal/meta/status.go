@@ -69,7 +69,7 @@ func (l *Leader) getStatusWithoutMembers() api.Status {
 		status.Nodes = append(status.Nodes, api.NodeStatus{
 			Name: name, Rack: l.getRack(session.node), Alive: l.isReportedAlive(session), ClientAddress: l.getOwnClientAddress(session.node),
 			Generation: node.Generation, Decommissioned: node.Decommissioned, TableBytes: session.stats.TableBytes,
-			Draining: l.isDraining(session.node), Zone: l.getReportedZone(session.node), Software: api.Software(node.Software),
+			Draining: l.isDraining(session.node), Zone: l.getZone(session.node), Software: api.Software(node.Software),
 			MarkHolders: l.listMarkHolderNames(session.node),
 		})
 		if report := session.report; report != nil {

@@ -13,27 +13,11 @@ func (s *Service) SetMemberSoftware(name string, software model.Software) {
 	s.memberSoftware[name] = software
 }
 
-// CheckMemberSoftware returns an error if this member must stop, because the named leader or a majority of the members
-// runs a program that cannot decode what this one would propose. A minority of such followers stops nobody else.
-func (s *Service) CheckMemberSoftware(leaderName string) error {
-	outdatedCount := 0
-	for _, member := range s.file.Metas {
-		software := s.memberSoftware[member.Name]
-		if software.Max < s.cluster.Version || software.GetCompleteVersion() >= s.cluster.Version {
-			continue
-		}
-		if outdatedCount++; member.Name == leaderName || outdatedCount > len(s.file.Metas)/2 {
-			return fmt.Errorf("this program cannot run beside member %s: %w", member.Name, software.CheckVersion(s.cluster.Version))
-		}
-	}
-	return nil
-}
-
 // getCommonMemberVersion returns the highest version that every member with a known program supports.
 func (s *Service) getCommonMemberVersion() model.ClusterVersion {
 	version := model.MaxClusterVersion
 	for _, software := range s.memberSoftware {
-		version = min(version, software.GetCompleteVersion())
+		version = min(version, software.Max)
 	}
 	return version
 }
@@ -65,16 +49,13 @@ func (l *Leader) newUpgradedDefinition() (*model.Definition, error) {
 	}
 	var outdated []string
 	for _, process := range processes {
-		if model.Software(process.Software).GetCompleteVersion() < next.Version && next.Version > l.cluster.Version {
+		if process.Max < next.Version && next.Version > l.cluster.Version {
 			outdated = append(outdated, process.Name)
 		}
 	}
 	if len(outdated) > 0 {
 		return nil, fmt.Errorf("the cluster stays at version %d: start a program that supports version %d on %s",
 			l.cluster.Version, next.Version, strings.Join(outdated, ", "))
-	}
-	if next.HasVersion(3) && !l.definition.newest.HasVersion(3) {
-		next.UpgradeTermOffset = l.state.TermOffset
 	}
 	return &next, nil
 }

@@ -8,9 +8,9 @@ import (
 // getZone returns node's power domain, or "".
 func (l *Leader) getZone(node model.NodeID) string { return l.state.GetNode(node).Zone }
 
-// proposeZone stores the zone that a cluster file gives to node, if it is another and the cluster version permits it.
+// proposeZone stores the zone that a cluster file gives to node, if it is another.
 func (l *Leader) proposeZone(node model.NodeID, zone string) {
-	if zone != l.getZone(node) && l.definition.newest.HasVersion(3) {
+	if zone != l.getZone(node) {
 		l.command.Zones = append(l.command.Zones, metastate.NodeZone{Node: node, Zone: zone})
 		l.scheduleBalancing()
 	}

@@ -14,9 +14,6 @@ import (
 //msgp:vartuple RestoreSource TermRange
 //msgp:ignore ArchiveLocation
 
-// ArchiveVersion is the cluster version that permits an archive.
-const ArchiveVersion ClusterVersion = 3
-
 const (
 	noArchive        = "none"
 	defaultRetention = 24 * time.Hour

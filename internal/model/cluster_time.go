@@ -1,8 +1,5 @@
 package model
 
-// OptionsVersion is the cluster version that has conditional writes, expiry and the ClusterTime.
-const OptionsVersion ClusterVersion = 3
-
 // ClusterTime is the time against which keys expire, in Unix milliseconds. The committed one never decreases.
 type ClusterTime int64
 

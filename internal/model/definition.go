@@ -36,11 +36,10 @@ type Definition struct {
 	// A later definition takes effect only once RelocationQuorum nodes have synced it. FormerRelocationQuorum is the
 	// higher one of the preceding definition, which still applies to this one, or 0.
 	RelocationQuorum, FormerRelocationQuorum int
-	// RestoreSource is nil unless `salvor restore` has filled the cluster. It needs ArchiveVersion.
+	// RestoreSource is nil unless `salvor restore` has filled the cluster.
 	RestoreSource *RestoreSource
-	// Retained needs cluster version 3.
-	Retained RetainedState
-	// UpgradeTermOffset is the term offset of the last `meta rebuild` before the upgrade to cluster version 3, or 0. It needs that version.
+	Retained      RetainedState
+	// UpgradeTermOffset is the term offset of the last `meta rebuild` before the upgrade to cluster version 3, or 0.
 	UpgradeTermOffset uint64
 }
 
@@ -91,7 +90,7 @@ type Settings struct {
 	CacheSize ByteSize `yaml:"cache_size"`
 	// MarkHolders is the number of nodes that store each node's remote marks, with which one witness of a power cut is a proof.
 	MarkHolders HolderCount `yaml:"mark_holders,omitempty"`
-	// Archive is the URL of the object store that receives the archive. It and ArchiveRetention need ArchiveVersion.
+	// Archive is the URL of the object store that receives the archive.
 	Archive ArchiveURL `yaml:"archive,omitempty"`
 	// ArchiveRetention is how far back the archive can restore.
 	ArchiveRetention Retention `yaml:"archive_retention,omitempty"`
@@ -113,5 +112,5 @@ const maxTrackingProgressInterval = time.Minute
 // TracksCommits reports whether each commit soon reaches the metadata leader's memory and the members' logs. No proof
 // needs that. It exposes faults outside the fault model. The receiver may be nil.
 func (d *Definition) TracksCommits() bool {
-	return d.HasVersion(3) && d.Settings.ProgressInterval <= maxTrackingProgressInterval
+	return d != nil && d.Settings.ProgressInterval <= maxTrackingProgressInterval
 }

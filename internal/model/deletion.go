@@ -19,7 +19,7 @@ type Deletion struct {
 	// Through is the decree of that manifest. Later writes are not deleted.
 	Through Decree
 	// UsesFilter spares the keys that the filter of a block's table excludes. Without it, the block's whole range is deleted.
-	// It and the next fields need cluster version 3.
+	// It and the next fields are zero in a deletion from before cluster version 3.
 	UsesFilter bool
 	// IsRetroactive is set for the approvals of cluster version 1, which were applied without a Deletion. Checkpoint is zero,
 	// and the Keys of a block are only bounds.

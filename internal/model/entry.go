@@ -22,7 +22,7 @@ const (
 	// EntryInstall installs a checkpoint. Its Key is the encoded Manifest, and it has no Value.
 	EntryInstall
 	// EntryLost has no effect, and replaces an entry of Record.LostEntries. Its Key is the correction that gives it the
-	// digest of that entry, so every later position stays valid. It needs cluster version 3.
+	// digest of that entry, so every later position stays valid.
 	EntryLost
 )
 
@@ -46,7 +46,7 @@ type Entry struct {
 	Lag uint64
 	// Existed is the result of a delete that has a Write, and of a set that read its key.
 	Existed bool
-	// ExpiresAt is the expiry of a set, or 0. It and Previous need OptionsVersion.
+	// ExpiresAt is the expiry of a set, or 0.
 	ExpiresAt ClusterTime
 	// Previous is the binary value that the write replaced, if its client asked for that. It only answers retries.
 	Previous string
@@ -103,7 +103,7 @@ func (e *Entry) hashFields(partition PartitionID, previous Digest, key []byte) D
 	return xxh3.Hash128(buffer[:]).Bytes()
 }
 
-// computeExtendedDigest hashes prefix and the fields of OptionsVersion.
+// computeExtendedDigest hashes prefix, ExpiresAt and Previous.
 func (e *Entry) computeExtendedDigest(prefix *[128]byte) Digest {
 	previousHash := xxh3.HashString128(e.Previous).Bytes()
 	input := append(make([]byte, 0, 152), prefix[:]...)

@@ -49,16 +49,16 @@ type Evidence struct {
 	Tail      Tail
 	// PrimaryBallot is the last ballot under which the current run was the primary, or 0.
 	PrimaryBallot Ballot
-	// Keys lists a bounded number of the damaged entries' keys and, without CanSkipDamage, of the later ones.
+	// Keys lists a bounded number of the damaged entries' keys.
 	Keys       []KnownKey
 	LostBlocks []LostBlock
 	// Run is the run that answered, or 0 for a disk that was read offline.
 	Run RunID
 	// AcceptedBlockCount is the length of the checkpoint's AcceptedBlocks.
 	AcceptedBlockCount int
-	// CanSkipDamage is set from cluster version 3 on, if an entry is damaged: an approval can replace it with an EntryLost.
+	// CanSkipDamage is set if an entry is damaged: an approval can replace it with an EntryLost.
 	CanSkipDamage bool
-	// IsUnprepared is set from cluster version 3 on, if a fetched checkpoint or a repaired entry awaits a full or stalled disk.
+	// IsUnprepared is set if a fetched checkpoint or a repaired entry awaits a full or stalled disk.
 	IsUnprepared bool
 	// Tables is nil in the answer to a fence, and before TableVerificationVersion.
 	Tables *TableVerification

@@ -36,13 +36,13 @@ type Identity struct {
 	ShortLSN uint64
 	// LogID is the wal.Replay.ID of the log, or 0 in format version 1.
 	LogID uint64
-	// LastRunEnd is the LSN at which the start of Run found the records of LastRun to end. It is 0 before MarkVersion.
+	// LastRunEnd is the LSN at which the start of Run found the records of LastRun to end.
 	LastRunEnd uint64
-	// EarlierRuns lists, oldest first, the last runs that LastRun continues. It needs cluster version 3.
+	// EarlierRuns lists, oldest first, the last runs that LastRun continues.
 	EarlierRuns []RunID
-	// StartRevisions lists, oldest first, the newest revision in the log at each of the last starts. It needs cluster version 3.
+	// StartRevisions lists, oldest first, the newest revision in the log at each of the last starts.
 	StartRevisions []Revision
-	// Leaderships lists, oldest first, the newest logged revision of each of the last leaderships. It may omit any, and needs cluster version 3.
+	// Leaderships lists, oldest first, the newest logged revision of each of the last leaderships. It may omit any.
 	Leaderships []Revision
 }
 

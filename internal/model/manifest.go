@@ -49,7 +49,7 @@ type TableFile struct {
 	// FilterSeed is a hash of the filter, which the checksum of each of its segments covers.
 	FilterSeed uint64
 	// ExpiryQuantiles holds, for 1 to ExpiryQuantileCount shares of the records' bytes, the expiry after which that many
-	// have expired, or 0 if they never do. It needs OptionsVersion.
+	// have expired, or 0 if they never do.
 	ExpiryQuantiles [ExpiryQuantileCount]ClusterTime
 }
 
@@ -71,12 +71,12 @@ type Manifest struct {
 	// DeletionSequence is the Sequence of the last Deletion that the tables include, or 0.
 	DeletionSequence uint64
 	// ErasedBelow is above the decree of each delete that has left no record in the tables, or 0 if that is unknown.
-	// KeepsDeletes makes merges keep the later deletes. Both need cluster version 3.
+	// KeepsDeletes makes merges keep the later deletes.
 	ErasedBelow  Decree
 	KeepsDeletes bool
-	// LostEntries lists the newest ranges of Record.LostEntries whose writes the tables omit. It needs cluster version 3.
+	// LostEntries lists the newest ranges of Record.LostEntries whose writes the tables omit.
 	LostEntries []DecreeRange
-	// KeptDeleteSize estimates the bytes of the deletes since every copy was last in the write set. It needs cluster version 3.
+	// KeptDeleteSize estimates the bytes of the deletes since every copy was last in the write set.
 	KeptDeleteSize int64
 }
 

@@ -7,13 +7,11 @@ import (
 
 //msgp:vartuple RemoteMark HeldMark MarkHolder MarkedRun
 
-// MarkVersion is the cluster version that permits remote marks. journal/remote-marks.md has their protocol.
-const MarkVersion ClusterVersion = 3
-
 // GrantID identifies one MarkHolder. It is nonzero, and never used again.
 type GrantID uint64
 
 // RemoteMark states that the log of the run that Grant belongs to was synced through LSN. LSN 0 is no mark.
+// journal/remote-marks.md has the protocol.
 type RemoteMark struct {
 	Grant GrantID
 	LSN   uint64

@@ -90,13 +90,13 @@ type Record struct {
 	VerificationFiles []FileID
 	// UnfencedPrimary is the former primary while the record is sealed, by a remote mark or an approval, on at most one restarted member.
 	UnfencedPrimary *LeaseHolder
-	// LostEntries lists the newest approved decrees that the history keeps as an EntryLost. It needs cluster version 3.
+	// LostEntries lists the newest approved decrees that the history keeps as an EntryLost.
 	LostEntries []DecreeRange
-	// FailoversSince, if nonzero, is a ballot after which a witness that never stopped has decided every seal. It needs cluster version 3.
+	// FailoversSince, if nonzero, is a ballot after which a witness that never stopped has decided every seal.
 	FailoversSince Ballot
-	// FormerRuns lists, oldest first, a run of each node whose copy has lost its grant or was recently removed. It needs cluster version 3.
+	// FormerRuns lists, oldest first, a run of each node whose copy has lost its grant or was recently removed.
 	FormerRuns []FormerRun
-	// AwaitsArchive forbids the deletion of AcceptedBlocks unless the archive has answered the primary. It needs cluster version 3.
+	// AwaitsArchive forbids the deletion of AcceptedBlocks unless the archive has answered the primary.
 	AwaitsArchive bool
 }
 

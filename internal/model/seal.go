@@ -26,7 +26,7 @@ type Seal struct {
 	Approved bool
 	// Pruned applies to the ballots from the preceding seal's Fence up to, and excluding, Position.Ballot.
 	Pruned Pruning
-	// ApprovalTime, if nonzero, is the corrected wall time of the approval. It needs cluster version 3.
+	// ApprovalTime, if nonzero, is the corrected wall time of the approval.
 	ApprovalTime int64
 }
 

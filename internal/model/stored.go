@@ -13,13 +13,11 @@ type LogHeader struct {
 	// Revision is the newest revision that the node has seen, for rollback detection.
 	Revision *Revision
 	// Run is the identity of a run, which stores it before its other records. It binds the log to the identity file.
-	Run *Identity
-	// Mark needs MarkVersion.
+	Run  *Identity
 	Mark *HeldMark
 	// ClusterTime accompanies Revision. It is the highest committed time that the node has seen.
 	ClusterTime ClusterTime
-	// Committed needs cluster version 3.
-	Committed *CommittedPoint
+	Committed   *CommittedPoint
 }
 
 // CommittedPoint is a replica's committed point, if no entry has followed to store it.
@@ -50,7 +48,7 @@ type ReplicaState struct {
 	// Replaced is the earlier checkpoint, which stays with its entries until Manifest has been read back. It needs
 	// cluster version 3.
 	Replaced *Manifest
-	// IsUnfinishedCopy is set for a copy that began empty, and has not joined the write set since. It needs cluster version 3.
+	// IsUnfinishedCopy is set for a copy that began empty, and has not joined the write set since.
 	IsUnfinishedCopy bool
 }
 

@@ -3,7 +3,6 @@ package model
 import (
 	"fmt"
 	"runtime/debug"
-	"strings"
 	"sync"
 )
 
@@ -11,12 +10,12 @@ import (
 
 // ClusterVersion numbers the sets of entry kinds, fields and file formats that a cluster may use. A program uses those
 // of a version only once Definition.Version has reached it, so the previous program can run beside it until then.
-// Version 1 predates the stored definition, and is only read.
 type ClusterVersion uint8
 
-// The cluster versions in which this program can run.
+// The cluster versions in which this program can run. It reads the data of every earlier one, whose metadata its first
+// leader migrates to MinClusterVersion.
 const (
-	MinClusterVersion ClusterVersion = 2
+	MinClusterVersion ClusterVersion = 3
 	MaxClusterVersion ClusterVersion = 4
 )
 
@@ -32,8 +31,13 @@ const (
 	TableVerificationVersion ClusterVersion = 4
 )
 
-// completeVersion3Suffix ends the Build of a program whose Max is 3, if it knows every field of that version.
-const completeVersion3Suffix = "/3.1"
+// Gates of released versions, which remain because they decide how stored data is read.
+const (
+	// StoredDefinitionVersion is the first whose metadata holds a Definition.
+	StoredDefinitionVersion ClusterVersion = 2
+	// UnprunedSealsVersion is the first whose metadata commands leave the seals of a sealed record unpruned.
+	UnprunedSealsVersion ClusterVersion = 3
+)
 
 // Software identifies the program of one process.
 type Software struct {
@@ -47,20 +51,12 @@ func (s Software) CheckVersion(version ClusterVersion) error {
 	if version < s.Min || version > s.Max {
 		return fmt.Errorf("the cluster has version %d, and program %s supports versions %d to %d", version, s.Build, s.Min, s.Max)
 	}
-	if version > s.GetCompleteVersion() {
-		return fmt.Errorf("the cluster has version %d, of which the unreleased program %s lacks fields; "+
-			"stop every process, and then start each with the new program", version, s.Build)
-	}
 	return nil
 }
 
-// GetCompleteVersion returns the highest version of which the program knows every field. Unreleased builds declared
-// version 3 before it was complete.
-func (s Software) GetCompleteVersion() ClusterVersion {
-	if s.Max == 3 && s.Build != "" && !strings.HasSuffix(s.Build, completeVersion3Suffix) {
-		return 2
-	}
-	return s.Max
+// CheckStoredVersion returns an error unless the program can read the data of the given version.
+func (s Software) CheckStoredVersion(version ClusterVersion) error {
+	return s.CheckVersion(max(version, s.Min))
 }
 
 // GetSoftware describes the running program. Build is what the Go toolchain recorded: a tag, or a pseudo-version.

@@ -51,7 +51,7 @@ func (n *Node) tickBudget(now time.Duration) {
 	})
 	limits := transfer.Limits{
 		Rate: state.rate, Floor: state.rate, Quantum: state.controller.GetQuantum(), Jitter: state.controller.GetJitter(),
-		SendsTimes: n.identity.current.Definition.HasVersion(3), OnTransit: state.controller.AddTransit, IsPaused: state.assigned.Paused,
+		OnTransit: state.controller.AddTransit, IsPaused: state.assigned.Paused,
 	}
 	if budget.FixedRate == 0 {
 		limits.Rate, limits.Floor = state.rate+state.controller.GetLiveRate(), max(state.rate/guaranteedRateDivisor, budget.Floor)
@@ -104,9 +104,7 @@ func (n *Node) newRebuildReport(now time.Duration) *wire.RebuildReport {
 	// The leader admits copies by this figure, so it is never older than its heartbeat.
 	state.freeBytes, _ = n.options.FS.GetFreeBytes() // A disk that fails has no free space.
 	report.FreeBytes = state.freeBytes
-	if n.identity.current.Definition.HasVersion(3) {
-		n.describeCopies(report, now, isMeasuring)
-	}
+	n.describeCopies(report, now, isMeasuring)
 	return report
 }
 

@@ -80,8 +80,6 @@ func (n *Node) admitRequest(r *replica.Replica, request *wire.Request, isolated 
 		return wire.Response{Status: wire.StatusInvalid, Detail: err.Error()}
 	case r == nil || !n.isActive() || n.stopDeadline != 0:
 		return wire.Response{Status: wire.StatusWrongNode, Detail: "the node does not serve the partition"}
-	case request.NeedsOptionsVersion() && !n.identity.current.Definition.HasVersion(model.OptionsVersion):
-		return wire.Response{Status: wire.StatusInvalid, Detail: wire.ErrOptionsVersion.Error()}
 	case isolated:
 		return wire.Response{Status: wire.StatusTryAgain, Detail: "the node is isolated from the metadata service"}
 	default:

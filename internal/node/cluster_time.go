@@ -156,9 +156,7 @@ func (s *timeState) applyProvisionalTime(assigned wire.TimeAssignment, now time.
 func (n *Node) applyCurrentTime(assigned wire.TimeAssignment, sentAt time.Duration) {
 	current := assigned.Current
 	// The leader counts a reading of the wall clock only if it closely follows a renewal.
-	if definition := n.identity.current.Definition; definition.HasVersion(model.OptionsVersion) {
-		n.lease.reportDue = n.lease.reportDue || definition.Settings.Lease > maxPromptLease
-	}
+	n.lease.reportDue = n.lease.reportDue || n.options.Settings.Lease > maxPromptLease
 	offset := time.Duration(n.driver.GetWallTime()) - n.driver.Now()
 	n.time.agreementDeadline = cmp.Or(n.time.agreementDeadline, n.lease.expiresAt+agreementTimeout)
 	if current == 0 || n.driver.Now()-sentAt > maxRenewalDelay {
@@ -226,8 +224,5 @@ func (n *Node) releaseTimeWaiters() {
 }
 
 func (n *Node) newTimeReport() wire.TimeReport {
-	if !n.identity.current.Definition.HasVersion(model.OptionsVersion) {
-		return wire.TimeReport{}
-	}
 	return wire.TimeReport{WallTime: n.driver.GetWallTime(), Awaited: n.time.awaited}
 }

@@ -53,7 +53,7 @@ func (n *Node) countRefusals(refusals []wire.Refusals) {
 	}
 }
 
-// describeCopies sets the fields of report that need cluster version 3. isMeasuring is set once in each
+// describeCopies sets the fields of report that concern the zone and the copies. isMeasuring is set once in each
 // measureInterval, and for the first report to a leader.
 func (n *Node) describeCopies(report *wire.RebuildReport, now time.Duration, isMeasuring bool) {
 	state := &n.budget.copies

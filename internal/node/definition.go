@@ -25,7 +25,7 @@ func (o *Options) applyDefinition(definition *model.Definition) error {
 	if id, found := definition.FindNode(o.Address.Name); found {
 		o.Address.Node = id
 	}
-	return model.GetSoftware().CheckVersion(definition.Version)
+	return model.GetSoftware().CheckStoredVersion(definition.Version)
 }
 
 // applyDefinition updates the options and the replicas' environment.
@@ -49,9 +49,7 @@ func (n *Node) adoptDefinition(definition *model.Definition) (hasChanged bool) {
 	previous := n.identity.current.Definition
 	n.identity.current.Definition = definition
 	n.updateArchiver()
-	if definition.HasVersion(3) {
-		n.separateCatalogCopies()
-	}
+	n.separateCatalogCopies()
 	if n.options.OnDefinition != nil {
 		n.options.OnDefinition(definition)
 	}

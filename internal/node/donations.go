@@ -22,8 +22,5 @@ func (n *Node) collectDonations() []model.Donation {
 		n.options.Logger.Info("another copy supplied data",
 			"partition", donation.Partition, "donor", definition.GetCopyName(donation.Donor), "data", donation.DescribeData())
 	}
-	if !definition.HasVersion(3) {
-		report.donations = nil
-	}
 	return report.donations
 }

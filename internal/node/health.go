@@ -21,10 +21,6 @@ type healthState struct {
 	isReferenceDue bool
 }
 
-func (n *Node) reportsHealth() bool {
-	return n.identity.current.Definition.HasVersion(wire.HealthVersion)
-}
-
 func (n *Node) isImpaired() bool { return n.health.check.Impairment != wire.ImpairmentNone }
 
 func (n *Node) applyHealthCheck(check *wire.HealthCheck) {
@@ -34,10 +30,8 @@ func (n *Node) applyHealthCheck(check *wire.HealthCheck) {
 }
 
 func (n *Node) tickHealth(now time.Duration) {
-	if n.reportsHealth() {
-		n.sendProbes(now)
-		n.timeDisk(now)
-	}
+	n.sendProbes(now)
+	n.timeDisk(now)
 	n.health.probes.watched = n.health.probes.watched[:0]
 }
 
@@ -61,11 +55,8 @@ func (n *Node) timeDisk(now time.Duration) {
 	}
 }
 
-// takeHealthReport returns the observations since the last call, or nil if the cluster version permits none.
+// takeHealthReport returns the observations since the last call.
 func (n *Node) takeHealthReport(now time.Duration) *wire.HealthReport {
-	if !n.reportsHealth() {
-		return nil
-	}
 	report := n.health.report
 	n.health.report = wire.HealthReport{}
 	report.Impairment, report.Silences = n.health.check.Impairment, n.health.probes.listSilences(now)

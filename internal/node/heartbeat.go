@@ -174,9 +174,6 @@ func (n *Node) handleFence(fence *wire.Fence) {
 			}
 			reply.HasUnreadFiles = reply.HasUnreadFiles || fence.Survey != 0 && r.HasUnreadFiles()
 		}
-		if reply.HasUnreadFiles && !n.identity.current.Definition.HasVersion(3) {
-			return // An older leader cannot decode the field. Without a reply it also lists the node as unresponsive.
-		}
 		limitEvidenceSize(reply.Evidence)
 		n.driver.SendMeta(reply)
 	}

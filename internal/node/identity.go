@@ -79,7 +79,7 @@ func deriveIdentity(stored, logged *model.Identity, options *Options, replay wal
 	} else if logged.Run == stored.Run {
 		identity.Generation = logged.Generation // The identity file may not have been stored since the registration.
 	}
-	if identity.LastRun != 0 && stored.LastRun != 0 && stored.Definition.HasVersion(3) {
+	if identity.LastRun != 0 && stored.LastRun != 0 {
 		// A run on a full disk logs no revision, so nothing else shows a rebuild that the disk follows an earlier run.
 		runs := append(slices.Clip(stored.EarlierRuns), stored.LastRun)
 		identity.EarlierRuns = runs[max(0, len(runs)-model.MaxEarlierRunCount):]

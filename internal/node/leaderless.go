@@ -17,6 +17,6 @@ func (n *Node) awaitsSilentBackup(r *replica.Replica, isWrite bool) bool {
 	probes, cutoff := &n.health.probes, n.driver.Now()-leaderlessSilenceTimeout
 	return r.AwaitsFollower(func(follower model.NodeID, advancedAt time.Duration) bool {
 		index := probes.findPending(follower)
-		return advancedAt < cutoff && (isWrite || !n.reportsHealth()) || index >= 0 && probes.pending[index].silentSince < cutoff
+		return advancedAt < cutoff && isWrite || index >= 0 && probes.pending[index].silentSince < cutoff
 	})
 }

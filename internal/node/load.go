@@ -53,7 +53,7 @@ func (n *Node) openTables() (err error) {
 		CacheSize: int64(options.Settings.CacheSize), BlockSize: options.TableBlockSize,
 		MaxOpenFileCount: options.TableFileCount,
 		MinStepSize:      options.TableStepSize,
-		HasVersion:       func(version model.ClusterVersion) bool { return n.identity.current.Definition.HasVersion(version) },
+		WritesFormat1:    options.WritesTableFormat1,
 	}
 	if n.store, err = table.Open(options.FS, tableOptions); err != nil {
 		return err
@@ -79,13 +79,11 @@ func (n *Node) finishReplay(found *diskFindings) {
 	log.damaged, log.identity = replay.DamageFound, found.logged
 	n.identity.stored, n.identity.unidentifiedLoss = *stored, replay.UnidentifiedLoss
 	n.identity.current = deriveIdentity(stored, &found.logged, &n.options, replay, found.highestTailEpoch)
-	if stored.Definition.HasVersion(model.MarkVersion) || found.stored.Definition.HasVersion(model.MarkVersion) {
-		n.identity.current.LastRunEnd = uint64(replay.LastLSN)
-	}
+	n.identity.current.LastRunEnd = uint64(replay.LastLSN)
 	for _, revision := range slices.Concat(stored.Leaderships, stored.StartRevisions) {
 		n.identity.leaderships = addLeadership(n.identity.leaderships, revision)
 	}
-	if stored.Definition.HasVersion(3) && n.identity.newest.Term != 0 {
+	if n.identity.newest.Term != 0 {
 		revisions := append(slices.Clip(stored.StartRevisions), n.identity.newest)
 		n.identity.current.StartRevisions = revisions[max(0, len(revisions)-model.MaxEarlierRunCount):]
 	}

@@ -168,7 +168,7 @@ func (n *Node) handleHolderFailure(peer model.NodeID) {
 
 // takeMarkReport returns the marks' part of the next heartbeat.
 func (n *Node) takeMarkReport() (report wire.MarkReport) {
-	report.IsEnabled = !n.options.TrustFsync && n.identity.current.Definition.HasVersion(model.MarkVersion)
+	report.IsEnabled = !n.options.TrustFsync
 	report.Answers, n.heldMarks.answers = n.heldMarks.answers, nil
 	for _, holder := range n.marks.holders {
 		if holder.state != holderWorking {

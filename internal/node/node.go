@@ -72,7 +72,9 @@ type Options struct {
 	// TableBlockSize and TableStepSize are 0 for the defaults.
 	TableBlockSize int
 	TableStepSize  int64
-	Logger         *slog.Logger
+	// WritesTableFormat1 is table.Options.WritesFormat1.
+	WritesTableFormat1 bool
+	Logger             *slog.Logger
 	// TakeLiveByteCounts, if not nil, returns the bytes received and sent since its last call, other than table blocks.
 	TakeLiveByteCounts func() (inbound, outbound int64)
 	// OnDefinition, if not nil, receives the definition at the registration and after each change.

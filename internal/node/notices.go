@@ -108,7 +108,7 @@ func (n *Node) reportContradictions(notices ...*notice) {
 			reported, size = append(reported, *found), size+found.Msgsize()
 		}
 	}
-	if len(reported) > 0 && n.identity.current.Definition.HasVersion(3) {
+	if len(reported) > 0 {
 		heartbeat := n.newHeartbeat(nil)
 		heartbeat.Contradictions = reported
 		n.driver.SendMeta(heartbeat)
@@ -129,10 +129,6 @@ func (n *Node) describeNotice(known *notice) string {
 	if found == nil {
 		return fmt.Sprintf("%s; `salvor quarantine purge` ends this alarm, or delete %s in the data directory and restart the node", known.Alarm, known.path)
 	}
-	text := fmt.Sprintf("partition %d: this copy has the committed decrees %d to %d, which the partition lacks: "+
+	return fmt.Sprintf("partition %d: this copy has the committed decrees %d to %d, which the partition lacks: "+
 		"a fault outside the fault model occurred; they are in quarantine", found.Partition, found.First, found.Committed)
-	if !n.identity.current.Definition.HasVersion(3) {
-		text += "; the partition STILL SERVES, and stops with a loss report after `salvor upgrade finalize`"
-	}
-	return text
 }

@@ -159,11 +159,6 @@ func (n *Node) listQuarantine(prefix string, done func(wire.TaskReply, error)) {
 			}
 		}
 	}, func() {
-		if !n.identity.current.Definition.HasVersion(3) {
-			for index := range reply.Items {
-				reply.Items[index].LastBallot, reply.Items[index].CheckpointDecree, reply.Items[index].ErasedBelow = 0, 0, 0
-			}
-		}
 		done(reply, err)
 	})
 }

@@ -26,7 +26,7 @@ func (n *Node) exportQuarantine(name string, cursor []byte, done func(wire.TaskR
 			n.exportTables(&data.Truncation, cursor[min(1, len(cursor)):], done)
 		default:
 			first, _ := binary.Uvarint(cursor[min(1, len(cursor)):])
-			done(n.exportEntryPage(data, first))
+			done(exportEntries(data, first), nil)
 		}
 	})
 }
@@ -44,27 +44,11 @@ func (n *Node) exportTables(truncation *model.Truncation, start []byte, done fun
 		if next != nil {
 			reply.Cursor = append([]byte{wire.CursorTables}, next...)
 		}
-		if n.identity.current.Definition.HasVersion(3) {
-			for _, block := range lost {
-				reply.Omitted = append(reply.Omitted, block.Keys)
-			}
+		for _, block := range lost {
+			reply.Omitted = append(reply.Omitted, block.Keys)
 		}
 		done(reply, err)
 	})
-}
-
-// exportEntryPage returns the entries from the index first on. Before cluster version 3 no reply can name the omitted
-// keys of the checkpoint, so a further page then fails.
-func (n *Node) exportEntryPage(data *model.Quarantined, first uint64) (wire.TaskReply, error) {
-	reply, truncation, entryCount := exportEntries(data, first), &data.Truncation, uint64(len(data.Entries))
-	if first > entryCount {
-		return reply, errors.New("the item lacks the keys of lost blocks")
-	}
-	if reply.Cursor == nil && truncation.Manifest != nil && !n.identity.current.Definition.HasVersion(3) &&
-		len(n.env.Tables.GetLostBlocks(truncation.Partition, truncation.Manifest)) > 0 {
-		reply.Cursor = binary.AppendUvarint([]byte{wire.CursorEntries}, entryCount+1)
-	}
-	return reply, nil
 }
 
 // isExported reports whether entry is a client's write, or is invalid, which the export then reports.

@@ -116,9 +116,7 @@ func (n *Node) sendRegistration() {
 		IsUnstored:  n.isRunUnstored(),
 	}
 	request.Address.Run, request.LastRunEnd = identity.Run, identity.LastRunEnd
-	if identity.Definition.HasVersion(3) {
-		request.ShortRun, request.ShortLSN = identity.ShortRun, identity.ShortLSN
-	}
+	request.ShortRun, request.ShortLSN = identity.ShortRun, identity.ShortLSN
 	n.driver.SendMeta(request)
 }
 

@@ -132,7 +132,7 @@ func (n *Node) loadOrSaveScrubPlan(now time.Duration) {
 			state.planState = planIdle
 			state.plan.resume(encoded, n.driver.GetWallTime())
 		})
-	case state.planState == planIdle && now >= state.saveAt && n.identity.current.Definition.HasVersion(3) && n.HasSpace():
+	case state.planState == planIdle && now >= state.saveAt && n.HasSpace():
 		state.saveAt = now + scrubSaveInterval
 		if encoded, err = json.Marshal(state.plan); err != nil || bytes.Equal(encoded, state.savedPlan) {
 			return

@@ -62,7 +62,7 @@ func (n *Node) openLog(found *diskFindings, scan *wal.Scan, protection *protecte
 		scan.AcceptShortfall()
 	}
 	n.releaseStartReserve()
-	n.identity.mayStayUnstored = state == diskIntact && !acceptsLoss && found.getIdentity().Definition.HasVersion(3)
+	n.identity.mayStayUnstored = state == diskIntact && !acceptsLoss && found.getIdentity().Definition != nil
 	log, err := scan.Open(wal.OpenOptions{
 		MaxSize: int64(options.Settings.LogSize), NewID: uint64(options.NewRun), MaySuspend: n.identity.mayStayUnstored,
 	})

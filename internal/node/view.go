@@ -28,7 +28,7 @@ func (n *Node) GetView(partition *model.PartitionID) *wire.NodeView {
 		if !isOmitted(r.GetPartition()) {
 			view.Evidence = append(view.Evidence, r.GetEvidence(0, member))
 			n.addTableVerification(&view.Evidence[len(view.Evidence)-1], r)
-			view.HasUnreadFiles = view.HasUnreadFiles || r.HasUnreadFiles() && n.GetDefinition().HasVersion(3)
+			view.HasUnreadFiles = view.HasUnreadFiles || r.HasUnreadFiles()
 		}
 	}
 	limitEvidenceSize(view.Evidence)

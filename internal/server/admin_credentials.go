@@ -55,9 +55,7 @@ func (m *monitor) checkRevocation(revocation wire.Revocation) error {
 	}
 	switch lead := time.Until(time.Unix(0, revocation.IssuedThrough)); {
 	case definition == nil:
-		return errors.New("the process does not know the cluster version yet")
-	case !definition.HasVersion(3):
-		return errors.New("revocation needs cluster version 3; run `salvor upgrade finalize` first")
+		return errors.New("the process has not joined the cluster yet")
 	case lead > maxRevocationLead:
 		return fmt.Errorf("the revocation's time is %v ahead of the process's clock, limit is %v", lead.Round(time.Second), maxRevocationLead)
 	}

@@ -120,9 +120,6 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 		if s.firstLeaderAt == 0 && s.member.GetLeader() != "" {
 			s.firstLeaderAt = s.Now()
 		}
-		if !s.checkMemberSoftware() {
-			return
-		}
 		s.observeMembers()
 		s.firstOwnIndex.Store(s.service.GetFirstOwnIndex())
 		s.service.Tick()
@@ -204,21 +201,9 @@ func (s *metaServer) Restore(reader io.Reader) error {
 
 func (s *metaServer) BecomeLeader(term uint64) {
 	s.loop.run(func() {
-		if s.checkMemberSoftware() {
-			s.service.BecomeLeader(term, newRandomID())
-			s.announceTerm(term)
-		}
+		s.service.BecomeLeader(term, newRandomID())
+		s.announceTerm(term)
 	})
-}
-
-// checkMemberSoftware reports whether the member may run beside the others' programs, and otherwise stops it.
-func (s *metaServer) checkMemberSoftware() bool {
-	err := s.service.CheckMemberSoftware(s.member.GetLeader())
-	if err != nil {
-		s.loop.stopped, s.loop.flush = true, func() {}
-		s.exitOnError(err)
-	}
-	return err == nil
 }
 
 func (s *metaServer) BecomeFollower() {

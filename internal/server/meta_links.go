@@ -131,7 +131,7 @@ func (m *metaLinks) setTerm(changed *metaLink, term uint64) {
 }
 
 func (m *metaLinks) send(message wire.Message) {
-	if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat && m.server.endpoint.Credential != nil && m.server.definition.HasVersion(3) {
+	if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat && m.server.endpoint.Credential != nil {
 		heartbeat.Stats.CredentialFailure = m.server.endpoint.Credential.GetFailure()
 	}
 	if m.leader != nil {

@@ -85,15 +85,13 @@ type definitionServer struct {
 
 func (s definitionServer) getDefinition() *model.Definition { return s.definition }
 
-func TestRevocationNeedsVersion3AndAPlausibleTime(t *testing.T) {
-	definition := &model.Definition{Version: 2}
+func TestRevocationNeedsAPlausibleTime(t *testing.T) {
+	definition := &model.Definition{}
 	m := &monitor{
 		server: definitionServer{definition: definition}, loop: &eventLoop{flush: func() {}},
 		credential: credentialstest.Load(t, credentialstest.NewCluster(t), "n0"),
 	}
 	m.replayed.Store(true)
-	require.ErrorContains(t, m.checkRevocation(wire.Revocation{Subject: "ada"}), "upgrade finalize")
-	definition.Version = 3
 	require.NoError(t, m.checkRevocation(wire.Revocation{Subject: "ada"}))
 	require.ErrorContains(t, m.checkRevocation(wire.Revocation{Subject: "ada", IssuedThrough: time.Now().Add(time.Hour).UnixNano()}), "ahead")
 }

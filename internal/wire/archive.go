@@ -2,7 +2,7 @@ package wire
 
 //msgp:vartuple ArchiveStats
 
-// ArchiveStats describes the uploads of a node's current run. It needs model.ArchiveVersion.
+// ArchiveStats describes the uploads of a node's current run.
 type ArchiveStats struct {
 	// Lag is the nanoseconds since the archive last held everything that the node's partitions had committed.
 	Lag int64

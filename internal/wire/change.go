@@ -23,12 +23,12 @@ const (
 	ChangeDeleted
 	// ChangeLostBlocks reports that the sender needs a table block that no reachable copy supplies.
 	ChangeLostBlocks
-	_ // A node of cluster version 2 may send this kind, which is ignored.
+	_ // Unused.
 	// ChangeVerified reports that the sender has found its whole copy intact on its device, for the Record.Verification Since.
 	ChangeVerified
 	// ChangeDeletion asks to store Deletion.
 	ChangeDeletion
-	// ChangeApprovalEnded asks to remove Deletion.Blocks, which are no longer lost, from Record.AcceptedBlocks. It needs cluster version 3.
+	// ChangeApprovalEnded asks to remove Deletion.Blocks, which are no longer lost, from Record.AcceptedBlocks.
 	ChangeApprovalEnded
 )
 
@@ -43,6 +43,6 @@ type ChangeRequest struct {
 	Decree   model.Decree
 	Deletion *model.Deletion
 	// LimitRevision is nonzero for a ChangeLimit that may lower the limit. The sender assigns no decree above Decree while
-	// its record has this revision index. It needs cluster version 3.
+	// its record has this revision index.
 	LimitRevision uint64
 }

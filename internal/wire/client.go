@@ -84,8 +84,7 @@ type Refusals struct {
 // RequestBatch carries requests from a client to a node. The node may answer them in any order. It answers an empty
 // batch with an empty ResponseBatch.
 type RequestBatch struct {
-	Requests []Request `msg:",limit=4096"`
-	// Refusals needs a node whose program supports cluster version 3.
+	Requests []Request  `msg:",limit=4096"`
 	Refusals []Refusals `msg:",limit=4096"`
 }
 

@@ -4,7 +4,7 @@ import "github.com/pinecrest-freight/salvor/internal/model"
 
 //msgp:vartuple TimeReport TimeAssignment
 
-// TimeReport is the part of a Heartbeat that concerns the cluster time. It is zero before model.OptionsVersion.
+// TimeReport is the part of a Heartbeat that concerns the cluster time.
 type TimeReport struct {
 	// WallTime is the node's wall clock in Unix nanoseconds.
 	WallTime int64
@@ -12,7 +12,7 @@ type TimeReport struct {
 	Awaited model.ClusterTime
 }
 
-// TimeAssignment is the part of an Assignment that concerns the cluster time. It is zero before model.OptionsVersion.
+// TimeAssignment is the part of an Assignment that concerns the cluster time.
 type TimeAssignment struct {
 	// Committed is the time that is stored at the Assignment's revision.
 	Committed model.ClusterTime

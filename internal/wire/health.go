@@ -8,9 +8,6 @@ import (
 
 //msgp:vartuple PeerProbe PeerDelay HealthReport HealthCheck
 
-// HealthVersion is the cluster version that permits the types of this file.
-const HealthVersion model.ClusterVersion = 3
-
 // Impairment is why a node that sends heartbeats should hold no role.
 type Impairment uint8
 

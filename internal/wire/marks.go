@@ -4,8 +4,6 @@ import "github.com/pinecrest-freight/salvor/internal/model"
 
 //msgp:vartuple MarkExchange MarkAssignment MarkReport
 
-// The types of this file stay zero before model.MarkVersion.
-
 // MarkExchange is the part of a Replication that concerns remote marks.
 type MarkExchange struct {
 	// Mark is the sender's. The receiver stores it if its run is HolderRun.

@@ -16,7 +16,7 @@ type Progress struct {
 	Committed model.Decree
 }
 
-// CommitReport has the committed points that have advanced since a node's last report. It needs cluster version 3.
+// CommitReport has the committed points that have advanced since a node's last report.
 type CommitReport struct {
 	Progress []Progress
 }
@@ -43,12 +43,12 @@ type Heartbeat struct {
 	Origin uint64
 	// Nonce is that of the newest Assignment.
 	Nonce uint64
-	// Contradictions is repeated until the records have them. It needs cluster version 3.
+	// Contradictions is repeated until the records have them.
 	Contradictions []model.Contradiction
-	// Health accompanies each request for a renewal, from HealthVersion on.
+	// Health accompanies each request for a renewal.
 	Health *HealthReport
 	Marks  MarkReport
-	// Donations is repeated until a renewal. It needs cluster version 3.
+	// Donations is repeated until a renewal.
 	Donations []model.Donation
 	Time      TimeReport
 }
@@ -75,9 +75,9 @@ type Assignment struct {
 	Health *HealthCheck
 	Marks  MarkAssignment
 	Time   TimeAssignment
-	// FullNodes, which is sorted, lists the nodes whose partitions accept no new value. It needs cluster version 3.
+	// FullNodes, which is sorted, lists the nodes whose partitions accept no new value.
 	FullNodes []model.NodeID
-	// IsMassRecovery asks the node to defer the disk work that nothing awaits. It needs cluster version 3.
+	// IsMassRecovery asks the node to defer the disk work that nothing awaits.
 	IsMassRecovery bool
 }
 
@@ -101,6 +101,6 @@ type FenceReply struct {
 	Run      model.RunID
 	Survey   uint64
 	Evidence []model.Evidence
-	// HasUnreadFiles is set for a survey whose Evidence may lack a lost block that an earlier run knew. It needs cluster version 3.
+	// HasUnreadFiles is set for a survey whose Evidence may lack a lost block that an earlier run knew.
 	HasUnreadFiles bool
 }

@@ -1,16 +1,12 @@
 package wire
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 //msgp:vartuple Options
-
-// ErrOptionsVersion refuses a request that needs model.OptionsVersion.
-var ErrOptionsVersion = errors.New("conditions and expiry need cluster version 3: upgrade every process, and run `salvor upgrade finalize`")
 
 // Condition is what must be true of a key for a write to be applied.
 type Condition uint8
@@ -92,9 +88,6 @@ func (o *Options) Validate(operation Operation) error {
 	}
 	return nil
 }
-
-// NeedsOptionsVersion reports whether a cluster before model.OptionsVersion must refuse the request.
-func (r *Request) NeedsOptionsVersion() bool { return r.Options != nil || r.Operation > OperationScan }
 
 // GetSize returns the bytes of the request's key and values.
 func (r *Request) GetSize() int {

@@ -33,10 +33,10 @@ type Register struct {
 	FollowsStop bool
 	// LastRunEnd is as in model.Identity.
 	LastRunEnd uint64
-	// ShortRun and ShortLSN are as in model.Identity. They need cluster version 3.
+	// ShortRun and ShortLSN are as in model.Identity.
 	ShortRun model.RunID
 	ShortLSN uint64
-	// IsUnstored is set while the disk has no space for the run, and so may still name LastRun. It needs cluster version 3.
+	// IsUnstored is set while the disk has no space for the run, and so may still name LastRun.
 	IsUnstored bool
 }
 

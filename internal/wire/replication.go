@@ -25,7 +25,7 @@ type Prepare struct {
 	Offers []Offer
 	// Checkpoint replaces entries that the receiver lacks and that the primary no longer has.
 	Checkpoint *model.Manifest
-	// LiveSize accompanies Checkpoint. It estimates the size of the primary's tables after a full merge, and needs cluster version 3.
+	// LiveSize accompanies Checkpoint. It estimates the size of the primary's tables after a full merge.
 	LiveSize int64
 }
 
@@ -49,7 +49,7 @@ type Ack struct {
 	Damaged []uint64
 	// Flush asks for a checkpoint, because the sender is short of memory.
 	Flush bool
-	// LowSpace asks that no merge is delayed. It needs cluster version 3.
+	// LowSpace asks that no merge is delayed.
 	LowSpace bool
 }
 

@@ -11,7 +11,7 @@ type Revocation struct {
 }
 
 // Revocations lists all that its sender knows. A node and a member send it to each other when they connect and after
-// each change, unless it is empty. It needs cluster version 3.
+// each change, unless it is empty.
 type Revocations struct {
 	Revocations []Revocation
 }

@@ -17,13 +17,13 @@ type NodeStats struct {
 	Alarms []string
 	// LocalError describes the error that keeps the node from using its files, or is empty.
 	LocalError string
-	// SyncedDefinition is the revision of the definition on the node's disk, from cluster version 3 on.
+	// SyncedDefinition is the revision of the definition on the node's disk.
 	SyncedDefinition model.Revision
 	// Archive is nil without an archive.
 	Archive *ArchiveStats
-	// UsesReserve is set, from cluster version 3 on, while the disk has only the space that deletes need.
+	// UsesReserve is set while the disk has only the space that deletes need.
 	UsesReserve bool
-	// CredentialFailure tells, from cluster version 3 on, why the node cannot reload its credentials or store a revocation.
+	// CredentialFailure tells why the node cannot reload its credentials or store a revocation.
 	CredentialFailure string
 }
 
@@ -62,7 +62,7 @@ type RebuildReport struct {
 	Rate, LiveP99 int64
 	// InConflict is set while the p99 exceeds the latency budget, and the rate may fall no further.
 	InConflict bool
-	// Zone is that of the node's line in its cluster file. It and the later fields need cluster version 3.
+	// Zone is that of the node's line in its cluster file.
 	Zone string
 	// Held lists the partitions of which the node has a checkpoint or an entry. It may be nil if that has not changed.
 	Held *PartitionList

@@ -21,11 +21,11 @@ const (
 	TaskDumpRecords
 	// TaskReportContents returns what the data directory holds. A node answers it before it is registered.
 	TaskReportContents
-	// TaskPurgeQuarantine deletes the quarantine items Names. It needs cluster version 3.
+	// TaskPurgeQuarantine deletes the quarantine items Names.
 	TaskPurgeQuarantine
-	// TaskSyncArchive uploads the committed entries and the tables of every served partition. It needs model.ArchiveVersion.
+	// TaskSyncArchive uploads the committed entries and the tables of every served partition.
 	TaskSyncArchive
-	// TaskReadArchive returns the archive's evidence for Record. It needs model.ArchiveVersion.
+	// TaskReadArchive returns the archive's evidence for Record.
 	TaskReadArchive
 )
 
@@ -74,10 +74,10 @@ type QuarantineItem struct {
 	EntryCount int
 	// TableBytes is nonzero when the replica's checkpoint was discarded too.
 	TableBytes int64
-	// LastBallot is the ballot of LastDecree, and CheckpointDecree the position of a discarded checkpoint. Both need cluster version 3.
+	// LastBallot is the ballot of LastDecree, and CheckpointDecree the position of a discarded checkpoint.
 	LastBallot       model.Ballot
 	CheckpointDecree model.Decree
-	// ErasedBelow is that of the checkpoint. It needs cluster version 3.
+	// ErasedBelow is that of the checkpoint.
 	ErasedBelow model.Decree
 }
 
@@ -101,7 +101,7 @@ type RecordDump struct {
 	// Runs lists the runs that the disk's identity names.
 	Runs []model.RunID
 	// UnchangedRun and UnchangedRunEnd are Register.LastRun and Register.LastRunEnd while Address.Run is unstored, and
-	// otherwise 0. They need cluster version 3.
+	// otherwise 0.
 	UnchangedRun    model.RunID
 	UnchangedRunEnd uint64
 	// EarlierRuns is that of the stored identity.
@@ -128,7 +128,7 @@ type TaskReply struct {
 	Damaged []model.Decree
 	// Contents answers TaskReportContents. It is empty for a data directory that has never belonged to a cluster.
 	Contents string
-	// Omitted lists the keys of an exported checkpoint's lost blocks. It needs cluster version 3.
+	// Omitted lists the keys of an exported checkpoint's lost blocks.
 	Omitted []model.KeyRange
 	// Archived answers TaskSyncArchive. It lists the served partitions that are done.
 	Archived []Progress

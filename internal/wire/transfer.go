@@ -29,7 +29,7 @@ type BlockRequest struct {
 	// Priority is nonzero for a rebuild, whose requests wait for the holder's budget. Higher is served first.
 	Priority uint8
 	// Transit is the nanoseconds that the sender's last paced request to this holder and its reply spent between the two,
-	// or 0. It needs cluster version 3.
+	// or 0.
 	Transit int64
 }
 
@@ -54,7 +54,7 @@ type BlockReply struct {
 	Extents []Extent
 	// Declined is set when the holder's budget did not admit the request. It says nothing about the blocks.
 	Declined bool
-	// Held is the nanoseconds from the arrival of a paced request to this reply. It needs cluster version 3.
+	// Held is the nanoseconds from the arrival of a paced request to this reply.
 	Held int64
 	// Background makes the sender use connections of low priority. It is not encoded.
 	Background bool `msg:"-"`

@@ -18,6 +18,6 @@ type NodeView struct {
 	LastRunEnd uint64
 	// Marks lists the remote marks that the node holds.
 	Marks []model.RemoteMark
-	// HasUnreadFiles is as in FenceReply. It needs cluster version 3.
+	// HasUnreadFiles is as in FenceReply.
 	HasUnreadFiles bool
 }

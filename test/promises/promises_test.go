@@ -104,7 +104,6 @@ var scenarios = []scenario{
 	{name: "late_return_of_replaced_copy", run: newReplacedCopyReturn(2*lease, false), receiptsOnly: true, replacesCopies: true},
 	{name: "late_return_with_full_disk", run: newReplacedCopyReturn(2*lease, true), receiptsOnly: true, replacesCopies: true},
 	{name: "missed_approval_with_slow_link", run: runMissedApprovalWithSlowLink, receiptsOnly: true},
-	{name: "missed_approval_before_finalize", run: runMissedApprovalWithSlowLink, receiptsOnly: true, isUpgrade: true},
 	{name: "approval_outlives_its_copies", run: runApprovalOutlivesItsCopies, receiptsOnly: true, isShort: true},
 	{name: "former_copy_of_unread_block", run: runFormerCopyOfUnreadBlock, replacesCopies: true, isShort: true},
 	{name: "single_node_faults", run: newSingleNodeFaults("kill", "pause", "isolate", "power-cut --torn"), isShort: true},

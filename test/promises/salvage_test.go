@@ -379,20 +379,14 @@ func newReplacedCopyReturn(delay time.Duration, isDiskFull bool) func(*cluster) 
 
 // runMissedApprovalWithSlowLink makes the former copy the primary while it fetches the tables that apply an approval.
 // A live replica supplies them, but the transfer takes longer than the isolation timeout.
-// From cluster version 3 on, its node may be impaired instead of rejoining. In an upgrade before its finalization, it must rejoin.
+// Its node may be impaired instead of rejoining.
 func runMissedApprovalWithSlowLink(c *cluster) {
-	isUpgrade := c.binary != c.currentBinary
-	if isUpgrade {
-		c.runLocal("stop all")
-		c.binary = c.currentBinary
-		c.restoreService()
-	}
 	block := c.createLostBlock(lostBlockOptions{holdsTable: true, isIdle: true})
 	c.approveLostBlock(block, c.getOtherNodes(block.formerNode)...)
 	c.runLocal("limit --bandwidth 10KB/s", block.formerNode)
 	c.runLocal("start", block.formerNode)
 	primary := c.waitForPartition(block.partition, "is healthy, or its former copy impaired", func(partition partitionOutput) bool {
-		return partition.State == "healthy" || !isUpgrade && partition.State == "degraded" && c.getStatus().hasAlarm(block.formerNode, "impaired")
+		return partition.State == "healthy" || partition.State == "degraded" && c.getStatus().hasAlarm(block.formerNode, "impaired")
 	}).Primary
 	c.runLocal("kill", primary)
 	c.waitUntilDown(primary)

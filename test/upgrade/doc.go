@@ -1,4 +1,4 @@
-// Package upgrade tests the upgrades from the released commits 96aa0f9 and 877d2b1. It imports no other package of this
+// Package upgrade tests the upgrades from the released commits 96aa0f9, 877d2b1 and 56ceeca. It imports no other package of this
 // module.
 //
 //	go test ./test/upgrade
@@ -8,8 +8,7 @@
 // The first command starts the current binary on golden directories. Each testdata/COMMIT/*.tar.zst holds a whole cluster
 // as that commit wrote it: a cluster file, NAME/data of each process, and expected.json.
 //
-// The other two build a released commit from the repository's history, and need git and tar. The second runs 877d2b1
-// beside the current binary under load, and stops a cluster of
-// the unreleased commit 3f2b902 for its upgrade. The third writes the archives, and requires the released binary to pass the same
+// The other two build a released commit from the repository's history, and need git and tar. The second runs 56ceeca
+// beside the current binary under load. The third writes the archives, and requires the released binary to pass the same
 // checks. It needs unshare too. Never regenerate an archive to make a test pass.
 package upgrade

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	firstRelease = "96aa0f9"
+	firstRelease  = "96aa0f9"
+	secondRelease = "877d2b1"
 	// lastRelease is the commit from which the upgrade rolls.
-	lastRelease = "877d2b1"
+	lastRelease = "56ceeca"
 )
 
 // extractRelease returns a temporary directory with the source of commit.
@@ -43,7 +44,7 @@ func makeDecoderStrict(t *testing.T, sourceDirectory string) {
 				panic(fmt.Sprintf("the released program cannot decode the message %.200x: %v", data, failure))
 			}
 		}()`
-	path := filepath.Join(sourceDirectory, "internal/proto/message.go")
+	path := filepath.Join(sourceDirectory, "internal/wire/message.go")
 	source, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Contains(t, string(source), signature)

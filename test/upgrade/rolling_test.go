@@ -78,7 +78,6 @@ func (c *rollingCluster) verifyUpgrade(firstNames []string) {
 	c.restartProcesses(c.newBinary, "m0")
 	c.verifyCommands(c.oldBinary)
 	c.verifyCommands(c.newBinary)
-	c.requireOptionsRefused()
 	exitCode, output := c.runCommand(nil, "upgrade finalize")
 	require.Equal(c.t, 1, exitCode, "exit code of upgrade finalize in a mixed cluster: %s", output)
 
@@ -96,7 +95,6 @@ func (c *rollingCluster) verifyUpgrade(firstNames []string) {
 	c.failNode("n0", false)
 	c.failNode("n2", true)
 	c.cutPower()
-	require.Positive(c.t, c.runConditionalLoad("resp").Total.Writes.Count)
 	c.verifyLoads()
 	c.verifyCommands(c.oldBinary)
 }
@@ -148,7 +146,7 @@ func (c *rollingCluster) restartProcesses(binary string, names ...string) {
 
 // waitForProcess waits until status shows the program that the named process runs.
 func (c *rollingCluster) waitForProcess(name string) {
-	list, expected := "metas", map[string]any{"name": name, "max_cluster_version": 2.0}
+	list, expected := "metas", map[string]any{"name": name, "max_cluster_version": 3.0}
 	if c.processes[name].Path == c.newBinary {
 		expected["max_cluster_version"] = 4.0
 	}
@@ -193,7 +191,7 @@ func (c *rollingCluster) verifyCommands(binary string) {
 		c.waitForSuccess(commandLine)
 	}
 	var report loadReport
-	c.requireSuccess(&report, "load --duration 300ms --rate 300 --no-history")
+	c.requireSuccess(&report, "load --duration 300ms --rate 300 --conditional-share 0.5 --no-history")
 	require.Positive(c.t, report.Total.Writes.Count)
 	require.Empty(c.t, report.Total.Errors)
 }

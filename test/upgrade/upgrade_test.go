@@ -14,7 +14,7 @@ import (
 
 func TestGoldenDirectoriesOpenWhole(t *testing.T) {
 	binary := buildBinary(t, "../..")
-	for _, commit := range []string{firstRelease, lastRelease} {
+	for _, commit := range []string{firstRelease, secondRelease} {
 		verifyRelease(t, binary, commit)
 	}
 }

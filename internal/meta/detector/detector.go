@@ -73,7 +73,7 @@ func (d *Detector) ResetNode(node model.NodeID) { *d.getNode(node) = nodeState{}
 // RemoveNode reports that node's connection has closed. Its silence then blames nobody.
 func (d *Detector) RemoveNode(node model.NodeID) { d.getNode(node).isConnected = false }
 
-// AddReport takes a periodic heartbeat of node. report is nil before wire.HealthVersion. It returns the time of the
+// AddReport takes a periodic heartbeat of node. report may be nil. It returns the time of the
 // previous call for node, after which the observations were made.
 func (d *Detector) AddReport(now, lease time.Duration, node model.NodeID, report *wire.HealthReport) (previousAt time.Duration) {
 	d.now, d.lease = now, lease
@@ -138,11 +138,6 @@ func (d *Detector) Update(now time.Duration, conditions Conditions) (changed []m
 	}
 	changed, d.changed = d.changed, nil
 	return changed
-}
-
-// BlameUnreachable takes evidence from outside the reports that node reaches none of its peers.
-func (d *Detector) BlameUnreachable(node model.NodeID) {
-	d.blameNode(node, wire.ImpairmentUnreachable, 0)
 }
 
 // blameNode starts or prolongs node's impairment.

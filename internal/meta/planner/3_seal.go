@@ -23,18 +23,18 @@ func (p *Planner) newSealedRecord(
 ) *model.Record {
 	next := metastate.NewEpoch(record)
 	seal := model.Seal{Position: decision.Point, Fence: fence, Time: p.GetCorrectedWallTime(), Approved: event.Loss != nil}
-	if seal.Approved && p.Definition.HasVersion(3) {
+	if seal.Approved {
 		if seal.ApprovalTime = seal.Time; record.Sealed && event.Loss.Last < record.LostThrough {
 			// This report lacks the decrees of the previous one, so it covers no later write of theirs.
 			seal.ApprovalTime = cmp.Or(record.LastSeal().ApprovalTime, getImplicitApprovalTime(record.LastSeal()), seal.Time)
 		}
-	} else if last := record.LastSeal(); p.Definition.HasVersion(3) && last.Position.Decree >= seal.Position.Decree {
+	} else if last := record.LastSeal(); last.Position.Decree >= seal.Position.Decree {
 		seal.ApprovalTime = getImplicitApprovalTime(last) // AppendSeal inherits only a stored ApprovalTime.
 	}
 	// A fast clock dates a seal uncorrected at the bootstrap and in cluster version 2. The correction must not reverse their order.
 	seal.Time = max(seal.Time, min(p.Clock.GetWallTime(), record.LastSeal().Time+1))
 	next.Seals, next.Sealed, next.Ballot, next.Rebuilt = metastate.AppendSeal(record, seal), true, fence, false
-	if p.Definition.HasVersion(3) && slices.ContainsFunc(decision.Survivors, hasDamagedEntry) {
+	if slices.ContainsFunc(decision.Survivors, hasDamagedEntry) {
 		// The decision may count on the entries of a stale copy, which only an old seal shows to be valid.
 		next.Seals = metastate.AppendSealWithoutPruning(record, seal)
 	}
@@ -49,7 +49,7 @@ func (p *Planner) newSealedRecord(
 	if p.inheritedLimit = 0; !record.Rebuilt && event.Loss == nil {
 		p.inheritedLimit = record.DecreeLimit
 	}
-	if next.FailoversSince = 0; !decision.IsFromDisks && !record.Rebuilt && event.Loss == nil && p.Definition.HasVersion(3) {
+	if next.FailoversSince = 0; !decision.IsFromDisks && !record.Rebuilt && event.Loss == nil {
 		next.FailoversSince = cmp.Or(record.FailoversSince, record.Ballot)
 	}
 	metastate.RevokeRoles(next)
@@ -67,13 +67,7 @@ func getImplicitApprovalTime(seal model.Seal) int64 {
 
 // addUnfencedPrimary makes the successors of primary await its isolation timeout.
 func (p *Planner) addUnfencedPrimary(next *model.Record, primary *model.Copy) {
-	unfenced := model.LeaseHolder{Member: primary.GetMember(), Run: primary.Run, Unfenced: true}
-	if p.Definition.HasVersion(3) {
-		next.UnfencedPrimary = &unfenced
-		return
-	}
-	unfenced.Member.Generation = 0 // No disk has it, so GetServiceEnd takes no later run for the end of this one.
-	next.LeaseHolders = append(slices.Clip(next.LeaseHolders), unfenced)
+	next.UnfencedPrimary = &model.LeaseHolder{Member: primary.GetMember(), Run: primary.Run, Unfenced: true}
 }
 
 func hasDamagedEntry(survivor recovery.Survivor) bool {

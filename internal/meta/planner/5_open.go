@@ -120,7 +120,7 @@ func (p *Planner) rankPrimary(holder *model.Copy) int {
 
 // requestRelocation reports whether replicas may serve the sealed record. If not, the plan awaits the relocation.
 func (p *Planner) requestRelocation(record *model.Record, replicas ...*model.Copy) (isInEffect bool) {
-	p.actions.EndsRelocation = !p.Definition.HasVersion(3) || hasFormerMember(record, replicas) ||
+	p.actions.EndsRelocation = hasFormerMember(record, replicas) ||
 		p.SyncedDefinition.FindRelocation(record.Partition) == record.GetRelocation()
 	if !p.actions.EndsRelocation {
 		p.actions.Relocation = record.GetRelocation()

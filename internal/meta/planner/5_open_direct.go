@@ -32,7 +32,7 @@ func (p *Planner) collectReadyCopies(record *model.Record) (ready []*model.Copy,
 		return p.IsLive(holder.Node) && !p.HoldsRole(holder) && !p.LacksCopy(holder.Node, record.Partition)
 	}
 	seal := record.LastSeal()
-	if !p.Definition.HasVersion(3) || seal.Approved || len(record.WriteSet) == 0 || !slices.ContainsFunc(record.Copies, hasReturned) {
+	if seal.Approved || len(record.WriteSet) == 0 || !slices.ContainsFunc(record.Copies, hasReturned) {
 		return nil, false
 	}
 	evidence, waiting, _ := p.requestEvidence(record, "")
@@ -47,7 +47,7 @@ func (p *Planner) collectReadyCopies(record *model.Record) (ready []*model.Copy,
 // planDirectOpen seals and opens an open record in one change, or waits for the evidence of a further member. It returns false if the
 // partition has to be sealed first.
 func (p *Planner) planDirectOpen(record *model.Record, decision *recovery.Decision, event *metastate.Event, waiting bool) bool {
-	if !p.Definition.HasVersion(3) || record.Rebuilt || p.mayPrimaryServe(record) {
+	if record.Rebuilt || p.mayPrimaryServe(record) {
 		return false
 	}
 	if deadline := p.Round.answeredAt + openDelay; waiting && p.Now < deadline {

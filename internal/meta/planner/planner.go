@@ -109,8 +109,6 @@ type Actions struct {
 	ProbesNodes bool
 	// DroppedNodes leave the write set with Change, although they count as alive.
 	DroppedNodes []model.NodeID
-	// LostBackups lists the failed backups of a primary that has no other.
-	LostBackups []*model.Copy
 	// ChangesLimit proposes the result of FindLimitChange. QueuesHandoff enters HandoffQueued.
 	ChangesLimit, QueuesHandoff bool
 }

@@ -38,7 +38,6 @@ func (p *Planner) planServing(record *model.Record) {
 	case slices.ContainsFunc(p.Requests, func(request Request) bool { return request.Kind == wire.ChangeNoRole }):
 		p.planRecovery(record, "a replica was fenced by a recovery that did not finish")
 	case len(healthy) == 0:
-		p.actions.LostBackups = slices.Clone(failed)
 		p.planRecovery(record, "the last backup "+reason)
 	case len(failed) > 0:
 		p.planDrop(record, failed, append(healthy, primary), failedAt, "the backup "+reason)

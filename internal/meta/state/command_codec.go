@@ -5,23 +5,21 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"github.com/tinylib/msgp/msgp"
-
-	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 const (
 	// compressedFormatVersion is the first byte of a command whose other bytes are the result of EncodeVersioned as one
-	// S2 block. It needs cluster version 3.
+	// S2 block.
 	compressedFormatVersion = 3
 	// A command of less than minCompressedSize bytes takes one sector of the Raft log either way.
 	minCompressedSize = 4000
 	maxCompressedSize = 64 << 20
 )
 
-// Encode returns the Raft entry of the command, in a format that definition permits.
-func (c *Command) Encode(definition *model.Definition) []byte {
+// Encode returns the Raft entry of the command.
+func (c *Command) Encode() []byte {
 	data := EncodeVersioned(c)
-	if len(data) < minCompressedSize || len(data) > maxCompressedSize || !definition.HasVersion(3) {
+	if len(data) < minCompressedSize || len(data) > maxCompressedSize {
 		return data
 	}
 	return append([]byte{compressedFormatVersion}, s2.Encode(nil, data)...)

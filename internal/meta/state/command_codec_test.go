@@ -17,11 +17,10 @@ func newLargeCommand() *Command {
 	return command
 }
 
-func TestLargeCommandIsCompressedOnlyFromClusterVersion3(t *testing.T) {
+func TestLargeCommandIsCompressed(t *testing.T) {
 	command := newLargeCommand()
-	plain := command.Encode(&model.Definition{Version: 2})
-	require.Equal(t, EncodeVersioned(command), plain)
-	compressed := command.Encode(&model.Definition{Version: 3})
+	plain := EncodeVersioned(command)
+	compressed := command.Encode()
 	require.Less(t, len(compressed), len(plain)/2)
 	for _, data := range [][]byte{plain, compressed} {
 		decoded := &Command{}
@@ -37,7 +36,7 @@ func TestCompressedCommandHasASizeLimit(t *testing.T) {
 }
 
 func FuzzDecodeCommand(f *testing.F) {
-	f.Add(newLargeCommand().Encode(&model.Definition{Version: 3}))
+	f.Add(newLargeCommand().Encode())
 	f.Add([]byte{compressedFormatVersion})
 	f.Fuzz(func(_ *testing.T, data []byte) { _ = new(Command).Decode(data) })
 }

@@ -2,6 +2,8 @@ package state
 
 import (
 	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 // compactPartition applies the bounds on a partition's seals and history. Every member gets the same result.
 func (s *State) compactPartition(partition *Partition) {
 	partition.History.limitSize(min(max(totalHistorySize/len(s.Partitions), minHistorySize), maxHistorySize))
-	if partition.Record.Sealed && s.Definition.HasVersion(3) {
+	if partition.Record.Sealed && s.Definition.HasVersion(model.UnprunedSealsVersion) {
 		return // Its assembly may need every seal.
 	}
 	if seals := pruneSeals(partition.Record.Seals); len(seals) < len(partition.Record.Seals) {

@@ -19,7 +19,7 @@ func AppendSeal(record *model.Record, seal model.Seal) []model.Seal {
 	return pruneSeals(AppendSealWithoutPruning(record, seal))
 }
 
-// AppendSealWithoutPruning is AppendSeal for a record whose seals the state prunes when it opens. It needs cluster version 3.
+// AppendSealWithoutPruning is AppendSeal for a record whose seals the state prunes when it opens.
 func AppendSealWithoutPruning(record *model.Record, seal model.Seal) []model.Seal {
 	// The new seal clips everything that a seal at or beyond its position did.
 	seals := slices.DeleteFunc(slices.Clone(record.Seals), func(earlier model.Seal) bool {

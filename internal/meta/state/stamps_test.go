@@ -12,7 +12,7 @@ import (
 
 func TestDecodeStampReadsEachCommandFormat(t *testing.T) {
 	command := &Command{Stamp: 7, Rollback: strings.Repeat("x", minCompressedSize)}
-	compressed := command.Encode(&model.Definition{Version: 3})
+	compressed := command.Encode()
 	require.EqualValues(t, compressedFormatVersion, compressed[0])
 	require.EqualValues(t, 7, DecodeStamp(compressed))
 	require.EqualValues(t, 7, DecodeStamp(EncodeVersioned(command)))

@@ -41,14 +41,14 @@ type NodeRecord struct {
 	FormerDisks []FormerDisk
 	// Software is the program of Address.Run.
 	Software model.Software
-	// Zone is the node's power domain, or empty. It needs cluster version 3. Address lacks it, because clients decode that.
+	// Zone is the node's power domain, or empty. Address lacks it, because clients decode that.
 	Zone string
 	// MarkedRuns lists the newest runs that have mark holders, oldest first.
 	MarkedRuns []model.MarkedRun
 	// Silences lists the newest runs that get no renewal, oldest first.
 	Silences []model.Silence
 	// UnchangedDisk is nonzero while Address.Run is not known to be stored on its disk. Until then the run writes no log record,
-	// so a disk that names the previous run lacks nothing. It needs cluster version 3.
+	// so a disk that names the previous run lacks nothing.
 	UnchangedDisk FormerDisk
 }
 
@@ -174,7 +174,7 @@ type State struct {
 	Definition *model.Definition
 	// Unheard is zero before cluster version 3.
 	Unheard UnheardDisks
-	// Time is the committed cluster time. It is 0 before model.OptionsVersion.
+	// Time is the committed cluster time.
 	Time model.ClusterTime
 }
 
@@ -182,7 +182,7 @@ type State struct {
 type Change struct {
 	Record *model.Record
 	Event  *Event
-	// Seal precedes Event if Record both seals and opens. It needs cluster version 3.
+	// Seal precedes Event if Record both seals and opens.
 	Seal *Event
 }
 
@@ -191,7 +191,7 @@ type LimitChange struct {
 	Partition model.PartitionID
 	Epoch     model.Epoch
 	Limit     model.Decree
-	// Revision, if it is the record's revision index, permits a lower Limit. It needs cluster version 3.
+	// Revision, if it is the record's revision index, permits a lower Limit.
 	Revision uint64
 }
 
@@ -223,15 +223,13 @@ type Command struct {
 	Zones         []NodeZone
 	ReturnedDisk  *ReturnedDisk
 	Holders       []HolderChange
-	// Donations and Silences need cluster version 3.
-	Donations []model.Donation
-	Silences  []model.Silence
+	Donations     []model.Donation
+	Silences      []model.Silence
 	// Time raises State.Time.
 	Time model.ClusterTime
-	// TermOffset raises State.TermOffset. It needs model.ArchiveVersion.
+	// TermOffset raises State.TermOffset.
 	TermOffset uint64
-	// Images lists heard disks that are exposed, and ReportedImages those whose partitions all have a loss report. Both need
-	// cluster version 3.
+	// Images lists heard disks that are exposed, and ReportedImages those whose partitions all have a loss report.
 	Images         []model.NodeID
 	ReportedImages []model.NodeID
 }

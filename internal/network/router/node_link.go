@@ -68,8 +68,6 @@ type nodeLink struct {
 
 // connection is one TCP connection of a nodeLink.
 type connection struct {
-	// software is the program of the node.
-	software      model.Software
 	socket        net.Conn
 	inFlight      map[uint64]*Call
 	inFlightBytes int
@@ -199,15 +197,13 @@ func (l *nodeLink) dialNode() {
 		ctx, cancel := context.WithCancel(router.ctx)
 		l.dialStartedAt, l.cancelDial = clock.Now(), cancel
 		router.unlockAndNotify()
-		var software model.Software
 		endpoint := *router.endpoint
-		endpoint.OnDial = func(_ string, remote model.Software) { software = remote }
 		socket, err := endpoint.Dial(ctx, name, address, transport.ChannelClient)
 		cancel()
 		router.mutex.Lock()
 		l.dialErr, l.dialStartedAt, l.cancelDial = err, 0, nil
 		if err == nil {
-			l.connection = &connection{software: software, socket: socket, inFlight: make(map[uint64]*Call)}
+			l.connection = &connection{socket: socket, inFlight: make(map[uint64]*Call)}
 			l.serving.failingSince = 0
 			go l.receiveResponses(l.connection)
 			return
@@ -235,11 +231,6 @@ func (l *nodeLink) fillBatch(connection *connection, batch *wire.RequestBatch, n
 		}
 		if l.hasWaitedTooLong(call, now) {
 			router.abortCall(call, ErrOverloaded)
-			continue
-		}
-		if call.request.NeedsOptionsVersion() && connection.software.Max < model.OptionsVersion {
-			// No node has applied an earlier attempt: this one would not run in a cluster of that version.
-			router.failCall(call, call.newError(ErrInvalid, wire.ErrOptionsVersion))
 			continue
 		}
 		if call.isWrite() && !connection.acceptsWrites(now) {
@@ -283,7 +274,7 @@ func (l *nodeLink) writeBatch(connection *connection) {
 	batch := batchPool.Get().(*wire.RequestBatch)
 	sendTime := clock.Now()
 	l.fillBatch(connection, batch, sendTime)
-	batch.Refusals = l.refusals.takeIfDue(connection)
+	batch.Refusals = l.refusals.takeIfDue()
 	connection.responseDue = cmp.Or(connection.responseDue, sendTime+stallTimeout+connection.getTransferTime())
 	connection.awaitsReading = connection.awaitsReading || len(batch.Requests) == 0
 	connection.writing = true

@@ -31,13 +31,13 @@ func (l *nodeLink) countRefusal(partition model.PartitionID, now time.Duration) 
 	}
 }
 
-// takeIfDue returns the counts for the next batch on connection.
-func (r *refusalReport) takeIfDue(connection *connection) (refusals []wire.Refusals) {
+// takeIfDue returns the counts for the next batch.
+func (r *refusalReport) takeIfDue() (refusals []wire.Refusals) {
 	if !r.isDue {
 		return nil
 	}
 	for partition, count := range r.counts {
-		if connection.software.Max >= 3 && len(refusals) < maxBatchRequests {
+		if len(refusals) < maxBatchRequests {
 			refusals = append(refusals, wire.Refusals{Partition: partition, Count: count})
 		}
 	}

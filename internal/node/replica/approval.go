@@ -123,10 +123,6 @@ func (r *Replica) prepareDeletion(blocks []model.LostBlock, done func(*model.Del
 			return
 		}
 		deletion := r.newDeletion(blocks, segments)
-		if !deletion.UsesFilter { // KeySets needs the same cluster version.
-			done(deletion, nil)
-			return
-		}
 		readable := table.HideLostBlocks(manifest, deletion.Blocks, getGapKind(deletion), deletion.FilterSegments...)
 		maxSize := min(maxKeySetSize, maxDeletionSize-len(model.Append(nil, deletion)))
 		r.env.Tables.DescribeDeletedKeys(r.partition, readable, deletion.Blocks, maxSize, func(sets []model.DeletedKeySet) {
@@ -146,15 +142,13 @@ func (r *Replica) isSwitching() bool {
 func (r *Replica) newDeletion(blocks []model.LostBlock, segments []model.FilterSegment) *model.Deletion {
 	deletion := &model.Deletion{
 		Sequence: r.record.GetNextDeletionSequence(), Blocks: blocks, Checkpoint: r.log.manifest.GetDigest(), Through: r.log.getBase(),
-	}
-	if r.env.Identity.Definition.HasVersion(3) {
-		deletion.UsesFilter, deletion.FilterSegments = true, segments
+		UsesFilter: true, FilterSegments: segments,
 	}
 	for len(model.Append(nil, deletion)) > maxDeletionSize {
 		blocks = blocks[:len(blocks)/2]
 		deletion.Blocks = blocks
 	}
-	deletion.AppliesByFile = deletion.UsesFilter && !slices.ContainsFunc(blocks, r.isBelowGap)
+	deletion.AppliesByFile = !slices.ContainsFunc(blocks, r.isBelowGap)
 	return deletion
 }
 

@@ -50,7 +50,7 @@ func (r *Replica) listEndedApprovals() []model.LostBlock {
 
 // mayEndApprovals reports whether the replica serves from a checkpoint that has every deletion, and has requested none.
 func (r *Replica) mayEndApprovals() bool {
-	return r.grant.Role.IsServer() && len(r.record.AcceptedBlocks) > 0 && r.env.Identity.Definition.HasVersion(3) &&
+	return r.grant.Role.IsServer() && len(r.record.AcceptedBlocks) > 0 &&
 		len(r.tables.installs) == 0 && len(r.listDeletions()) == 0 &&
 		(r.primary == nil || r.primary.checkpoints.approval.phase < approvalReadingFilters)
 }

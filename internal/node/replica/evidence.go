@@ -39,7 +39,7 @@ func (r *Replica) GetEvidence(epoch model.Epoch, member model.Member) model.Evid
 		LostBlocks:         r.listReportedBlocks(),
 		AcceptedBlockCount: len(log.manifest.AcceptedBlocks),
 		Run:                r.env.Identity.Run,
-		CanSkipDamage:      len(log.damaged) > 0 && r.env.Identity.Definition.HasVersion(3),
+		CanSkipDamage:      len(log.damaged) > 0,
 	}
 	for index := range count {
 		entry := &log.entries[index]
@@ -49,12 +49,11 @@ func (r *Replica) GetEvidence(epoch model.Epoch, member model.Member) model.Evid
 			evidence.Spans, last = append(evidence.Spans, model.Span{First: entry.Decree, Damaged: damaged}), last+1
 		}
 		evidence.Spans[last].Last, evidence.Spans[last].Time = entry.Position(), entry.Time
-		isAtRisk := damaged || len(log.damaged) > 0 && entry.Decree > log.damaged[0] && !evidence.CanSkipDamage
-		if isAtRisk && entry.IsWrite() && len(evidence.Keys) < maxEvidenceKeys {
+		if damaged && entry.IsWrite() && len(evidence.Keys) < maxEvidenceKeys {
 			evidence.Keys = append(evidence.Keys, model.KnownKey{Ballot: entry.Ballot, Decree: entry.Decree, Key: entry.Key})
 		}
 	}
-	evidence.IsUnprepared = r.prepared < min(evidence.GetPrepared().Decree, log.getIntactEnd()) && r.env.Identity.Definition.HasVersion(3)
+	evidence.IsUnprepared = r.prepared < min(evidence.GetPrepared().Decree, log.getIntactEnd())
 	return evidence
 }
 

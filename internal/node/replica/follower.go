@@ -167,7 +167,7 @@ func (r *Replica) fetchOffers(offers []wire.Offer, source model.NodeID) {
 		}
 		fetch := r.startFetch(offer.Manifest, source, transfer.Checkpoint, func(fetch *tableFetch) {
 			if fetch.done {
-				r.follower.next.LowSpace = r.env.Identity.Definition.HasVersion(3) && r.env.Tables.IsSpaceLow(r.log.manifest)
+				r.follower.next.LowSpace = r.env.Tables.IsSpaceLow(r.log.manifest)
 				r.forceAck()
 			} else {
 				r.tables.offers = slices.DeleteFunc(r.tables.offers, func(other *tableFetch) bool { return other == fetch })

@@ -122,7 +122,7 @@ func (r *Replica) tickLimit(now time.Duration) {
 	tracker.samples[limitSampleCount-1], tracker.sampledAt = r.getNextDecree()-1, max(tracker.sampledAt+interval, now-interval)
 	demand := r.getDemand()
 	isTooHigh := r.getDecreeLimit() > demand+max(tracker.getMinLead(), demand-tracker.samples[0])
-	if isTooHigh && now-tracker.startedAt >= window && r.env.Identity.Definition.HasVersion(3) {
+	if isTooHigh && now-tracker.startedAt >= window {
 		tracker.lowered, tracker.loweredAt = demand+tracker.computeLead(demand), r.record.Revision
 		tracker.requested = tracker.lowered
 		r.env.ScheduleChanges(r)
@@ -137,8 +137,6 @@ func (r *Replica) getLimitRequest() (request wire.ChangeRequest, isNeeded bool) 
 	} else if !r.isLimitLowered() {
 		return request, false
 	}
-	if r.env.Identity.Definition.HasVersion(3) {
-		request.LimitRevision = r.record.Revision.Index
-	}
+	request.LimitRevision = r.record.Revision.Index
 	return request, true
 }

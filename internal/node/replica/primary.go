@@ -139,11 +139,7 @@ func (r *Replica) sendEntries(follower *progress, through model.Decree, maxSize 
 		checkpoint := r.protectCheckpoint(follower.grant.Node, follower.sent)
 		follower.streaming = false
 		follower.catchUp.noteCheckpoint(follower.sent, checkpoint)
-		prepare := wire.Prepare{Checkpoint: checkpoint}
-		if r.env.Identity.Definition.HasVersion(3) {
-			prepare.LiveSize = r.log.manifest.GetSize() - r.getGarbageSize()
-		}
-		r.sendPrepare(follower, prepare, 0)
+		r.sendPrepare(follower, wire.Prepare{Checkpoint: checkpoint, LiveSize: r.log.manifest.GetSize() - r.getGarbageSize()}, 0)
 		return
 	}
 	if entries := source.getIntactSlice(follower.sent, through, maxSize); len(entries) > 0 {

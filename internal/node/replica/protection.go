@@ -143,7 +143,7 @@ func (r *Replica) replacesProtectedFile(next *model.Manifest) bool {
 // It asks for no merge whose result, of about liveSize, would fit worse.
 func (r *Replica) mustAwaitMerge(checkpoint *model.Manifest, liveSize int64) bool {
 	tables := r.env.Tables
-	if r.tables.checkpoint != nil || r.log.manifest.IsEmpty() || tables.GetStats().IsCopying || !r.env.Identity.Definition.HasVersion(3) {
+	if r.tables.checkpoint != nil || r.log.manifest.IsEmpty() || tables.GetStats().IsCopying {
 		return false
 	}
 	missingSize, freedSize := tables.CountMissingBytes(r.partition, checkpoint), listAddedFiles(checkpoint, r.log.manifest).GetSize()

@@ -30,7 +30,7 @@ type replacedData struct {
 
 // mayDeferReadBack reports whether the replica may switch to the manifest of fetch at once.
 func (r *Replica) mayDeferReadBack(fetch *tableFetch) bool {
-	return r.assembly != nil && r.tables.replaced == nil && r.env.Identity.Definition.HasVersion(3) &&
+	return r.assembly != nil && r.tables.replaced == nil &&
 		len(r.log.damaged) == 0 && r.GetLastDecree() < fetch.manifest.Position.Decree &&
 		!r.hasLostBlocks() && !r.needsSalvage(&r.log, fetch.manifest) && len(model.Append(nil, r.log.manifest)) <= maxReplacedManifestSize
 }

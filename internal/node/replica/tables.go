@@ -145,7 +145,7 @@ func (r *Replica) maybeFinishCopy() {
 // fetchCheckpoint adopts another copy's committed checkpoint, and then calls resume.
 func (r *Replica) fetchCheckpoint(manifest *model.Manifest, source model.NodeID, resume func()) {
 	r.tables.isNewCopy = r.tables.isNewCopy || r.GetLastDecree() == 0
-	r.tables.isUnfinishedCopy = r.tables.isUnfinishedCopy || r.GetLastDecree() == 0 && r.env.Identity.Definition.HasVersion(3)
+	r.tables.isUnfinishedCopy = r.tables.isUnfinishedCopy || r.GetLastDecree() == 0
 	urgency := r.getUrgency(manifest)
 	if running := r.tables.checkpoint; running != nil {
 		if running.isAdopting || isSameManifest(running.manifest, manifest) && urgency <= running.urgency {

@@ -42,7 +42,6 @@ func (c *Client) CopyDiagnosis(ctx context.Context, leader string, output io.Wri
 func (c *Client) DiagnoseBriefly(ctx context.Context, leader string) (*api.Diagnosis, error) {
 	diagnosis := api.Diagnosis{Partitions: make([]api.PartitionDiagnosis, 0, c.cluster.Partitions)}
 	return &diagnosis, c.streamDiagnosis(ctx, leader, api.Request{Brief: true}, func(document *bufio.Reader) error {
-		defer diagnosis.CompleteEstimates()
 		return jsonv2.UnmarshalRead(document, &diagnosis, jsontext.AllowDuplicateNames(true))
 	})
 }

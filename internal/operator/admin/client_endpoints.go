@@ -28,11 +28,7 @@ func (c *Client) GetPartitions(ctx context.Context) (*api.PartitionList, error) 
 
 // Diagnose evaluates one partition, or with a nil partition all that are dead or damaged. It changes nothing.
 func (c *Client) Diagnose(ctx context.Context, partition *model.PartitionID) (*api.Diagnosis, error) {
-	diagnosis, err := callLeader[api.Diagnosis](ctx, c, api.PathDiagnose, api.Request{Partition: partition})
-	if err == nil {
-		diagnosis.CompleteEstimates()
-	}
-	return diagnosis, err
+	return callLeader[api.Diagnosis](ctx, c, api.PathDiagnose, api.Request{Partition: partition})
 }
 
 // Recover permits the proven recovery of one partition, or with a nil partition of all. It makes one
@@ -48,11 +44,7 @@ func (c *Client) Approve(ctx context.Context, partition model.PartitionID, token
 
 // GetHistory returns a partition's durable history.
 func (c *Client) GetHistory(ctx context.Context, partition model.PartitionID) (*api.History, error) {
-	history, err := callLeader[api.History](ctx, c, api.PathHistory, api.Request{Partition: &partition})
-	if err == nil {
-		history.CompleteEstimates()
-	}
-	return history, err
+	return callLeader[api.History](ctx, c, api.PathHistory, api.Request{Partition: &partition})
 }
 
 // PollCheckpoint starts the checkpoint taskID if it is new, and returns its state.

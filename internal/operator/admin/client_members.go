@@ -49,15 +49,8 @@ func (c *Client) askProcess(
 		return nil, err
 	}
 	defer response.Body.Close()
-	switch response.StatusCode {
-	case http.StatusOK:
-		return io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
-	case http.StatusNotFound, http.StatusForbidden: // An unknown path needs the operator role.
-		if path == PathRevoke && response.StatusCode == http.StatusForbidden { // So does PathRevoke, in every program.
-			return nil, decodeFailure(response, path)
-		}
-		return nil, api.ErrUnsupported
-	default:
+	if response.StatusCode != http.StatusOK {
 		return nil, decodeFailure(response, path)
 	}
+	return io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
 }

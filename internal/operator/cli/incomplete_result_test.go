@@ -39,8 +39,9 @@ func TestIncident66ApprovalThatIsNotInEffectIsNoSuccess(t *testing.T) {
 }
 
 func TestIncident66DiagnosisWithoutEvidenceIsNoSuccess(t *testing.T) {
+	counts := api.PartitionCounts{Healthy: 64, Damaged: 2}
 	startFakeLeader(t, map[string]any{
-		api.PathStatus:   api.Status{Partitions: api.PartitionCounts{Healthy: 64, Damaged: 2}},
+		api.PathStatus:   api.Status{Partitions: counts, Conditions: counts.ListConditions()},
 		api.PathDiagnose: api.Diagnosis{Partitions: []api.PartitionDiagnosis{}, Unresponsive: []string{"n1"}},
 	})
 	for _, arguments := range []string{"diagnose", "diagnose --json", "diagnose --partition 0"} {

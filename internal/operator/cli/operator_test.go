@@ -176,6 +176,7 @@ func TestApprovalNamesTheOperatorAndFollowsThePartition(t *testing.T) {
 
 func TestStatusPartitionsAndHistoryPrintTheirFacts(t *testing.T) {
 	status := api.Status{Leader: "m0", Partitions: api.PartitionCounts{Healthy: 60, Dead: 4}, Alarms: []string{"n3 contradicts a seal"}}
+	status.Conditions = append(status.Partitions.ListConditions(), api.NewCondition(api.ConditionNodeAlarm, api.SubjectCluster, status.Alarms[0]))
 	for index := range 400 {
 		status.Nodes = append(status.Nodes, api.NodeStatus{
 			Name: fmt.Sprintf("n%d", index), Rack: fmt.Sprintf("r%d", index%4), Alive: index%4 > 1, Decommissioned: index == 0,

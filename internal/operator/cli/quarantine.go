@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -128,7 +127,6 @@ func describeErasedDeletes(o operation, item api.QuarantineItem) ([]string, erro
 	if err != nil {
 		return nil, err
 	}
-	item.CheckpointDecree = cmp.Or(item.CheckpointDecree, item.LastDecree) // Before cluster version 3, only that bound is known.
 	if loss := item.FindCheckpointLoss(history.Approvals); loss == nil || loss.BestCopy.Decree == 0 || loss.CountDecrees(item.GetLastErasedDecree()) == 0 {
 		return nil, nil
 	}

@@ -41,14 +41,8 @@ func addClientCredentialFlag(command *cobra.Command) {
 	command.Flags().String(clientCredentialFlag, "", "client credential `FILE` for the keys (default client.pem in the credentials directory)")
 }
 
-// openReplayStore returns a router with the client credential, if the cluster version has the replay's condition.
+// openReplayStore returns a router with the client credential.
 func openReplayStore(o operation) (*router.Router, error) {
-	status, err := o.client.GetStatus(o.Context())
-	if err != nil {
-		return nil, err
-	} else if status.ClusterVersion < model.OptionsVersion {
-		return nil, api.ErrQuarantineVersion
-	}
 	credential, err := credentials.Load(o.cluster, o.Flag(clientCredentialFlag).Value.String(), credentials.RoleClient)
 	if err != nil {
 		return nil, fmt.Errorf("%w\n--%s FILE selects another client credential", err, clientCredentialFlag)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/operator/observer"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
 
@@ -59,7 +58,7 @@ func newReportCommand() *cobra.Command {
 
 func buildIncidentReport(o operation, period time.Duration) (*incidentReport, error) {
 	now := time.Now().UTC()
-	status, err := observer.Observer{Client: o.client, Cluster: o.cluster}.GetLeaderStatus(o.Context())
+	status, err := o.client.GetStatus(o.Context())
 	if err != nil {
 		return nil, err
 	}

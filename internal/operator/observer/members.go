@@ -2,7 +2,6 @@ package observer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -40,8 +39,6 @@ func (o Observer) probeMembers(ctx context.Context) memberProbe {
 				switch report, err := o.Client.GetMemberReport(ctx, member, silenceTimeout); {
 				case err == nil:
 					probe.reports[index] = report
-				case errors.Is(err, api.ErrUnsupported):
-					probe.reports[index] = &api.MemberReport{Disk: string(consensus.DiskCurrent)}
 				case sleep.ForDuration(ctx, probeRetryInterval) != nil:
 					return
 				}

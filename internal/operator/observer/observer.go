@@ -68,7 +68,6 @@ func (o Observer) Observe(ctx context.Context, partition *model.PartitionID) (*O
 	group.Wait()
 	switch {
 	case err == nil:
-		o.completeStatus(ctx, status)
 		status.AddConditions(o.Client.ListOwnConditions()...)
 		status.AddConditions(o.Client.ListMemberCredentialConditions(ctx, status)...)
 		return &Observation{o.Client, status}, nil
@@ -78,15 +77,6 @@ func (o Observer) Observe(ctx context.Context, partition *model.PartitionID) (*O
 	default:
 		return nil, cmp.Or(provisionalErr, err)
 	}
-}
-
-// GetLeaderStatus returns the leader's status, and never a provisional one.
-func (o Observer) GetLeaderStatus(ctx context.Context) (*api.Status, error) {
-	status, err := o.Client.GetStatus(ctx)
-	if err == nil {
-		o.completeStatus(ctx, status)
-	}
-	return status, err
 }
 
 // awaitQuorumLoss returns a provisional observation once the members cannot elect a leader, or nil when ctx ends.
@@ -101,7 +91,7 @@ func (o Observer) awaitQuorumLoss(ctx context.Context, partition *model.Partitio
 		case ctx.Err() != nil:
 		case slices.ContainsFunc(views.nodes, func(view *wire.NodeView) bool { return view.HasLease }):
 			// Only a leader with a quorum grants leases, so it may be slow, or out of this machine's reach.
-		case members.countRunning() > 0 || len(views.nodes)+len(views.outdatedNodes) > 0:
+		case members.countRunning() > 0 || len(views.nodes) > 0:
 			return o.newProvisionalObservation(members, views)
 		case o.OnSilence != nil:
 			o.OnSilence(members.describeQuorum().Advice)
@@ -109,24 +99,4 @@ func (o Observer) awaitQuorumLoss(ctx context.Context, partition *model.Partitio
 		}
 	}
 	return nil, nil
-}
-
-// completeStatus fills in what a leader whose program ends at cluster version 2 omits.
-func (o Observer) completeStatus(ctx context.Context, status *api.Status) {
-	if status.Metadata.Quorum || status.LacksQuorum() {
-		return
-	}
-	status.Provenance = api.NewLeaderProvenance()
-	for _, alarm := range status.Alarms {
-		condition := api.NewCondition(api.ConditionNodeAlarm, api.SubjectCluster, alarm)
-		condition.Next = "salvor diagnose"
-		status.Conditions = append(status.Conditions, condition)
-	}
-	status.AddConditions(status.Partitions.ListConditions()...)
-	for _, probed := range o.probeMembers(ctx).listMembers() {
-		if index := slices.IndexFunc(status.Metas, func(member api.MetaStatus) bool { return member.Name == probed.Name }); index >= 0 {
-			probed.Software = status.Metas[index].Software
-			status.Metas[index] = probed
-		}
-	}
 }

@@ -2,7 +2,6 @@ package observer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -22,14 +21,11 @@ import (
 type processViews struct {
 	members []*metastate.State
 	nodes   []*wire.NodeView
-	// outdatedNodes names the running nodes whose program has no view.
-	outdatedNodes []string
 }
 
 // collectViews asks the running members and every node at once. A process that fails to answer counts as down.
 func (o Observer) collectViews(ctx context.Context, members memberProbe, partition *model.PartitionID) (views processViews) {
 	views.members, views.nodes = make([]*metastate.State, len(o.Cluster.Metas)), make([]*wire.NodeView, len(o.Cluster.Nodes))
-	views.outdatedNodes = make([]string, len(o.Cluster.Nodes))
 	var group sync.WaitGroup
 	for index, member := range o.Cluster.Metas {
 		if members.reports[index] == nil {
@@ -47,13 +43,11 @@ func (o Observer) collectViews(ctx context.Context, members memberProbe, partiti
 			data, err := o.Client.GetNodeView(ctx, node, partition, silenceTimeout)
 			if view := new(wire.NodeView); err == nil && model.Decode(data, view) == nil && view.Dump.Address.Name == node.Name {
 				views.nodes[index] = view
-			} else if errors.Is(err, api.ErrUnsupported) {
-				views.outdatedNodes[index] = node.Name
 			}
 		})
 	}
 	group.Wait()
-	return processViews{removeZeros(views.members), removeZeros(views.nodes), removeZeros(views.outdatedNodes)}
+	return processViews{removeZeros(views.members), removeZeros(views.nodes)}
 }
 
 func removeZeros[Element comparable](elements []Element) []Element {
@@ -63,10 +57,9 @@ func removeZeros[Element comparable](elements []Element) []Element {
 
 // provisionalSource is the Source of a cluster without a leader.
 type provisionalSource struct {
-	state         *meta.Provisional
-	status        *api.Status
-	cluster       *config.Cluster
-	outdatedNodes []string
+	state   *meta.Provisional
+	status  *api.Status
+	cluster *config.Cluster
 }
 
 func (o Observer) newProvisionalObservation(members memberProbe, views processViews) (*Observation, error) {
@@ -76,15 +69,8 @@ func (o Observer) newProvisionalObservation(members memberProbe, views processVi
 	}
 	status := state.GetStatus()
 	status.Provenance, status.Metas = api.Provenance{Provisional: true, Metadata: members.describeQuorum()}, members.listMembers()
-	status.Conditions = slices.DeleteFunc(status.Conditions, func(condition api.Condition) bool {
-		return slices.Contains(views.outdatedNodes, condition.Subject)
-	})
 	status.AddConditions(api.NewCondition(api.ConditionNoQuorum, api.SubjectCluster, status.Metadata.Advice))
-	for index := range status.Nodes {
-		node := &status.Nodes[index]
-		node.Alive = node.Alive || slices.Contains(views.outdatedNodes, node.Name)
-	}
-	return &Observation{&provisionalSource{state, &status, o.Cluster, views.outdatedNodes}, &status}, nil
+	return &Observation{&provisionalSource{state, &status, o.Cluster}, &status}, nil
 }
 
 func (s *provisionalSource) GetPartitions(context.Context) (*api.PartitionList, error) {
@@ -111,7 +97,6 @@ func (s *provisionalSource) Diagnose(_ context.Context, partition *model.Partiti
 	}
 	diagnosis := s.state.Diagnose(partition)
 	diagnosis.Provenance, diagnosis.Conditions = s.status.Provenance, s.status.Conditions
-	diagnosis.Unresponsive = append(diagnosis.Unresponsive, s.outdatedNodes...)
 	return &diagnosis, nil
 }
 

@@ -10,10 +10,9 @@ import (
 )
 
 func TestMergesKeepTheDecreeBoundOfARecordOfFormat1(t *testing.T) {
-	definition := &model.Definition{Version: 2}
-	store := openStore(t, vfs.NewMemory(), Options{HasVersion: definition.HasVersion})
+	store := openStore(t, vfs.NewMemory(), Options{WritesFormat1: true})
 	manifest := flushEntries(t, store, &model.Manifest{Position: model.Position{Decree: 10}}, generateEntries(0, 1, 10, 1), 1)
-	definition.Version = 3
+	store.writesFormat1 = false
 	for sequence := uint64(2); sequence < 5; sequence++ {
 		manifest.Position.Decree += 100
 		flush := store.NewFlush(testPartition, manifest, generateEntries(1, 1, 10, 2), manifest.Files, model.FileID{Sequence: sequence})

@@ -74,16 +74,15 @@ func TestDamagedFilterNeverHidesAKey(t *testing.T) {
 	}
 }
 
-func TestFormatFollowsTheClusterVersion(t *testing.T) {
-	definition := &model.Definition{Version: 2}
-	store, entries := openStore(t, vfs.NewMemory(), Options{HasVersion: definition.HasVersion}), generateEntries(0, 300, 100, 1)
+func TestManifestWithBothFormatsIsReadable(t *testing.T) {
+	store, entries := openStore(t, vfs.NewMemory(), Options{WritesFormat1: true}), generateEntries(0, 300, 100, 1)
 	manifest := flushEntries(t, store, &model.Manifest{}, entries[:100], 1)
 	manifest = flushEntries(t, store, manifest, entries[100:200], 2)
 	for _, file := range manifest.Files {
 		require.EqualValues(t, formatWithoutHeaders, file.Format)
 		require.Zero(t, uint64(file.SSTableSize|file.RecordCount)|file.FilterSeed)
 	}
-	definition.Version = 3
+	store.writesFormat1 = false
 	manifest = flushEntries(t, store, manifest, entries[200:], 3)
 	require.EqualValues(t, formatWithHeaders, manifest.Files[0].Format)
 	requireEntries(t, store, manifest, entries)

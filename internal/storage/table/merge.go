@@ -127,7 +127,7 @@ func (s *Store) newMerge(partition model.PartitionID, manifest *model.Manifest, 
 
 // getFormat returns the format of new files.
 func (s *Store) getFormat() uint8 {
-	if s.hasVersion != nil && !s.hasVersion(3) {
+	if s.writesFormat1 {
 		return formatWithoutHeaders
 	}
 	return formatWithHeaders

@@ -41,9 +41,8 @@ type Options struct {
 	MaxOpenFileCount int
 	// MinStepSize is the least that one step of a full merge replaces, and the most that a flush rewrites. 0 means 4 MiB.
 	MinStepSize int64
-	// HasVersion reports whether the cluster may use the formats of a version. Only the constructors of a Merge call it.
-	// nil permits every version.
-	HasVersion func(model.ClusterVersion) bool
+	// WritesFormat1 gives new files the format of cluster versions 1 and 2, for the tests of reading and repairing them.
+	WritesFormat1 bool
 }
 
 // Store holds the tables of all of a node's partitions.
@@ -53,7 +52,7 @@ type Store struct {
 	targetFileSize        uint64
 	minStepSize           int64
 	readerOptions         sstable.ReaderOptions
-	hasVersion            func(model.ClusterVersion) bool
+	writesFormat1         bool
 	pages, filterSegments *lru.Cache[pageKey, []byte]
 	// receivedSegments holds the repaired filter segments of unreadable sectors, which lookups of other files must not evict.
 	receivedSegments *lru.Cache[pageKey, []byte]
@@ -87,7 +86,7 @@ func Open(fileSystem vfs.FS, options Options) (*Store, error) {
 		blockSize:      int64(cmp.Or(options.BlockSize, vfs.SectorSize)),
 		targetFileSize: targetFileSize,
 		minStepSize:    cmp.Or(options.MinStepSize, minStepSize),
-		hasVersion:     options.HasVersion,
+		writesFormat1:  options.WritesFormat1,
 		catalog:        map[model.PartitionID]map[FileKey]*catalogEntry{},
 		writers:        map[*writer]struct{}{},
 	}

@@ -41,8 +41,6 @@ type Limits struct {
 	PacesAll bool
 	// IsPaused stops the requests for new copies. Holders do not check it, since they cannot tell those from a LongCatchUp.
 	IsPaused bool
-	// SendsTimes allows wire.BlockRequest.Transit and wire.BlockReply.Held.
-	SendsTimes bool
 	// OnTransit, if not nil, receives the transit time of each paced request, sent or served.
 	OnTransit func(time.Duration)
 }

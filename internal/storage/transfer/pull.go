@@ -214,9 +214,7 @@ func (m *Manager) sendRequest(p *pull, span *pendingSpan, h *holder, now time.Du
 	}
 	if admission.class == pacedClass && !h.peer.isArchive {
 		message.Priority = p.urgency.getPriority()
-		if m.budget.SendsTimes {
-			message.Transit, h.peer.transit = int64(h.peer.transit), 0
-		}
+		message.Transit, h.peer.transit = int64(h.peer.transit), 0
 		m.noteRequest(message)
 		m.budget.window.addRequest(r)
 		m.chargeFloor(&m.budget.inbound, admission.size)

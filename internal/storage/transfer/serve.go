@@ -72,7 +72,7 @@ func (m *Manager) serveRequest(from model.NodeID, request *wire.BlockRequest, re
 		}
 		// A file that was deleted during the read is not reported as damaged.
 		reply.Presence = min(reply.Presence, m.getReportedPresence(partition, file))
-		if isPaced && m.budget.SendsTimes {
+		if isPaced {
 			reply.Held = int64(m.Host.Now() - receivedAt)
 		}
 		m.Host.SendBulk(from, reply)

@@ -27,7 +27,7 @@ type MirrorLayout int64
 // Mirror layouts.
 const (
 	MirrorAdjacent MirrorLayout = 0
-	// MirrorSeparated survives a run of 16 bad sectors. It requires cluster version 3.
+	// MirrorSeparated survives a run of 16 bad sectors.
 	MirrorSeparated MirrorLayout = 15 * SectorSize
 )
 

@@ -13,12 +13,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-func TestIncident06WrittenOffNodesAreFencedAndQuarantined(t *testing.T) { runWrittenOffNodes(t, 3) }
-
-// Without Record.UnfencedPrimary, only the lease holder's flag makes the recovery wait.
-func TestIncident06WrittenOffNodesAreFencedInClusterVersion2(t *testing.T) { runWrittenOffNodes(t, 2) }
-
-func runWrittenOffNodes(t *testing.T, version model.ClusterVersion) {
+func TestIncident06WrittenOffNodesAreFencedAndQuarantined(t *testing.T) {
 	// The written-off primary and backup either keep their roles, or restart without them.
 	type variant struct {
 		remove  shutdown
@@ -32,7 +27,7 @@ func runWrittenOffNodes(t *testing.T, version model.ClusterVersion) {
 		}, (*sim.Node).Resume},
 		"powered off": {(*scenario).cutPower, (*sim.Node).Start},
 	}
-	runVariants(t, sim.Options{Nodes: 4, Version: version}, variants, func(s *scenario, v variant) {
+	runVariants(t, sim.Options{Nodes: 4}, variants, func(s *scenario, v variant) {
 		s.dropReplica(s.c)
 		extraWrites := s.writeKeys(3)
 		s.waitForIdleDisks()

@@ -6,27 +6,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
-	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestRebuildKeepsTheApprovalOfALeaderWithASlowClock(t *testing.T) {
-	type variant struct{ isFinalized, hasFailover bool }
-	variants := map[string]variant{
-		"version 2": {}, "version 3": {isFinalized: true}, "approval subsumes a seal": {isFinalized: true, hasFailover: true},
-	}
-	runVariants(t, sim.Options{Nodes: 5, Version: 2}, variants, func(s *scenario, variant variant) {
-		if variant.isFinalized {
-			s.finalizeUpgrade()
-		}
+	variants := map[string]bool{"approval": false, "approval subsumes a seal": true}
+	runVariants(t, sim.Options{Nodes: 5}, variants, func(s *scenario, hasFailover bool) {
 		s.waitForIdleDisks()
 		others := s.listNodesExcept(s.a, s.b)
 		s.killNodes(others...)
 		s.waitForWriteSet(s.a, s.b)
 		s.Run(quietPeriod)
 		s.writeKey()
-		if variant.hasFailover {
+		if hasFailover {
 			s.killNodes(s.a, s.b)
 			s.writeWithTwoMembers()
 		}
@@ -38,13 +30,7 @@ func TestRebuildKeepsTheApprovalOfALeaderWithASlowClock(t *testing.T) {
 		kept := s.approveAndWrite(s.diagnosePartition(0).Loss)
 
 		s.loseMetadata()
-		unproven := s.rebuildMetadata().Unproven
-		if variant.isFinalized {
-			require.Empty(s.t, unproven)
-		} else {
-			knownbug.ExpectSymptom(s.t, 473, len(unproven) > 0, "intact disks need a second approval")
-			s.approveLosses(unproven)
-		}
+		require.Empty(s.t, s.rebuildMetadata().Unproven)
 		s.waitUntil("the partition serves", func() bool { return s.Get(kept.Key).IsOK() })
 		s.requireValues(kept)
 	})
@@ -90,65 +76,13 @@ func TestTimeWindowIgnoresTheLeadersSlowClock(t *testing.T) {
 	})
 }
 
-// The first write after the approval reaches only a deposed primary, after the failover has sealed at the approved position.
-func TestRebuildKeepsASealThatHasInheritedAnApprovalOfVersion2(t *testing.T) {
-	type variant struct{ isFinalized, hasLaterWrite bool }
-	variants := map[string]variant{"version 2": {}, "idle": {isFinalized: true}, "written": {isFinalized: true, hasLaterWrite: true}}
-	runVariants(t, sim.Options{Version: 2}, variants, func(s *scenario, variant variant) {
-		writes := s.writeKeys(1)
-		s.waitForIdleDisks()
-		s.cutPower(s.a, s.b, s.c)
-		s.startNodes(s.a)
-		s.Run(2 * s.Config.Settings.IsolationTimeout)
-		s.approveLoss(0, s.diagnosePartition(0).Loss)
-		s.startNodes(s.b, s.c)
-		s.waitForWriteSet(s.a, s.b, s.c)
-		if s.Run(quietPeriod); variant.isFinalized {
-			s.finalizeUpgrade()
-		}
-		primary := s.getServer()
-		backups := s.listOtherReplicas(primary)
-		s.CutFromNodes(primary.Address(), true, true)
-		s.Block(primary.Address(), sim.Meta)
-		s.Block(sim.Meta, primary.Address())
-		fence := s.GetRecord(0).LastSeal().Fence
-		s.waitUntil("the failover has sealed", func() bool { return s.GetRecord(0).LastSeal().Fence > fence })
-		voided := s.Send(primary.ID, wire.OperationSet, writes[0].Key)
-		s.Run(quietPeriod / 2)
-		s.killNodes(primary)
-		s.Heal()
-		s.waitForWriteSet(backups...)
-		require.True(s.t, s.GetRecord(0).LastSeal().Approved)
-		s.Run(quietPeriod)
-		sealed := s.GetRecord(0).LastSeal().Position
-		if variant.hasLaterWrite {
-			writes = append(writes, s.writeKey())
-		}
-		s.Run(time.Second)
-		require.False(s.t, voided.IsOK())
-
-		if !variant.isFinalized {
-			s.LeaveFaultModel()
-		}
-		s.loseMetadata()
-		s.rebuildMetadata()
-		s.waitUntilHealthy()
-		if variant.isFinalized {
-			s.requireValues(writes...)
-		} else {
-			knownbug.ExpectSymptom(s.t, 472, s.GetRecord(0).LastSeal().Position != sealed, "a rebuild revives a voided write")
-		}
-	})
-}
-
 func TestCorrectionOfALeadersFastClockKeepsTheOrderOfSeals(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 5, Version: 2}, func(s *scenario) {
+	runScript(t, sim.Options{Nodes: 5}, func(s *scenario) {
 		s.ShiftLeaderWallClock(time.Hour)
 		s.waitForIdleDisks()
 		s.killNodes(s.Nodes...)
 		s.startNodes(s.Nodes...)
 		s.waitUntilHealthy()
-		s.finalizeUpgrade()
 		others := s.listNodesExcept(s.a, s.b)
 		s.killNodes(others...)
 		s.waitForWriteSet(s.a, s.b)

@@ -131,14 +131,6 @@ func TestExistingClusterIsGivenAnArchive(t *testing.T) {
 	})
 }
 
-func TestArchiveNeedsClusterVersion3(t *testing.T) {
-	runScript(t, sim.Options{Version: 2, Configure: configureArchive}, func(s *scenario) {
-		require.ErrorContains(s.t, s.SetSettings("archive="+string(sim.ArchiveURL)), "upgrade finalize")
-		s.Run(observationPeriod)
-		require.Empty(s.t, s.Store.ListNames())
-	})
-}
-
 func TestFailedStoreDelaysNoWriteAndTheArchiveCatchesUp(t *testing.T) {
 	variants := map[string]func(*scenario){
 		"unreachable": func(s *scenario) { s.setStoreFate(sim.StoreFails, 0, selectAllRequests) },

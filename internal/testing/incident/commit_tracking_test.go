@@ -115,13 +115,3 @@ func TestCommitReportsAreRateLimitedAndEndAtTheLastCommit(t *testing.T) {
 		require.Equal(s.t, writes[len(writes)-1].Response.Decree, reports.matches[len(reports.matches)-1].Progress[0].Committed)
 	})
 }
-
-func TestClusterVersion2ReportsNoCommit(t *testing.T) {
-	options := withCommitTracking
-	options.Version = 2
-	runScript(t, options, func(s *scenario) {
-		reports := interceptMessages[*wire.CommitReport](s, anyAddress, sim.Meta, sim.Deliver, nil)
-		s.writeKey()
-		require.Empty(s.t, reports.matches)
-	})
-}

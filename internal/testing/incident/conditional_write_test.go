@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -113,20 +112,5 @@ func TestWriteThatDependsOnADamagedKeyIsRefused(t *testing.T) {
 		}
 		s.requireApplied(s.requestWith(history.Arguments{TTL: time.Hour}, wire.OperationSet, key))
 		s.requireValues(s.requireApplied(s.requestWith(history.Arguments{Condition: history.IfPresent}, wire.OperationSet, key)))
-	})
-}
-
-func TestConditionsAndExpiryAwaitTheEndOfTheUpgrade(t *testing.T) {
-	runScript(t, sim.Options{Version: 2}, func(s *scenario) {
-		key, arguments := s.writeKey().Key, history.Arguments{TTL: time.Hour}
-		for _, operation := range []wire.Operation{wire.OperationSet, wire.OperationExpire, wire.OperationTimeToLive} {
-			response := s.requestWith(arguments, operation, key).Response
-			require.Equal(s.t, wire.StatusInvalid, response.Status)
-			require.Contains(s.t, response.Detail, "salvor upgrade finalize")
-		}
-		_, err := sim.RunCommand(s.Cluster, (*meta.Leader).FinalizeUpgrade)
-		require.NoError(s.t, err)
-		s.Run(quietPeriod)
-		s.requireApplied(s.requestWith(arguments, wire.OperationExpire, key))
 	})
 }

@@ -1,13 +1,11 @@
 package incident
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
-	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
@@ -144,24 +142,5 @@ func TestIncident65ReplacedCopyStopsThePartition(t *testing.T) {
 		s.approveLoss(0, loss)
 		s.verifyRecovery(len(lost))
 		require.Empty(s.t, s.listOtherAlarms())
-	})
-}
-
-func TestIncident65Version2KeepsAnAlarmAndStopsAtFinalize(t *testing.T) {
-	runScript(t, sim.Options{Version: 2}, func(s *scenario) {
-		lost := s.loseWritesOnTwoDisks()
-		heartbeats := interceptMessages[*wire.Heartbeat](s, s.c.Address(), sim.Meta, sim.Deliver, nil)
-		for range 2 {
-			s.killNodes(s.c)
-			s.startNodes(s.c)
-			s.waitUntilHealthy()
-			alarms := s.listOtherAlarms()
-			require.Len(s.t, alarms, 1)
-			require.Contains(s.t, alarms[0], "salvor upgrade finalize")
-		}
-		require.False(s.t, slices.ContainsFunc(heartbeats.matches, func(heartbeat *wire.Heartbeat) bool { return heartbeat.Contradictions != nil }))
-		_, err := sim.RunCommand(s.Cluster, (*meta.Leader).FinalizeUpgrade)
-		require.NoError(s.t, err)
-		s.requireReportedDecrees(s.requireStopped(lost), lost)
 	})
 }

@@ -57,7 +57,7 @@ func (s *scenario) returnDecommissionedNodes() (lost []*sim.Node, keys []string)
 }
 
 func TestIncident54DecommissionedNodeQuarantinesItsLostWrites(t *testing.T) {
-	script := func(s *scenario) {
+	runScript(t, sim.Options{Nodes: 6}, func(s *scenario) {
 		lost, keys := s.returnDecommissionedNodes()
 		alarms := s.listAlarms()
 		require.Len(s.t, alarms, len(lost))
@@ -71,10 +71,7 @@ func TestIncident54DecommissionedNodeQuarantinesItsLostWrites(t *testing.T) {
 			require.Equal(s.t, keys, s.exportKeys(item), item.Node)
 		}
 		s.verifyRecovery(len(keys))
-	}
-	t.Parallel()
-	t.Run("version=2", func(t *testing.T) { runScript(t, sim.Options{Nodes: 6, Version: 2}, script) })
-	t.Run("version=3", func(t *testing.T) { runScript(t, sim.Options{Nodes: 6}, script) })
+	})
 }
 
 func TestDamagedQuarantineItemKeepsItsTables(t *testing.T) {

@@ -80,15 +80,6 @@ func TestBurstIsNotProjected(t *testing.T) {
 	})
 }
 
-func TestDecreeLimitIsNotLoweredBeforeClusterVersion3(t *testing.T) {
-	runScript(t, sim.Options{Version: 2}, func(s *scenario) {
-		s.waitForAcknowledgements(s.sendWrites(s.a, burstWriteCount))
-		s.Run(s.getUsageWindow() + time.Second)
-		s.HoldCommits(true)
-		s.waitForAcknowledgements(s.sendWrites(s.a, 2*model.MinDecreeLead))
-	})
-}
-
 func TestPrimaryRespectsALowerLimitBeforeItIsConfirmed(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		s.interceptLowering(sim.Deliver)

@@ -239,18 +239,3 @@ func TestNodeThatItsPeersHearOutlastsAStalledHeartbeatConnection(t *testing.T) {
 		s.waitForWriteSet(s.b, s.c)
 	})
 }
-
-func TestClusterVersion2SendsNoProbeAndReplacesAStalledPrimary(t *testing.T) {
-	runScript(t, sim.Options{Version: 2}, func(s *scenario) {
-		probes := interceptMessages[*wire.PeerProbe](s, anyAddress, anyAddress, sim.Deliver, nil)
-		reports := interceptMessages(s, anyAddress, sim.Meta, sim.Deliver, func(sent *wire.Heartbeat) bool { return sent.Health != nil })
-		checks := interceptMessages(s, sim.Meta, anyAddress, sim.Deliver, func(sent *wire.Assignment) bool { return sent.Health != nil })
-		s.CutFromNodes(s.a.Address(), true, true)
-		s.sendWrite(s.a)
-		s.waitForWriteSet(s.b, s.c)
-		s.writeKey()
-		s.Heal()
-		s.verifyLosslessRecovery()
-		require.False(s.t, probes.hasMatched() || reports.hasMatched() || checks.hasMatched())
-	})
-}

@@ -55,17 +55,6 @@ func TestEntryThatIsDamagedOnEveryCopyLosesOnlyItself(t *testing.T) {
 	})
 }
 
-func TestDamagedEntryEndsTheBestCopyBeforeClusterVersion3(t *testing.T) {
-	runScript(t, sim.Options{Version: 2, Configure: keepEntriesInLog}, func(s *scenario) {
-		damaged, later := s.damageEarlierWrite(s.a, s.b, s.c)
-		s.startNodes(s.a, s.b, s.c)
-		loss := s.diagnosePartition(0).Loss
-		s.requireLossRange(loss, damaged.Response.Decree, later[4].Response.Decree, recovery.SourceWitness)
-		s.approveLoss(0, loss)
-		s.verifyRecovery(1 + len(later))
-	})
-}
-
 func TestCopyThatReturnsWithAnApprovedEntryQuarantinesIt(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		damaged, later := s.damageEarlierWrite(s.a, s.b)

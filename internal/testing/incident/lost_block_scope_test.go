@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -39,9 +38,9 @@ func (s *scenario) loseSparseBlock() (readable, damaged []*sim.Call) {
 
 func TestCompactionKeepsTheReadableKeysOfALostRange(t *testing.T) {
 	t.Parallel()
-	for _, version := range []model.ClusterVersion{2, 3} {
-		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
-			runScript(t, sim.Options{Version: version, Configure: keepEntriesInLog}, func(s *scenario) {
+	for _, format := range []int{1, 2} {
+		t.Run(fmt.Sprint("format=", format), func(t *testing.T) {
+			runScript(t, sim.Options{WritesTableFormat1: format == 1, Configure: keepEntriesInLog}, func(s *scenario) {
 				readable, damaged := s.loseSparseBlock()
 				for range 8 {
 					s.writeTable(100)
@@ -70,10 +69,8 @@ func TestApprovalKeepsTheReadableKeysOfALostRange(t *testing.T) {
 }
 
 func TestApprovalUsesTheFilterOfTableFormat1(t *testing.T) {
-	runScript(t, sim.Options{Version: 2, Configure: keepEntriesInLog}, func(s *scenario) {
+	runScript(t, sim.Options{WritesTableFormat1: true, Configure: keepEntriesInLog}, func(s *scenario) {
 		readable, damaged := s.loseSparseBlock()
-		_, err := sim.RunCommand(s.Cluster, (*meta.Leader).FinalizeUpgrade)
-		require.NoError(s.t, err)
 		s.Run(observationPeriod)
 		s.approveLostBlocks()
 		s.requireValues(readable...)
@@ -92,9 +89,22 @@ func (s *scenario) continueFromC() {
 	s.waitForReader(s.c)
 }
 
+// storeDeletionsOfVersion2 removes the fields that cluster version 2 lacked from each deletion that a primary requests.
+func (s *scenario) storeDeletionsOfVersion2() {
+	interceptMessages(s, anyAddress, sim.Meta, sim.Deliver, func(heartbeat *wire.Heartbeat) bool {
+		for index, change := range heartbeat.Changes {
+			if d := change.Deletion; change.Kind == wire.ChangeDeletion && !d.IsRetroactive {
+				heartbeat.Changes[index].Deletion = &model.Deletion{Sequence: d.Sequence, Blocks: d.Blocks, Checkpoint: d.Checkpoint, Through: d.Through}
+			}
+		}
+		return false
+	})
+}
+
 // A deletion of cluster version 2 has made the whole range absent. A copy that applies it later does the same.
 func TestStoredDeletionKeepsItsWholeRangeAbsent(t *testing.T) {
-	runScript(t, sim.Options{Version: 2, Configure: keepEntriesInLog}, func(s *scenario) {
+	runScript(t, sim.Options{WritesTableFormat1: true, Configure: keepEntriesInLog}, func(s *scenario) {
+		s.storeDeletionsOfVersion2()
 		readable, _ := s.loseSparseBlock()
 		s.dropReplica(s.c)
 		s.approveLostBlocks()

@@ -117,7 +117,7 @@ func TestIncident24TailStaysUnverifiedAcrossRestarts(t *testing.T) {
 }
 
 func TestIncident25SealVoidsEntriesOfLostTruncation(t *testing.T) {
-	runInBothVersions(t, func(s *scenario) {
+	runScript(t, sim.Options{}, func(s *scenario) {
 		s.Isolate(s.a.Address())
 		voidWrites := []*sim.Call{s.sendWrite(s.a), s.sendWrite(s.a), s.sendWrite(s.a)}
 		beforeTruncation := s.waitForIdleDisks()

@@ -13,9 +13,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node"
 	"github.com/pinecrest-freight/salvor/internal/server"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
-	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -94,35 +92,6 @@ func TestQuarantineOfASlowDiskIsPolledUntilItIsRead(t *testing.T) {
 	})
 }
 
-func TestExportOfClusterVersion2FailsAfterAnOmittedBlock(t *testing.T) {
-	runScript(t, sim.Options{Version: 2}, func(s *scenario) {
-		s.quarantineCheckpoint()
-		for _, node := range []*sim.Node{s.a, s.b} {
-			s.damageSector(node, s.listSectors(node, "tables/")[0], fault.ModeZero)
-		}
-		item, writeCount := s.listQuarantine()[0], 0
-		var page api.QuarantinePage
-		var err error
-		for isDone := false; !isDone; isDone = err != nil || len(page.Cursor) == 0 {
-			page, err = sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.QuarantinePage, error)) {
-				leader.ExportQuarantine(item.Node, item.Name, page.Cursor, done)
-			})
-			writeCount += len(page.Writes)
-		}
-		require.ErrorContains(s.t, err, "lacks the keys of lost blocks")
-		require.Positive(s.t, writeCount)
-	})
-}
-
-func TestFlushOfClusterVersion2ErasesALostDelete(t *testing.T) {
-	runScript(t, sim.Options{Version: 2}, func(s *scenario) {
-		key, _ := s.quarantineFlushedDelete()
-		keys := s.exportKeys(s.listQuarantine()[0])
-		require.NotEmpty(s.t, keys)
-		knownbug.ExpectSymptom(s.t, 116, !slices.Contains(keys, key), "the export lacks a lost delete that a merge has erased")
-	})
-}
-
 // exportDisk returns the error of an offline export of stopped.
 func (s *scenario) exportDisk(stopped *sim.Node) error {
 	_, err := node.Inspect(stopped.Disk.FS(), node.InspectOptions{
@@ -149,8 +118,8 @@ func TestOfflineExportFailsOnceAMergeHasErasedADelete(t *testing.T) {
 	})
 }
 
-func TestOfflineExportOfClusterVersion2NamesErasedDeletes(t *testing.T) {
-	runScript(t, sim.Options{Version: 2}, func(s *scenario) {
+func TestOfflineExportOfTableFormat1NamesErasedDeletes(t *testing.T) {
+	runScript(t, sim.Options{WritesTableFormat1: true}, func(s *scenario) {
 		s.quarantineFlushedDelete()
 		s.stopNodes(s.a)
 		require.ErrorContains(s.t, s.exportDisk(s.a), "erased deletes from the tables of quarantine item")

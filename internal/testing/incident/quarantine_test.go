@@ -15,17 +15,14 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// requireDiscardedAtFailover requires that node has removed writes from its log. Only cluster version 2 keeps them.
+// requireDiscardedAtFailover requires that node has removed writes from its log. It keeps none in quarantine.
 func (s *scenario) requireDiscardedAtFailover(node *sim.Node, writes ...*sim.Call) {
 	s.t.Helper()
 	entries, _ := node.GetReplica(0).GetEntries()
 	for _, write := range writes {
 		require.False(s.t, slices.ContainsFunc(entries, func(entry model.Entry) bool { return string(entry.Key) == write.Key }))
 	}
-	if s.GetState().Definition.HasVersion(3) {
-		writes = nil
-	}
-	s.requireQuarantine(node, writes...)
+	s.requireQuarantine(node)
 }
 
 // discardWrite makes primary discard a write that it had logged, and returns once the partition is healthy again. Unless
@@ -94,12 +91,6 @@ func TestPurgedItemFreesItsTablesAndDoesNotReturnFromTheLog(t *testing.T) {
 		s.cutPower(s.a, s.b, s.c)
 		s.startNodes(s.a, s.b, s.c)
 		require.Empty(s.t, s.listQuarantine())
-	})
-}
-
-func TestPurgeNeedsClusterVersion3(t *testing.T) {
-	runScript(t, sim.Options{Version: 2}, func(s *scenario) {
-		require.ErrorIs(s.t, s.purgeItem(getName(s.a), "p0-1-1"), api.ErrQuarantineVersion)
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
@@ -389,23 +388,6 @@ func TestNodeThatTrustsItsFsyncExchangesNoMarks(t *testing.T) {
 		received := interceptMessages(s, anyAddress, s.b.Address(), sim.Deliver, hasMark)
 		s.writeKey()
 		require.False(s.t, sent.hasMatched() || received.hasMatched())
-	})
-}
-
-func TestMarksStartWithClusterVersion3(t *testing.T) {
-	options := markOptions
-	options.Version = 2
-	runScript(t, options, func(s *scenario) {
-		heartbeats := interceptMessages(s, anyAddress, sim.Meta, sim.Deliver, func(sent *wire.Heartbeat) bool { return sent.Marks.IsEnabled })
-		registrations := interceptMessages(s, anyAddress, sim.Meta, sim.Deliver, func(sent *wire.Register) bool { return sent.LastRunEnd != 0 })
-		s.killNodes(s.b)
-		s.startNodes(s.b)
-		require.ErrorContains(s.t, s.SetSettings("mark_holders=2"), "upgrade finalize")
-		require.False(s.t, heartbeats.hasMatched() || registrations.hasMatched())
-		_, err := sim.RunCommand(s.Cluster, (*meta.Leader).FinalizeUpgrade)
-		require.NoError(s.t, err)
-		require.NoError(s.t, s.SetSettings("mark_holders=3"))
-		s.waitForHolderCount(3)
 	})
 }
 

@@ -13,9 +13,6 @@ import (
 // rebuildFromImages rebuilds the metadata from disks of which two are images that lack the write lost. Only gone can expose them.
 func (s *scenario) rebuildFromImages() (gone *sim.Node, lost *sim.Call) {
 	s.t.Helper()
-	if !s.GetState().Definition.HasVersion(3) {
-		return s.rebuildFromImagesBeforeUpgrade()
-	}
 	restored, others := []*sim.Node{s.a, s.b}, s.listNodesExcept(s.a, s.b, s.c)
 	images, lost := s.writeAfterImages(0, restored, s.c, others[1])
 	s.LeaveFaultModel() // No heard disk tells the images from current disks.
@@ -33,30 +30,26 @@ func TestReportCoversAnImageThatAnEarlierRebuildHeard(t *testing.T) {
 		isApproved bool
 	}
 	variants := map[string]variant{"every node is heard": {0, false}, "proven": {1, false}, "unproven": {2, false}, "approved": {2, true}}
-	for name, options := range map[string]sim.Options{"version 3": connectedNodes, "unheard upgrade": connectedNodesOfVersion2} {
-		t.Run(name, func(t *testing.T) {
-			runVariants(t, options, variants, func(s *scenario, variant variant) {
-				_, lost := s.rebuildFromImages()
-				kept := s.writeKey()
-				for kept.Response.Decree <= lost.Response.Decree+1 {
-					kept = s.writeKey()
-				}
-				s.Run(time.Second)
-				gone := s.listNodesExcept(s.a, s.b, s.c)[:variant.goneCount]
-				s.loseMetadata(gone...)
-				if result := s.rebuildMetadata(gone...); variant.isApproved {
-					s.approveLosses(result.Unproven)
-				}
-				s.startNodes(gone...)
-				s.Run(2 * s.Config.Settings.IsolationTimeout)
-				if loss := s.diagnosePartition(0).Loss; loss != nil && loss.LastBallot == 0 {
-					s.approveLoss(0, loss) // The report of an unproven record covers only the end of the log.
-				}
-				s.requireReportedLoss(0, lost)
-				s.requireValues(kept)
-			})
-		})
-	}
+	runVariants(t, connectedNodes, variants, func(s *scenario, variant variant) {
+		_, lost := s.rebuildFromImages()
+		kept := s.writeKey()
+		for kept.Response.Decree <= lost.Response.Decree+1 {
+			kept = s.writeKey()
+		}
+		s.Run(time.Second)
+		gone := s.listNodesExcept(s.a, s.b, s.c)[:variant.goneCount]
+		s.loseMetadata(gone...)
+		if result := s.rebuildMetadata(gone...); variant.isApproved {
+			s.approveLosses(result.Unproven)
+		}
+		s.startNodes(gone...)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		if loss := s.diagnosePartition(0).Loss; loss != nil && loss.LastBallot == 0 {
+			s.approveLoss(0, loss) // The report of an unproven record covers only the end of the log.
+		}
+		s.requireReportedLoss(0, lost)
+		s.requireValues(kept)
+	})
 }
 
 func TestApprovalAfterAnEarlierRebuildCoversItsImages(t *testing.T) {

@@ -80,7 +80,6 @@ func (s *scenario) waitForRelocationQuorum(quorum int) {
 var relocationClusters = map[string]sim.Options{
 	"as many gone nodes as the quorum": {Nodes: 6},
 	"fewer gone nodes than the quorum": {Nodes: largeClusterSize},
-	"cluster version 2":                {Nodes: largeClusterSize, Version: 2},
 }
 
 func TestIncident59GoneNodesMayHoldALaterHistory(t *testing.T) {
@@ -93,19 +92,6 @@ func TestIncident59GoneNodesMayHoldALaterHistory(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestIncident59ApprovalOfClusterVersion2IsKnownAfterTheUpgrade(t *testing.T) {
-	runScript(t, sim.Options{Nodes: largeClusterSize, Version: 2}, func(s *scenario) {
-		successors, _ := s.relocatePartition()
-		_, err := sim.RunCommand(s.Cluster, (*meta.Leader).FinalizeUpgrade)
-		require.NoError(s.t, err)
-		s.waitForRelocationQuorum(4)
-		s.loseMetadata(successors...)
-		result := s.rebuildMetadata(successors...)
-		require.Equal(s.t, len(successors), result.MaxUnheardCount)
-		s.requireNeedsApproval(result)
-	})
 }
 
 func TestIncident59EmptyNodesCountAsUnheard(t *testing.T) {

@@ -36,6 +36,7 @@ func (s *scenario) missApproval(hasTable bool) (lost, kept *sim.Call) {
 // approveWithoutC drops C with the returned writes, in a table if hasTable is set. The first is then lost and approved.
 func (s *scenario) approveWithoutC(hasTable bool) []*sim.Call {
 	s.t.Helper()
+	callerFilter := s.Filter
 	s.SetValueSize(tableValueSize)
 	writes := s.writeKeys(60)
 	s.waitForIdleDisks()
@@ -54,6 +55,7 @@ func (s *scenario) approveWithoutC(hasTable bool) []*sim.Call {
 		s.waitForWriteSet(s.a, s.b, s.c)
 		s.dropReplica(s.c)
 		s.restoreNetwork()
+		s.Filter = callerFilter
 	}
 	s.approveLostBlocks()
 	s.waitForIdleDisks()
@@ -79,7 +81,10 @@ func runMissedApprovals(t *testing.T, script func(s *scenario, hasTable, hasKeyS
 	t.Parallel()
 	for _, version := range []model.ClusterVersion{2, 3} {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
-			runVariants(t, sim.Options{Version: version, Configure: keepEntriesInLog}, missedApprovalVariants, func(s *scenario, hasTable bool) {
+			runVariants(t, sim.Options{WritesTableFormat1: version == 2, Configure: keepEntriesInLog}, missedApprovalVariants, func(s *scenario, hasTable bool) {
+				if version == 2 {
+					s.storeDeletionsOfVersion2()
+				}
 				script(s, hasTable, version >= 3)
 			})
 		})

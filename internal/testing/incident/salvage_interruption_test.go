@@ -215,16 +215,6 @@ func TestCopyBehindAPrunedSealSalvagesALostBlock(t *testing.T) {
 	})
 }
 
-// A salvage uses no message or format of cluster version 3.
-func TestFormerCopySalvagesBeforeTheUpgradeIsFinal(t *testing.T) {
-	runScript(t, sim.Options{Version: 2, Configure: keepEntriesInLog}, func(s *scenario) {
-		s.missCheckpoints()
-		s.loseBlock(0)
-		s.startNodes(s.c)
-		s.verifySalvage(s.c)
-	})
-}
-
 // C cannot donate, and an approval would have it deleted.
 func TestDecommissionedCopyOfALostBlockIsQuarantined(t *testing.T) {
 	runScript(t, replacementOptions, func(s *scenario) {

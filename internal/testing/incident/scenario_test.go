@@ -70,19 +70,11 @@ func runVariants[Variant any](t *testing.T, options sim.Options, variants map[st
 	}
 }
 
-// runWithAndWithoutMarks is runScript with the default mark holders, and with none, as in cluster version 2.
+// runWithAndWithoutMarks is runScript with the default mark holders, and with none.
 func runWithAndWithoutMarks(t *testing.T, script func(s *scenario, hasMarks bool)) {
 	t.Parallel()
 	for hasMarks, options := range map[bool]sim.Options{true: {}, false: {Configure: disableMarks}} {
 		t.Run(fmt.Sprint("marks=", hasMarks), func(t *testing.T) { runScript(t, options, func(s *scenario) { script(s, hasMarks) }) })
-	}
-}
-
-// runInBothVersions is runScript before and after `salvor upgrade finalize`.
-func runInBothVersions(t *testing.T, script func(*scenario)) {
-	t.Parallel()
-	for _, version := range []model.ClusterVersion{2, 3} {
-		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { runScript(t, sim.Options{Version: version}, script) })
 	}
 }
 

@@ -36,23 +36,19 @@ func (s *scenario) diagnoseUntilLossReport() {
 }
 
 func TestDiagnosisAfterARestartHidesNoLostBlock(t *testing.T) {
-	for name, options := range map[string]sim.Options{"cluster version 2": {Version: 2}, "cluster version 3": {}} {
-		t.Run(name, func(t *testing.T) {
-			runScript(t, options, func(s *scenario) {
-				s.writeTable(20)
-				s.loseBlock(1)
-				s.Run(observationPeriod)
-				for _, node := range s.Nodes {
-					node.Kill()
-				}
-				s.Run(observationPeriod)
-				for _, node := range s.Nodes {
-					node.Start()
-				}
-				s.diagnoseUntilLossReport()
-			})
-		})
-	}
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeTable(20)
+		s.loseBlock(1)
+		s.Run(observationPeriod)
+		for _, node := range s.Nodes {
+			node.Kill()
+		}
+		s.Run(observationPeriod)
+		for _, node := range s.Nodes {
+			node.Start()
+		}
+		s.diagnoseUntilLossReport()
+	})
 }
 
 func TestDiagnosisOfANewLeaderHidesNoLostBlock(t *testing.T) {
@@ -66,35 +62,31 @@ func TestDiagnosisOfANewLeaderHidesNoLostBlock(t *testing.T) {
 }
 
 func TestServingPartitionWithASilentPrimaryHasNoReportOfDecrees(t *testing.T) {
-	for name, options := range map[string]sim.Options{"cluster version 2": {Version: 2}, "cluster version 3": {}} {
-		t.Run(name, func(t *testing.T) {
-			runScript(t, options, func(s *scenario) {
-				s.writeTable(20)
-				s.loseBlock(1)
-				s.Run(observationPeriod)
-				servingCount := 0
-				checkDiagnosis := func(diagnosis api.Diagnosis, err error) {
-					for _, found := range diagnosis.Partitions {
-						if err == nil && found.State != "dead" {
-							servingCount++
-							require.False(s.t, found.Loss != nil && found.Loss.LastDecree != 0, "%s partition: %s", found.State, found.Reason)
-						}
-					}
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeTable(20)
+		s.loseBlock(1)
+		s.Run(observationPeriod)
+		servingCount := 0
+		checkDiagnosis := func(diagnosis api.Diagnosis, err error) {
+			for _, found := range diagnosis.Partitions {
+				if err == nil && found.State != "dead" {
+					servingCount++
+					require.False(s.t, found.Loss != nil && found.Loss.LastDecree != 0, "%s partition: %s", found.State, found.Reason)
 				}
-				s.killNodes(s.Nodes...)
-				s.Run(observationPeriod)
-				s.a.Start()
-				s.b.Start()
-				for range 500 {
-					for _, partition := range []*model.PartitionID{nil, new(model.PartitionID)} {
-						sim.StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.Diagnosis, error)) { leader.Diagnose(partition, done) }, checkDiagnosis)
-					}
-					s.Run(10 * time.Millisecond)
-				}
-				require.Positive(s.t, servingCount)
-			})
-		})
-	}
+			}
+		}
+		s.killNodes(s.Nodes...)
+		s.Run(observationPeriod)
+		s.a.Start()
+		s.b.Start()
+		for range 500 {
+			for _, partition := range []*model.PartitionID{nil, new(model.PartitionID)} {
+				sim.StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.Diagnosis, error)) { leader.Diagnose(partition, done) }, checkDiagnosis)
+			}
+			s.Run(10 * time.Millisecond)
+		}
+		require.Positive(s.t, servingCount)
+	})
 }
 
 func TestProvisionalDiagnosisNamesTheNodesWithUnreadFiles(t *testing.T) {

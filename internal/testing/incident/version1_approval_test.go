@@ -4,15 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
 // Cluster version 1 applied an approval to the tables, and stored no deletion. Every copy that has applied it is destroyed.
 func TestApprovalOfClusterVersion1OutlastsALossOfDecrees(t *testing.T) {
-	runVariants(t, sim.Options{Version: 2, Configure: keepEntriesInLog}, missedApprovalVariants, func(s *scenario, hasTable bool) {
+	runVariants(t, sim.Options{WritesTableFormat1: true, Configure: keepEntriesInLog}, missedApprovalVariants, func(s *scenario, hasTable bool) {
+		s.storeDeletionsOfVersion2()
 		writes := s.approveWithoutC(hasTable)
 		present, absent := s.splitByPresence(writes)
 		s.stopNodes(s.a, s.b)
@@ -21,9 +19,6 @@ func TestApprovalOfClusterVersion1OutlastsALossOfDecrees(t *testing.T) {
 		s.ElectLeader()
 		s.startNodes(s.a, s.b)
 		s.waitForWriteSet(s.a, s.b)
-		require.Empty(s.t, s.GetRecord(0).Deletions)
-		_, err := sim.RunCommand(s.Cluster, (*meta.Leader).FinalizeUpgrade)
-		require.NoError(s.t, err)
 		s.Run(observationPeriod)
 		s.requireValues(present...)
 		s.requireAbsent(absent...)

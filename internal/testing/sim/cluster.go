@@ -31,6 +31,8 @@ type Options struct {
 	Racks, Zones int
 	// Version, if not 0, is the cluster version of the bootstrap.
 	Version model.ClusterVersion
+	// WritesTableFormat1 gives the nodes the tables that cluster versions 1 and 2 have left.
+	WritesTableFormat1 bool
 	// Manual selects manual recovery.
 	Manual bool
 	// Configure, if not nil, changes the settings, which default to GetDefaultSettings.

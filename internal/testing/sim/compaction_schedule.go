@@ -33,7 +33,7 @@ func RunCompactionSchedule(seed uint64, trace func(string)) ScheduleResult {
 		s.startMonitor(func(transition, *Node) {}, s.checkApprovalIsNeeded) // A triggered fault may lose data.
 		s.faultsEnd = 0
 		s.RunUntil(operatorTimeout, s.IsHealthy)
-		s.finalizeUpgrade() // Before that, an approval takes the whole range of its block.
+		s.finalizeUpgrade()
 		for round := range 1 + s.random.IntN(2) {
 			s.writeTables(round == 0)
 			s.damageSharedBlocks(nil, fault.ModeFlip)

@@ -94,7 +94,8 @@ func (n *Node) Start() {
 		ClusterID: c.Config.ID, PartitionCount: c.Config.Partitions, Settings: c.Config.Settings, FS: n.Disk.FS(), Mark: &n.mark,
 		Address: wire.NodeAddress{Node: n.ID, Name: self.Name, Rack: self.Rack}, NewRun: run.id, TrustFsync: n.TrustFsync,
 		Zone: self.Zone, TableBlockSize: tableBlockSize, Logger: c.logger, Archive: run.newArchiveAccess(),
-		TableStepSize: int64(c.Config.Settings.MemoryTableSize) / 24, // The ratio of the product's defaults.
+		TableStepSize:      int64(c.Config.Settings.MemoryTableSize) / 24, // The ratio of the product's defaults.
+		WritesTableFormat1: c.options.WritesTableFormat1,
 	})
 	n.poweredOff = false
 	if n.ExitErr != nil {

@@ -75,11 +75,11 @@ func (s *schedule) restoreBackup(node *Node, name string) *backup {
 	return chosen
 }
 
-// startOnBackup starts node, and requires that an image which has once lost its generation never regains it. That
-// needs cluster version 3. restored may be nil.
+// startOnBackup starts node, and requires that an image which has once lost its generation never regains it.
+// restored may be nil.
 func (s *schedule) startOnBackup(node *Node, restored *backup) {
 	node.Start()
-	if node.run == nil || restored == nil || s.options.Version != 0 {
+	if node.run == nil || restored == nil {
 		return
 	}
 	run, wasExposed := node.run, restored.isExposed

@@ -22,9 +22,3 @@
   replacement: 'false'
   package: operator/admin
   test: TestOnlyAnOlderLeaderRefusesACommandThatItLacks
-- name: older_leader_report_probes_members
-  file: operator/observer/observer.go
-  text: "if err == nil {\n\t\to.completeStatus"
-  replacement: "if false {\n\t\to.completeStatus"
-  package: operator/cli
-  test: TestReportProbesTheMembersThatAnOlderLeaderDoesNotDescribe

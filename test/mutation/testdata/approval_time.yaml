@@ -10,9 +10,3 @@
   replacement: 'false'
   package: testing/incident
   test: TestFirstSealOfALeaderIgnoresItsWrongClock
-- name: seal_inherits_an_implicit_approval_time
-  file: meta/planner/3_seal.go
-  text: 'getImplicitApprovalTime(last)'
-  replacement: '0'
-  package: testing/incident
-  test: TestRebuildKeepsASealThatHasInheritedAnApprovalOfVersion2

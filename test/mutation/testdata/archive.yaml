@@ -58,12 +58,6 @@
   replacement: 'return end.Decree < expired, err'
   package: testing/incident
   test: TestBatchesStayUntilASegmentHasTheirEntries
-- name: archive_needs_version_3
-  file: meta/definition.go
-  text: 'version < model.ArchiveVersion'
-  replacement: 'false'
-  package: testing/incident
-  test: TestArchiveNeedsClusterVersion3
 - name: archive_verify_checks_table_blocks
   file: storage/table/remote_blocks.go
   text: 'computeDigest(partition, file.ID, block, data) != expected'

@@ -44,12 +44,6 @@
   replacement: 'case false:'
   package: network/resp
   test: TestAppliedWriteReturnsItsPreviousValueWithoutFreeMemory
-- name: options_need_version_3
-  file: node/clients.go
-  text: 'case request.NeedsOptionsVersion() &&'
-  replacement: 'case false &&'
-  package: testing/incident
-  test: TestConditionsAndExpiryAwaitTheEndOfTheUpgrade
 - name: expiry_needs_committed_time
   file: node/replica/reads.go
   text: 'version.ApplyTime(read.time)'

@@ -58,12 +58,6 @@
   replacement: 'case false:'
   package: testing/incident
   test: TestIncident65ReturningCommittedWritesStopThePartition
-- name: contradiction_needs_version_3
-  file: node/notices.go
-  text: ' && n.identity.current.Definition.HasVersion(3)'
-  replacement: ''
-  package: testing/incident
-  test: TestIncident65Version2KeepsAnAlarmAndStopsAtFinalize
 - name: assembly_ends_at_the_seal
   file: node/replica/assembly.go
   text: 'reply.Checkpoint.Position.Decree > assembly.target.Decree'

@@ -22,12 +22,6 @@
   replacement: 'process.Credential.AddRevocations()'
   package: server
   test: TestStoredRevocationsApplyFromTheStart
-- name: revocation_needs_version_3
-  file: server/admin_credentials.go
-  text: '!definition.HasVersion(3)'
-  replacement: 'false'
-  package: server
-  test: TestRevocationNeedsVersion3AndAPlausibleTime
 - name: retired_authority_is_refused
   file: network/credentials/policy.go
   text: '!slices.ContainsFunc(chains, isTrusted)'

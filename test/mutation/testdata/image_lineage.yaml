@@ -16,9 +16,3 @@
   replacement: 'hasSeenNamed := true'
   package: testing/incident
   test: TestRebuildFindsImagesWithAGenerationOfTheRestoredBranch
-- name: version2_disk_needs_a_common_leadership
-  file: meta/restore_images.go
-  text: 'len(leaderships) == 0 && len(sourceLeaderships) > 0'
-  replacement: 'false'
-  package: testing/incident
-  test: TestRebuildFindsImagesFromBeforeTheUpgrade

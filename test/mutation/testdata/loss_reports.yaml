@@ -10,12 +10,6 @@
   replacement: 'c.Limit < record.DecreeLimit'
   package: testing/incident
   test: TestRequestForALowerLimitExpiresWithItsRevision
-- name: lowered_limit_needs_version_3
-  file: node/replica/limit.go
-  text: 'window && r.env.Identity.Definition.HasVersion(3)'
-  replacement: 'window'
-  package: testing/incident
-  test: TestDecreeLimitIsNotLoweredBeforeClusterVersion3
 - name: limits_are_pipelined
   file: meta/plan_limit.go
   text: 'if state.limitCount > 0 {'
@@ -40,12 +34,6 @@
   replacement: 'if false {'
   package: testing/incident
   test: TestDonorThatMissedTheApprovalDoesNotReviveTheEntry
-- name: lost_entry_needs_version_3
-  file: meta/recovery/readable.go
-  text: '|| !donor.CanSkipDamage'
-  replacement: ''
-  package: testing/incident
-  test: TestDamagedEntryEndsTheBestCopyBeforeClusterVersion3
 - name: token_covers_lost_entries
   file: meta/recovery/loss.go
   text: 'fmt.Fprintln(hash, decrees)'

@@ -84,8 +84,8 @@
   test: TestDonorThatMissedAnApprovalDoesNotRestoreALostEntry
 - name: deletion_carries_filter_segments
   file: node/replica/approval.go
-  text: 'true, segments'
-  replacement: 'true, nil'
+  text: 'FilterSegments: segments'
+  replacement: 'FilterSegments: nil'
   package: testing/incident
   test: TestApprovalUsesAnIntactFilterInTheLostBlock
 - name: deletion_by_file_needs_no_gap

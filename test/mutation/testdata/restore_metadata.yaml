@@ -70,12 +70,6 @@
   replacement: 'if false {'
   package: testing/incident
   test: TestIncident59LowerQuorumNeedsTheFormerOne
-- name: approvals_of_version_2_become_relocations
-  file: meta/relocation.go
-  text: 'if stored.RelocationQuorum == 0 {'
-  replacement: 'if false {'
-  package: testing/incident
-  test: TestIncident59ApprovalOfClusterVersion2IsKnownAfterTheUpgrade
 - name: rebuild_takes_the_lowest_quorum
   file: meta/restore_metadata.go
   text: 'quorum = min(quorum, dump.Definition.GetRelocationQuorum())'

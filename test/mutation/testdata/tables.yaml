@@ -4,12 +4,6 @@
   replacement: 'if err == nil || isSegmentValid'
   package: storage/table
   test: TestDamagedFilterNeverHidesAKey
-- name: table_format_follows_cluster_version
-  file: storage/table/merge.go
-  text: 's.hasVersion != nil && !s.hasVersion(3)'
-  replacement: 'false'
-  package: storage/table
-  test: TestFormatFollowsTheClusterVersion
 - name: scan_page_is_bounded
   file: storage/table/scan.go
   text: 'it.readCount-len(page.Keys) >= maxSkippedRecordCount'
