@@ -75,7 +75,7 @@ func TestDrillsOnRealProcesses(t *testing.T) {
 					current.Outage.Duration = 8 * time.Second
 				} else if power := current.PowerReturn; power != nil {
 					power.Spread, power.LateAfter, power.DecideAfter = time.Second, 6*time.Second, 10*time.Second
-					power.LateShare = 0.4 // Two of five nodes, so that some partitions have one copy.
+					scenario.Cluster.Zones = 0 // Otherwise the late and the gone node share a zone, and no partition has one copy.
 				} else if current.Start != nil {
 					current.Start.Gap = min(current.Start.Gap, time.Second)
 				} else if current.Preload != nil {
