@@ -84,6 +84,8 @@ type Leader struct {
 	// progress holds the committed points to save at nextProgressAt.
 	progress       []wire.Progress
 	nextProgressAt time.Duration
+	// nextTableVerificationAt is when the leader repeats its wire.VerifyTables.
+	nextTableVerificationAt time.Duration
 	// retiredBytesCopied is the bytes copied by runs that have ended.
 	retiredBytesCopied int64
 }
@@ -204,6 +206,7 @@ func (l *Leader) tick() {
 		}
 	}
 	l.tickHandoffs()
+	l.tickTableVerification()
 	if l.now >= l.nextProgressAt && !l.halted {
 		l.command.Progress, l.progress = append(l.command.Progress, l.progress...), nil
 		l.nextProgressAt = l.now + l.cluster.Settings.ProgressInterval/5
@@ -214,7 +217,7 @@ func (l *Leader) tick() {
 func (l *Leader) flush() {
 	l.now = l.driver.Now()
 	l.advanceCommits()
-	if !l.settled && l.state.Definition != nil && l.hasBallotBase() {
+	if !l.settled && l.hasSupportedDefinition() && l.hasBallotBase() {
 		l.settled = l.bootstrapped && l.now-l.startedAt >= settleTimeout && l.registerRestartedNodes() ||
 			!slices.ContainsFunc(l.sessions, func(s *session) bool { return !s.isLive() })
 		l.advanceCommits()
@@ -274,8 +277,7 @@ func (l *Leader) proposeCommand() {
 	l.addConfirmationFields()
 	command := l.command
 	command.Stamp, l.command, l.proposals = l.stamp, metastate.Command{}, append(l.proposals, &command)
-	definition := l.state.Definition
-	l.driver.Propose(l.term, func() []byte { return command.Encode(definition) })
+	l.driver.Propose(l.term, command.Encode)
 }
 
 // listPendingCommands returns the entries in flight and the next one, in order.

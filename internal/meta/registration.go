@@ -61,7 +61,7 @@ func (l *Leader) handleRegister(connection Connection, request wire.Register) {
 	disk := getDiskRevisions(request.Disk, request.Newest)
 	isUsable := l.checkDisk(connection, disk, func() { l.handleRegister(connection, request) })
 	l.requestContents(connection)
-	if !isUsable || l.state.Definition == nil || request.Address.Run == 0 {
+	if !isUsable || !l.hasSupportedDefinition() || request.Address.Run == 0 {
 		return
 	}
 	l.markForeignDisk(&request, disk)
@@ -175,7 +175,7 @@ func (l *Leader) answerRegistration(connection uint64, request *wire.Register) {
 	if reply.Current == reply.Run && !request.Stored {
 		reply.Definition, session.connection = l.state.Definition, max(session.connection, connection)
 		l.markHeard(session)
-		reply.IsMassRecovery = l.announcesMassRecovery()
+		reply.IsMassRecovery = l.isRecoveringMany()
 	}
 	l.driver.SendNode(connection, reply)
 }

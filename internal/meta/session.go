@@ -227,7 +227,7 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 	}
 	disk := getDiskRevisions(heartbeat.Disk, heartbeat.Applied)
 	switch {
-	case !l.checkDisk(connection, disk, func() { l.handleHeartbeat(connection, session, heartbeat) }) || l.state.Definition == nil:
+	case !l.checkDisk(connection, disk, func() { l.handleHeartbeat(connection, session, heartbeat) }) || !l.hasSupportedDefinition():
 		return
 	case session == nil || heartbeat.Run != l.getRun(session.node):
 		refuse("another run of the node has registered since")
@@ -350,9 +350,7 @@ func (l *Leader) flushSession(session *session) {
 			Run: run, After: session.sent, Revision: l.state.Applied, Renewal: session.renewal, Probe: session.probe, Nonce: session.challenge.nonce,
 			Budget: l.getBudget(session.node), Lease: definition.Settings.Lease, IsolationTimeout: definition.Settings.IsolationTimeout,
 		}
-		if definition.HasVersion(wire.HealthVersion) {
-			assignment.Health = l.detector.GetCheck(session.node)
-		}
+		assignment.Health = l.detector.GetCheck(session.node)
 		assignment.Marks, assignment.Time = l.takeMarkAssignment(session), l.getTimeAssignment(session.node)
 		session.sentRenewals.noteRenewal(assignment.Renewal, l.now)
 		if session.connection != 0 {
@@ -360,7 +358,7 @@ func (l *Leader) flushSession(session *session) {
 		}
 		assignment.IsUnconfirmed = !l.isConfirmed(assignment.Revision)
 		assignment.FullNodes = l.listFullNodes()
-		assignment.IsMassRecovery = l.announcesMassRecovery()
+		assignment.IsMassRecovery = l.isRecoveringMany()
 		if session.sent < definition.Revision.Index {
 			assignment.Definition = definition
 		}

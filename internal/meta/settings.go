@@ -31,12 +31,6 @@ func (l *Leader) SetSettings(assignments []string, done func(api.Settings, error
 	if lease := next.Settings.Lease; err == nil && lease != previous.Lease && lease < minLease {
 		err = fmt.Errorf("lease: expected at least %v, found %v", minLease, lease)
 	}
-	if err == nil && next.Settings.MarkHolders != 0 && !next.HasVersion(model.MarkVersion) {
-		err = fmt.Errorf("mark_holders: needs cluster version %d; run `salvor upgrade finalize` first", model.MarkVersion)
-	}
-	if err == nil && (next.Settings.Archive != "" || next.Settings.ArchiveRetention != 0) && !next.HasVersion(model.ArchiveVersion) {
-		err = fmt.Errorf("archive: needs cluster version %d; run `salvor upgrade finalize` first", model.ArchiveVersion)
-	}
 	if err == nil && next.Settings.ConfirmationQuorum != 0 && !next.HasVersion(model.ConfirmedLogVersion) {
 		err = fmt.Errorf("confirmation_quorum: needs cluster version %d; run `salvor upgrade finalize` first", model.ConfirmedLogVersion)
 	}

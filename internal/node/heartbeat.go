@@ -92,6 +92,8 @@ func (n *Node) HandleMetaMessage(message wire.Message) {
 		}
 	case *wire.Task:
 		n.handleTask(message)
+	case *wire.VerifyTables:
+		n.getTableVerifier().RequestPartitions(message.Partitions, message.IsUrgent)
 	}
 }
 
@@ -156,6 +158,9 @@ func (n *Node) applyRecord(record *model.Record) {
 	previousRole := r.GetRole()
 	r.ApplyRecord(record)
 	n.health.probes.arePartnersKnown = false
+	if role := r.GetRole(); role != previousRole && role.IsServer() {
+		n.env.Tables.RecheckLostBlocks(record.Partition, r.GetManifest())
+	}
 	switch role := r.GetRole(); {
 	case record.FindCopy(n.env.Node) == nil && previousRole == model.RoleRetired:
 		delete(n.byPartition, record.Partition)
@@ -192,10 +197,10 @@ func (n *Node) handleFence(fence *wire.Fence) {
 			if held := n.byPartition[item.Partition]; held != nil {
 				reply.Evidence[index].Promised = held.GetPromised() // A foreign copy shows nothing else.
 			}
+			if fence.Survey != 0 {
+				n.addTableVerification(&reply.Evidence[index], r)
+			}
 			reply.HasUnreadFiles = reply.HasUnreadFiles || fence.Survey != 0 && r.HasUnreadFiles()
-		}
-		if reply.HasUnreadFiles && !n.identity.current.Definition.HasVersion(3) {
-			return // An older leader cannot decode the field. Without a reply it also lists the node as unresponsive.
 		}
 		limitEvidenceSize(reply.Evidence)
 		n.driver.SendMeta(reply)

@@ -119,9 +119,7 @@ func (n *Node) sendRegistration() {
 		Disk:        n.getDiskRevisions(),
 	}
 	request.Address.Run, request.LastRunEnd = identity.Run, identity.LastRunEnd
-	if identity.Definition.HasVersion(3) {
-		request.ShortRun, request.ShortLSN = identity.ShortRun, identity.ShortLSN
-	}
+	request.ShortRun, request.ShortLSN = identity.ShortRun, identity.ShortLSN
 	n.driver.SendMeta(request)
 }
 

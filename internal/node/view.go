@@ -27,7 +27,8 @@ func (n *Node) GetView(partition *model.PartitionID) *wire.NodeView {
 	for _, r := range n.replicas {
 		if !isOmitted(r.GetPartition()) {
 			view.Evidence = append(view.Evidence, r.GetEvidence(0, member))
-			view.HasUnreadFiles = view.HasUnreadFiles || r.HasUnreadFiles() && n.GetDefinition().HasVersion(3)
+			n.addTableVerification(&view.Evidence[len(view.Evidence)-1], r)
+			view.HasUnreadFiles = view.HasUnreadFiles || r.HasUnreadFiles()
 		}
 	}
 	limitEvidenceSize(view.Evidence)

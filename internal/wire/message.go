@@ -34,6 +34,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[PeerProbe](),
 	reflect.TypeFor[Revocations](),
 	reflect.TypeFor[CommitReport](),
+	reflect.TypeFor[VerifyTables](),
 	reflect.TypeFor[HoldRequest](), reflect.TypeFor[HoldReply](), reflect.TypeFor[HeldLogRequest](), reflect.TypeFor[HeldLogReply](),
 }
 

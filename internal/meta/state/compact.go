@@ -1,5 +1,9 @@
 package state
 
+import (
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
 const (
 	// The partitions share totalHistorySize equally, within the two limits for one partition. A failover adds
 	// about 400 bytes.
@@ -11,7 +15,7 @@ const (
 // compactPartition applies the bounds on a partition's seals and history. Every member gets the same result.
 func (s *State) compactPartition(partition *Partition) {
 	partition.History.limitSize(min(max(totalHistorySize/len(s.Partitions), minHistorySize), maxHistorySize))
-	if partition.Record.Sealed && s.Definition.HasVersion(3) {
+	if partition.Record.Sealed && s.Definition.HasVersion(model.UnprunedSealsVersion) {
 		return // Its assembly may need every seal.
 	}
 	if seals := pruneSeals(partition.Record.Seals); len(seals) < len(partition.Record.Seals) {

@@ -18,7 +18,7 @@ var stateDead = wire.StateDead.String()
 
 func newDiagnoseCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "diagnose [--partition N | --key K | --keys FILE] [--csv]",
+		Use:   "diagnose [--partition N | --key K | --keys FILE] [--csv] [--wait 1h]",
 		Short: "Explain why partitions are dead or damaged, and what would recover them",
 		Long: `Explain why partitions are dead or damaged, and what would recover them. Changes nothing.
 The exit code is 3 if any partition is dead or has unrepairable damage, the network is split, or a live node has a local error or
@@ -31,23 +31,37 @@ gives a provisional diagnosis from the processes that run.`,
 	var lookup keyLookup
 	command.Flags().StringVar(&lookup.path, "keys", "",
 		"tell which keys of `FILE` (- for standard input) a loss may affect; one key a line, optionally followed by its receipt")
-	command.Flags().BoolVar(&lookup.isEscaped, "escaped", false, "with --keys: a backslash in the file starts a Go escape")
+	format := addParsedFlag(command, "keys-format", "with --keys: the `FORMAT` of the file, which is text, csv or json", triage.ParseKeyFormat)
+	delimiter := addParsedFlag(command, "delimiter", "with --keys-format csv: the `CHARACTER` between two fields (default ,)", parseDelimiter)
+	isEscaped := command.Flags().Bool("escaped", false, "with --keys: a backslash in the file starts a Go escape")
 	since := addParsedFlag(command, "since", "with --keys: ignore the losses that were approved before `TIME`", parseTime)
 	command.Flags().BoolVar(&lookup.isCSV, "csv", false, "print one row for each loss report, worst first, or for each key of --keys")
+	wait := addParsedFlag(command, "wait",
+		"wait for up to `DURATION` until the tables of the loss reports are verified (default 10s with --keys, and otherwise 0)", parseDuration)
 	command.MarkFlagsMutuallyExclusive("partition", "key", "keys")
 	command.MarkFlagsMutuallyExclusive("partition", "key", "csv")
 	command.PreRunE = checkDiagnoseFlags
 	return newOperatorCommand(command, func(o operation) error {
-		switch {
-		case o.Flag("keys").Changed:
-			lookup.since = since.getOrDefault(time.Time{})
+		if o.Flag("keys").Changed {
+			lookup.since, lookup.wait = since.getOrDefault(time.Time{}), wait.getOrDefault(defaultKeyLookupWait)
+			lookup.file = triage.KeyFile{Format: format.getOrDefault(""), Delimiter: delimiter.getOrDefault(0)}
+			if *isEscaped {
+				lookup.file.Escaping = triage.EscapingGo
+			} else if o.Flag("escaped").Changed {
+				lookup.file.Escaping = triage.EscapingNone
+			}
 			return diagnoseKeys(o, &lookup)
+		}
+		if key.value != nil {
+			partition.value = new(model.PartitionForKey(*key.value, o.cluster.Partitions))
+			o.PrintErrf("Key %s is in partition %d.\n", formatKey(*key.value), *partition.value)
+		}
+		if err := waitForVerification(o, partition.value, nil, wait.getOrDefault(0)); err != nil {
+			return err
+		}
+		switch {
 		case lookup.isCSV:
 			return printReportTable(o)
-		case key.value != nil:
-			id := model.PartitionForKey(*key.value, o.cluster.Partitions)
-			o.PrintErrf("Key %s is in partition %d.\n", formatKey(*key.value), id)
-			return diagnosePartition(o, id)
 		case partition.value != nil:
 			return diagnosePartition(o, *partition.value)
 		case isJSON(o.Command):
@@ -64,6 +78,8 @@ func checkDiagnoseFlags(command *cobra.Command, _ []string) error {
 		return newUsageError("--csv and --json exclude each other")
 	case (isGiven("escaped") || isGiven("since")) && !isGiven("keys"):
 		return newUsageError("--escaped and --since need --keys")
+	case isGiven("keys-format") && !isGiven("keys") || isGiven("delimiter") && !isGiven("keys-format"):
+		return newUsageError("--keys-format needs --keys, and --delimiter needs --keys-format csv")
 	}
 	return nil
 }

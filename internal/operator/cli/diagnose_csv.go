@@ -28,6 +28,11 @@ func diagnoseAll(o operation) (*api.Diagnosis, error) {
 		printProvenance(o.ErrOrStderr(), diagnosis.Provenance)
 		printLocalErrors(o.ErrOrStderr(), diagnosis.LocalErrors)
 		printUnresponsive(o.ErrOrStderr(), diagnosis.Unresponsive)
+		var progress triage.VerificationProgress
+		for index := range diagnosis.Partitions {
+			progress.AddReport(diagnosis.Partitions[index].Loss)
+		}
+		printVerificationProgress(o.ErrOrStderr(), progress)
 	}
 	return diagnosis, err
 }
@@ -57,13 +62,17 @@ func formatReportRow(partition *api.PartitionDiagnosis, suggest suggester) []str
 	if loss.Token != "" {
 		command = suggest.formatApproval(partition)
 	}
+	reason := partition.Reason
+	if loss.HasUnverifiedTables() {
+		reason += ", the tables are UNVERIFIED: " + triage.UnverifiedWarning
+	}
 	return []string{
 		fmt.Sprint(partition.ID), triage.ClassifyLoss(loss, partition.Survivors).String(), fmt.Sprint(loss.CountDecrees(loss.CommittedThrough)),
 		fmt.Sprint(loss.CountDecrees(loss.LikelyLastDecree)), fmt.Sprint(loss.CountDecrees(loss.LastDecree)), seconds,
 		fmt.Sprint(len(loss.KeyRanges)), fmt.Sprint(loss.FirstDecree), fmt.Sprint(loss.LastDecree),
 		formatTimeCell(loss.FromTime), formatTimeCell(loss.LikelyToTime), formatTimeCell(loss.ToTime),
 		formatTextCell(api.Text(strings.Join(partition.WaitingFor, " "))), partition.Verdict,
-		formatTextCell(api.Text(strings.ReplaceAll(partition.Reason, ";", ","))), loss.Token, command,
+		formatTextCell(api.Text(strings.ReplaceAll(reason, ";", ","))), loss.Token, command,
 	}
 }
 

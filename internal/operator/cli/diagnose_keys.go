@@ -8,18 +8,23 @@ import (
 	"io"
 	"iter"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
 
 // keyLookup holds the flags of `diagnose --keys`.
 type keyLookup struct {
-	path             string
-	isEscaped, isCSV bool
+	path  string
+	file  triage.KeyFile
+	isCSV bool
 	// since excludes earlier approvals.
 	since time.Time
+	// wait bounds the wait for the verification of the keys' partitions.
+	wait time.Duration
 }
 
 // keySummary follows the keys in the document of `diagnose --keys`.
@@ -37,6 +42,14 @@ func parseTime(text string) (time.Time, error) {
 	return moment, nil
 }
 
+func parseDelimiter(text string) (rune, error) {
+	delimiter, _, rest, err := strconv.UnquoteChar(text, 0)
+	if err != nil || rest != "" {
+		return 0, errors.New(`expected one character, or \t`)
+	}
+	return delimiter, nil
+}
+
 func readKeyFile(o operation, lookup *keyLookup) ([]triage.KeyQuery, error) {
 	input := o.InOrStdin()
 	if lookup.path != "-" {
@@ -47,7 +60,8 @@ func readKeyFile(o operation, lookup *keyLookup) ([]triage.KeyQuery, error) {
 		defer file.Close()
 		input = file
 	}
-	queries, err := triage.KeyFile{PartitionCount: o.cluster.Partitions, IsEscaped: lookup.isEscaped}.ReadQueries(input)
+	lookup.file.PartitionCount = o.cluster.Partitions
+	queries, err := lookup.file.ReadQueries(input)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", lookup.path, err)
 	}
@@ -57,6 +71,13 @@ func readKeyFile(o operation, lookup *keyLookup) ([]triage.KeyQuery, error) {
 func diagnoseKeys(o operation, lookup *keyLookup) error {
 	queries, err := readKeyFile(o, lookup)
 	if err != nil {
+		return err
+	}
+	selection := map[model.PartitionID]bool{}
+	for index := range queries {
+		selection[queries[index].Partition] = true
+	}
+	if err := waitForVerification(o, nil, selection, lookup.wait); err != nil {
 		return err
 	}
 	// The approvals come second, so that a report that is approved in between is in at least one of the two.
@@ -129,7 +150,7 @@ func printKeyDocument(stream *listStream, risks iter.Seq[triage.KeyRisk], summar
 
 func printKeyTable(output io.Writer, risks iter.Seq[triage.KeyRisk]) error {
 	table := csv.NewWriter(output) // Its Error method reports a write error.
-	_ = table.Write([]string{"key", "partition", "ballot", "decree", "at_risk", "match", "from_time", "to_time", "approved"})
+	_ = table.Write(triage.KeyColumns)
 	for risk := range risks {
 		var ballot, decree string
 		if risk.Receipt != nil {
@@ -156,6 +177,8 @@ func printKeysAtRisk(destination io.Writer, risks iter.Seq[triage.KeyRisk]) erro
 
 func describeKeyRisk(risk *triage.KeyRisk) string {
 	switch {
+	case risk.Match == triage.MatchUnverified:
+		return "the tables are unverified, so it may be in a bad block: keep the other disks"
 	case risk.IsUnexamined && risk.Match == triage.MatchPartition:
 		return "its server sent no evidence in time, so it may be in a lost block: diagnose again"
 	case risk.PrecedesRestore && risk.Match == triage.MatchReceipt:
