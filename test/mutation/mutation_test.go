@@ -2,17 +2,17 @@
 //
 // The table is testdata/*.yaml. Without flags the tests only check that the table matches the source.
 //
-//	go test ./test/mutation -timeout 0 -parallel 4 -apply
-//	go test ./test/mutation -timeout 0 -parallel 4 -run Simulation -schedules 3000 -v
+//	go test ./test/mutation -apply -run 'Guard/^(ROW|ROW)$' -v
+//	go test ./test/mutation -apply -timeout 0
+//	go test ./test/mutation -run Simulation -schedules 3000 -parallel 4 -timeout 0 -v
 package mutation
 
 import (
 	"flag"
+	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,18 +23,10 @@ import (
 // sourceRoot is the directory to which the table's files and packages are relative.
 const sourceRoot = "../../internal"
 
-const (
-	// timeoutFlag ends a mutant that hangs. Its test then counts as failed.
-	timeoutFlag = "-test.timeout=4m"
-	// parallelFlag makes the memory of a test independent of the core count.
-	parallelFlag = "-test.parallel=4"
-)
-
 var (
 	appliesMutations = flag.Bool("apply", false, "build each mutant and run its test")
+	filePattern      = flag.String("files", "", "select the rows whose source file or table file matches this regular expression")
 	scheduleCount    = flag.Int("schedules", 0, "run this many random schedules on each mutant that has a simulation field")
-
-	failedTest = regexp.MustCompile(`(?m)^--- FAIL: \w+|^panic: .*`)
 )
 
 // mutation is one row of the table.
@@ -52,45 +44,60 @@ type mutation struct {
 	// Simulation is "caught" or "missed": the last measured result of the first 3,000 random schedules.
 	Simulation string `yaml:"simulation"`
 
-	location span
+	tableFile string
+	location  span
 }
 
-// runMutations runs check as a parallel subtest for each row that selects accepts.
-func runMutations(t *testing.T, selects func(mutation) bool, check func(*testing.T, mutation)) {
+func readTable(t *testing.T) []mutation {
 	paths, err := filepath.Glob("testdata/*.yaml")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
-	source, err := loadSource()
-	require.NoError(t, err)
+	var table []mutation
+	tableFiles := map[string]string{}
 	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
 		var rows []mutation
-		require.NoError(t, config.DecodeYAML(path, []byte(readFile(t, path)), &rows))
+		require.NoError(t, config.DecodeYAML(path, content, &rows))
 		for _, row := range rows {
-			if selects(row) {
-				t.Run(row.Name, func(t *testing.T) {
-					t.Parallel()
-					var err error
-					row.location, err = source.findText(row.Text, row.File)
-					require.NoError(t, err, path)
-					if row.Redundant == "" {
-						row.Package, err = source.findTestPackage(row.Test, row.Package)
-						require.NoError(t, err, path)
-					}
-					check(t, row)
-				})
-			}
+			require.Regexp(t, `^\w+$`, row.Name, path)
+			require.Empty(t, tableFiles[row.Name], "%s repeats the name %s", path, row.Name)
+			row.tableFile, tableFiles[row.Name] = path, path
+			table = append(table, row)
 		}
+	}
+	return table
+}
+
+// runMutations runs check as a parallel subtest for each row that selects, -files and -run accept. Only these are built.
+func runMutations(t *testing.T, selects func(mutation) bool, check func(*testing.T, mutation, *builder)) {
+	source, err := readSourceTree()
+	require.NoError(t, err)
+	files, err := regexp.Compile(*filePattern)
+	require.NoError(t, err)
+	binaries := newBuilder(source, sourceRoot, t.TempDir())
+	for _, row := range readTable(t) {
+		var err error
+		row.location, err = source.findText(row.Text, row.File)
+		isInFiles := files.MatchString(row.location.file) || files.MatchString(row.File) || files.MatchString(row.tableFile)
+		if !selects(row) || !isInFiles {
+			continue
+		}
+		t.Run(row.Name, func(t *testing.T) {
+			require.NoError(t, err, row.tableFile)
+			if row.Redundant == "" {
+				row.Package, err = source.findTestPackage(row.Test, row.Package)
+				require.NoError(t, err, row.tableFile)
+			}
+			require.NoError(t, binaries.addRow(row), row.tableFile)
+			t.Parallel() // Returns after all rows have been added.
+			check(t, row, binaries)
+		})
 	}
 }
 
-func readFile(t *testing.T, path string) string {
-	content, err := os.ReadFile(path)
-	require.NoError(t, err)
-	return string(content)
-}
-
 func TestTableMatchesSource(t *testing.T) {
-	runMutations(t, func(mutation) bool { return true }, func(t *testing.T, row mutation) {
+	runMutations(t, func(mutation) bool { return true }, func(t *testing.T, row mutation, _ *builder) {
 		require.NotEqual(t, row.Text, row.Replacement)
 		require.Contains(t, []string{"", "caught", "missed"}, row.Simulation)
 		if row.Redundant != "" {
@@ -103,23 +110,27 @@ func TestNamedTestFailsWithoutGuard(t *testing.T) {
 	if !*appliesMutations {
 		t.Skip("needs -apply")
 	}
-	var originalRuns sync.Map // Each test runs once with all guards, however many rows name it.
-	runMutations(t, func(row mutation) bool { return row.Redundant == "" }, func(t *testing.T, row mutation) {
-		selection := "-test.run=^" + row.Test + "$"
-		runOriginal, _ := originalRuns.LoadOrStore(row.Package+" "+row.Test, sync.OnceValues(
-			exec.Command("go", "test", filepath.Join(sourceRoot, row.Package), "-vet=off", "-ldflags=-s -w", selection).CombinedOutput))
-		output, err := runOriginal.(func() ([]byte, error))()
-		require.NoError(t, err, "%s fails with the guard: %s", row.Test, output)
-		built := buildMutant(t, row, row.Package)
-		output, err = built.newCommand(t.Context(), selection, "-test.failfast", timeoutFlag, parallelFlag).CombinedOutput()
-		if err != nil {
-			require.Regexp(t, failedTest, string(output), "the test binary failed, and no test did: %v", err)
-			t.Log(failedTest.FindString(string(output)))
-			return
-		}
-		output, _ = built.newCommand(t.Context(), "-test.failfast", timeoutFlag, parallelFlag).CombinedOutput()
-		t.Errorf("%s passes without the guard; failures in package %s: %q",
-			row.Test, row.Package, failedTest.FindAllString(string(output), -1))
+	var baselines onceMap[struct{}] // Each test runs once with all guards, however many rows name it.
+	runMutations(t, func(row mutation) bool { return row.Redundant == "" }, func(t *testing.T, row mutation, binaries *builder) {
+		mutant, err := binaries.buildMutant(row, row.Package)
+		require.NoError(t, err)
+		failure, _, err := mutant.runTest(t.Context(), row.Test)
+		require.NoError(t, err)
+		require.NotEmpty(t, failure, "%s passes without the guard", row.Test)
+		t.Log(failure)
+
+		_, err = baselines.getOrCompute(row.Package+" "+row.Test, func() (struct{}, error) {
+			baseline, err := binaries.buildBaseline(row.Package)
+			if err != nil {
+				return struct{}{}, err
+			}
+			failure, output, err := baseline.runTest(t.Context(), row.Test)
+			if failure != "" {
+				err = fmt.Errorf("%s fails with the guard:\n%s", row.Test, output)
+			}
+			return struct{}{}, err
+		})
+		require.NoError(t, err)
 	})
 }
 
@@ -127,8 +138,12 @@ func TestSimulationFindsMissingGuard(t *testing.T) {
 	if *scheduleCount == 0 {
 		t.Skip("needs -schedules")
 	}
-	runMutations(t, func(row mutation) bool { return row.Simulation != "" }, func(t *testing.T, row mutation) {
-		if violation := buildMutant(t, row, "testing/sim").findViolation(t, *scheduleCount); violation != "" {
+	runMutations(t, func(row mutation) bool { return row.Simulation != "" }, func(t *testing.T, row mutation, binaries *builder) {
+		mutant, err := binaries.buildMutant(row, "testing/sim")
+		require.NoError(t, err)
+		violation, err := mutant.findViolation(t.Context(), *scheduleCount)
+		require.NoError(t, err)
+		if violation != "" {
 			t.Logf("caught: %s", violation)
 		} else {
 			t.Log("missed")

@@ -8,16 +8,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-var (
-	whitespace = regexp.MustCompile(`\s+`)
-	loadSource = sync.OnceValues(readSourceTree)
-)
+var whitespace = regexp.MustCompile(`\s+`)
 
 // sourceTree maps the path of each Go file, relative to sourceRoot, to its content.
 type sourceTree map[string]string

@@ -1,0 +1,78 @@
+package mutation
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+)
+
+const maxMutantMemory = 4 << 30
+
+var (
+	failedTest    = regexp.MustCompile(`--- FAIL: .*|^panic: .*`)
+	violationLine = regexp.MustCompile(`seed \d+: .*|^panic: .*`)
+)
+
+// testBinary is a package's tests, with one guard removed or with none.
+type testBinary struct {
+	path, packageDirectory string
+	// selectedRow is the value of selectorVariable.
+	selectedRow string
+}
+
+// runTest runs testName until its first failure, and returns that failure or "", and the output.
+func (b testBinary) runTest(ctx context.Context, testName string) (failure, output string, err error) {
+	// Only the test2json format reports a subtest as soon as it ends. The timeout fails a mutant that hangs, and a fixed
+	// -test.parallel makes the memory of a test independent of the core count.
+	return b.runUntilMatch(ctx, failedTest, "-test.run=^"+testName+"$", "-test.v=test2json", "-test.failfast", "-test.timeout=4m", "-test.parallel=4")
+}
+
+// findViolation runs up to scheduleCount random schedules, and returns the first violation, or "".
+func (b testBinary) findViolation(ctx context.Context, scheduleCount int) (string, error) {
+	violation, _, err := b.runUntilMatch(ctx, violationLine, "-test.run=^TestRandomSchedules$", "-test.v", fmt.Sprint("-schedules=", scheduleCount))
+	return violation, err
+}
+
+// runUntilMatch kills the process at the first line that matches pattern. A failed exit without a match is an error.
+func (b testBinary) runUntilMatch(ctx context.Context, pattern *regexp.Regexp, arguments ...string) (match, output string, err error) {
+	// A killed test does not remove its files.
+	temporaryDirectory, err := os.MkdirTemp("", "mutant")
+	if err != nil {
+		return "", "", err
+	}
+	defer os.RemoveAll(temporaryDirectory)
+	ctx, kill := context.WithCancel(ctx)
+	defer kill()
+	// A mutant may allocate without end.
+	script := fmt.Sprintf(`ulimit -d %d && exec "$0" "$@" 2>&1`, maxMutantMemory>>10)
+	command := exec.CommandContext(ctx, "sh", append([]string{"-c", script, b.path}, arguments...)...)
+	command.Dir = b.packageDirectory
+	// rapid would otherwise minimize each counterexample, and store it in the source tree.
+	command.Env = append(os.Environ(), selectorVariable+"="+b.selectedRow, "TMPDIR="+temporaryDirectory,
+		"RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s")
+	pipe, err := command.StdoutPipe()
+	if err != nil {
+		return "", "", err
+	}
+	if err := command.Start(); err != nil {
+		return "", "", err
+	}
+	var lines strings.Builder
+	for reader := bufio.NewReader(pipe); err == nil && match == ""; {
+		var line string
+		line, err = reader.ReadString('\n')
+		lines.WriteString(strings.TrimPrefix(line, "\x16")) // test2json's marker
+		match = pattern.FindString(line)
+	}
+	if match != "" {
+		kill()
+	}
+	if err := command.Wait(); err != nil && match == "" {
+		return "", "", fmt.Errorf("the test binary failed, and no test did: %w\n%s", err, lines.String())
+	}
+	return match, lines.String(), nil
+}
