@@ -14,7 +14,7 @@ var exampleModule = sourceTree{
 const limit = 2
 type list[T any] struct{ items []T }
 func (l *list[T]) add(_ string, items ...T) { if len(items) <= limit { l.items = items } }
-func double(value int) (result int) { factor, result := 2, value; result *= factor; return }
+func double[T any](value int) (result int) { factor, result := 2, value; result *= factor; return }
 func ignorePanic(count *int) { _ = recover(); *count += 1 }
 `,
 	"example_test.go": `package example
@@ -22,7 +22,7 @@ import "testing"
 func TestExample(t *testing.T) {
 	defer ignorePanic(new(int))
 	var l list[int]
-	if l.add("", 1, 2, 3); len(l.items) != 0 || double(3) != 6 { t.Fail() }
+	if l.add("", 1, 2, 3); len(l.items) != 0 || double[bool](3) != 6 { t.Fail() }
 	panic("ignored")
 }
 `,

@@ -17,11 +17,11 @@ const selectorVariable = "SALVOR_MUTANT"
 // selectorFile sorts first in its package, so that its variable is initialized before all others.
 const selectorFile = "0_mutant.go"
 
-// branch is a statement for the start of a function. If its row is active, it runs the mutated body and returns.
+// branch is the mutated copy of a function, and the statement at the start of the original that calls it if its row is active.
 type branch struct {
-	file, packageName string
-	offset            int
-	statement         string
+	file, packageName   string
+	offset              int
+	statement, function string
 }
 
 // parsedFile is a Go file with its syntax tree.
@@ -71,10 +71,11 @@ func (s sourceTree) buildBranches(row mutation) ([]branch, error) {
 			return nil, nil
 		}
 		start := original.positions.Position(before.Body.Lbrace + 1)
+		function, call := mutated.formatCopy(after, "mutant_"+row.Name+"_"+after.Name.Name)
 		// The line directives make the compiler name the row in its errors, and keep the original body's line numbers.
-		statement := fmt.Sprintf("/*line %s%s:1*/ if selectedMutant == %q { %s }; /*line %s:%d*/",
-			row.Name, rowSuffix, row.Name, mutated.formatTailCall(after), path.Base(file), start.Line)
-		branches = append(branches, branch{file, original.Name.Name, start.Offset, statement})
+		rowDirective := fmt.Sprintf("/*line %s%s:%d*/", row.Name, rowSuffix, start.Line)
+		statement := fmt.Sprintf("%s if selectedMutant == %q { %s }; /*line %s:%d*/", rowDirective, row.Name, call, path.Base(file), start.Line)
+		branches = append(branches, branch{file, original.Name.Name, start.Offset, statement, rowDirective + function})
 	}
 	return branches, nil
 }
@@ -90,30 +91,37 @@ func callsRecover(function *ast.FuncDecl) (isFound bool) {
 	return isFound
 }
 
-// formatTailCall returns statements that call a function literal with function's parameters and body, and then return.
-func (f parsedFile) formatTailCall(function *ast.FuncDecl) string {
-	fields := function.Type.Params.List
-	if function.Recv != nil {
-		fields = slices.Concat(function.Recv.List, fields)
+// formatCopy returns function under a new name and without its unnamed parameters, and statements that call it and return.
+func (f parsedFile) formatCopy(function *ast.FuncDecl, name string) (declaration, call string) {
+	declaration, call = name, name
+	if _, receiver := f.formatFields(function.Recv); receiver != "" {
+		declaration, call = f.getText(function.Recv)+name, receiver+"."+name
+	} else if parameters, arguments := f.formatFields(function.Type.TypeParams); parameters != "" {
+		declaration, call = name+"["+parameters+"]", name+"["+arguments+"]"
 	}
+	parameters, arguments := f.formatFields(function.Type.Params)
+	declaration, call = "func "+declaration+"("+parameters+") ", call+"("+arguments+")"
+	if results := function.Type.Results; results != nil {
+		return declaration + f.getText(results) + f.getText(function.Body), "return " + call
+	}
+	return declaration + f.getText(function.Body), call + "; return"
+}
+
+// formatFields returns the named fields as a parameter list and as an argument list.
+func (f parsedFile) formatFields(fields *ast.FieldList) (string, string) {
 	var parameters, arguments []string
-	for _, field := range fields {
-		typeText := f.getText(field.Type)
-		if variadic, ok := field.Type.(*ast.Ellipsis); ok {
-			typeText = "[]" + f.getText(variadic.Elt)
+	for _, field := range cmp.Or(fields, &ast.FieldList{}).List {
+		suffix := ""
+		if _, isVariadic := field.Type.(*ast.Ellipsis); isVariadic {
+			suffix = "..."
 		}
 		for _, name := range field.Names {
 			if name.Name != "_" {
-				parameters, arguments = append(parameters, name.Name+" "+typeText), append(arguments, name.Name)
+				parameters, arguments = append(parameters, name.Name+" "+f.getText(field.Type)), append(arguments, name.Name+suffix)
 			}
 		}
 	}
-	signature := "func(" + strings.Join(parameters, ", ") + ") "
-	call := f.getText(function.Body) + "(" + strings.Join(arguments, ", ") + ")"
-	if function.Type.Results == nil {
-		return signature + call + "; return"
-	}
-	return "return " + signature + f.getText(function.Type.Results) + call
+	return strings.Join(parameters, ", "), strings.Join(arguments, ", ")
 }
 
 // insertBranches returns the files that branches change or add.
@@ -123,7 +131,7 @@ func (s sourceTree) insertBranches(branches []branch) sourceTree {
 	slices.SortStableFunc(branches, func(a, b branch) int { return b.offset - a.offset })
 	for _, inserted := range branches {
 		content := cmp.Or(overlay[inserted.file], s[inserted.file])
-		overlay[inserted.file] = content[:inserted.offset] + inserted.statement + content[inserted.offset:]
+		overlay[inserted.file] = content[:inserted.offset] + inserted.statement + content[inserted.offset:] + inserted.function + "\n"
 		overlay[path.Join(path.Dir(inserted.file), selectorFile)] = fmt.Sprintf(
 			"package %s\nimport \"os\"\nvar selectedMutant = os.Getenv(%q)\n", inserted.packageName, selectorVariable)
 	}
