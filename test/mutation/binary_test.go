@@ -26,9 +26,8 @@ type testBinary struct {
 
 // runTest runs testName until its first failure, and returns that failure or "", and the output.
 func (b testBinary) runTest(ctx context.Context, testName string) (failure, output string, err error) {
-	// Only the test2json format reports a subtest as soon as it ends. The timeout fails a mutant that hangs, and a fixed
-	// -test.parallel makes the memory of a test independent of the core count.
-	return b.runUntilMatch(ctx, failedTest, "-test.run=^"+testName+"$", "-test.v=test2json", "-test.failfast", "-test.timeout=4m", "-test.parallel=4")
+	// Only the test2json format reports a subtest as soon as it ends. The timeout fails a mutant that hangs.
+	return b.runUntilMatch(ctx, failedTest, "-test.run=^"+testName+"$", "-test.v=test2json", "-test.failfast", "-test.timeout=4m")
 }
 
 // findViolation runs up to scheduleCount random schedules, and returns the first violation, or "".
@@ -51,9 +50,10 @@ func (b testBinary) runUntilMatch(ctx context.Context, pattern *regexp.Regexp, a
 	script := fmt.Sprintf(`ulimit -d %d && exec "$0" "$@" 2>&1`, maxMutantMemory>>10)
 	command := exec.CommandContext(ctx, "sh", append([]string{"-c", script, b.path}, arguments...)...)
 	command.Dir = b.packageDirectory
+	// A fixed GOMAXPROCS makes the memory and the parallelism of a test independent of the core count.
 	// rapid would otherwise minimize each counterexample, and store it in the source tree.
 	command.Env = append(os.Environ(), selectorVariable+"="+b.selectedRow, "TMPDIR="+temporaryDirectory,
-		"RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s")
+		"GOMAXPROCS=4", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s")
 	pipe, err := command.StdoutPipe()
 	if err != nil {
 		return "", "", err

@@ -2,14 +2,14 @@ package damage
 
 import (
 	"flag"
-	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"sync"
 	"testing"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/simtest"
 )
 
 var (
@@ -19,9 +19,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	slog.SetDefault(slog.New(slog.DiscardHandler))
-	// Cases allocate a lot and keep little, so frequent collections would serialize them.
-	debug.SetGCPercent(800)
+	simtest.ConfigureProcess()
 	m.Run()
 }
 

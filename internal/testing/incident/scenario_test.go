@@ -3,7 +3,6 @@ package incident
 import (
 	"flag"
 	"fmt"
-	"log/slog"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/testing/simtest"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
@@ -34,10 +34,8 @@ const (
 var seedCount = flag.Uint64("seeds", 4, "number of seeds of each script")
 
 func TestMain(m *testing.M) {
-	slog.SetDefault(slog.New(slog.DiscardHandler))
-	// A simulation allocates much and keeps little.
-	debug.SetGCPercent(800)
-	debug.SetMemoryLimit(8 << 30)
+	simtest.ConfigureProcess()
+	simtest.UseSample("seeds", "1")
 	m.Run()
 }
 

@@ -3,15 +3,15 @@ package sim
 import (
 	"flag"
 	"fmt"
-	"log/slog"
 	"maps"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/simtest"
 )
 
 var (
@@ -24,10 +24,8 @@ var (
 const maxReportedFailures = 20
 
 func TestMain(m *testing.M) {
-	slog.SetDefault(slog.New(slog.DiscardHandler))
-	// Schedules allocate a lot and keep little, so frequent collections would serialize the workers.
-	debug.SetGCPercent(800)
-	debug.SetMemoryLimit(3 << 30)
+	simtest.ConfigureProcess()
+	simtest.UseSample("schedules", "300")
 	m.Run()
 }
 
