@@ -13,9 +13,24 @@ uploads the replaced entries of the partitions that it has just ceased to serve.
 
 **Cost.** A hung store delays the exit by about 2 s, but not the failover.
 
-**Open (row 260).** If every copy is killed between a flush and the next stored batch, or stops while the store fails, the gap remains. The tables have the writes,
-and the gap is reported. A fix must keep replaced entries on disk until the store has them. `TestKillOfEveryCopyAfterAFlushLeavesAnArchiveGap` shows it.
+## Rows 260 and 604
 
-**A failed attempt.** The primary installed a flush only once a stored batch had its entries. A failing store then stops every checkpoint, and five tests failed, among them
-`TestFailedStoreDelaysNoWriteAndTheArchiveCatchesUp`. A timeout on that wait would only shorten the window. **A fix is left to try:** keep the archiver's backlog in the log's side
-file, and replay it at the start. That changes the log's format and its reclamation.
+Two more gaps followed: a kill of every copy between a flush and the next batch, and one handoff during a store outage of 12 s, because backups kept replaced entries for only 5 s.
+So the mechanism was replaced.
+
+**Invariant.** Every copy keeps each replaced entry, in memory and in its log, until it knows that the store has it, or its backlog exceeds the limit (`node/backlog`).
+
+- A backup asks the partition's server for the range that it has stored.
+- Entries that no server claims for 5 s are uploaded by their holder: the server may be a newer copy, or the partition dead.
+- The log already has the entries. A replay releases them again at each checkpoint, unless a removal record follows. A reclamation copies the backlog to the side file.
+
+| Option | Why it lost |
+| --- | --- |
+| Install a flush only once a batch has its entries | Tried: a failing store stopped every checkpoint, and five tests failed |
+| Backups read the store | By estimate, 5 flushes a second with at least two requests each, against a budget of 4 |
+| Keep entries while the node's own uploads fail | It misses a primary that alone lacks the store |
+| A spool file, or logging the entries again, at each flush | An outage would write whole memory tables a second time, before each install |
+
+**Cost.** One small log record for each flush. During an outage each reclamation also writes the backlog.
+
+**Test.** `TestSomeCopyKeepsEachEntryUntilTheStoreHasIt`.

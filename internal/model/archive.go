@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-//msgp:vartuple RestoreSource TermRange
+//msgp:vartuple BacklogHeader RestoreSource TermRange
 //msgp:ignore ArchiveLocation
 
 const (
@@ -105,6 +105,17 @@ func (r *Retention) UnmarshalText(text []byte) error {
 	}
 	return nil
 }
+
+// BacklogHeader is a log record about the unarchived entries that a checkpoint at Last has replaced.
+type BacklogHeader struct {
+	Partition PartitionID
+	Last      Position
+	// After precedes the entries, which are the payloads of consecutive records. It is nil once they are no longer needed.
+	After *Position
+}
+
+// IsStart reports whether the record marks the start of an archive, and has no item.
+func (h *BacklogHeader) IsStart() bool { return h.Last.Decree == 0 }
 
 // RestoreSource is the archive of another cluster, from which this one was filled.
 type RestoreSource struct {

@@ -18,6 +18,8 @@ type LogHeader struct {
 	// ClusterTime accompanies Revision. It is the highest committed time that the node has seen.
 	ClusterTime ClusterTime
 	Committed   *CommittedPoint
+	// Backlog needs ArchiveBacklogVersion.
+	Backlog *BacklogHeader
 }
 
 // CommittedPoint is a replica's committed point, if no entry has followed to store it.

@@ -144,8 +144,8 @@ func (z *EntryHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -216,6 +216,15 @@ func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Committed.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Committed")
+			return
+		}
+	}
+	if z.Backlog == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Backlog.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Backlog")
 			return
 		}
 	}
@@ -429,6 +438,25 @@ func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Backlog = nil
+		} else {
+			if z.Backlog == nil {
+				z.Backlog = new(BacklogHeader)
+			}
+			bts, err = z.Backlog.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backlog")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -484,6 +512,11 @@ func (z *LogHeader) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Committed.Msgsize()
+	}
+	if z.Backlog == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Backlog.Msgsize()
 	}
 	return
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/archiver"
+	"github.com/pinecrest-freight/salvor/internal/node/backlog"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -19,6 +20,9 @@ type archiveState struct {
 	url model.ArchiveURL
 	// archiver is nil if url is empty.
 	archiver *archiver.Archiver
+	backlog  backlog.Backlog
+	// isBacklogLogged is logsBacklog for the definition of the last tick, or for the stored one.
+	isBacklogLogged bool
 	// source is the archive of restoreSource, or nil.
 	restoreSource model.RestoreSource
 	source        *archive.Archive
@@ -56,7 +60,7 @@ func (n *Node) updateArchiver() {
 	}
 	if state.url, state.archiver, n.env.OnRelease = definition.Settings.Archive, nil, nil; state.url != "" {
 		cluster := archive.FormatClusterName(n.options.ClusterID, definition.Origin)
-		state.archiver = archiver.New(&n.env, access.OpenStore(state.url), cluster, access.Options)
+		state.archiver = archiver.New(&n.env, &state.backlog, n.driver.SendLive, access.OpenStore(state.url), cluster, access.Options)
 		n.env.OnRelease = state.archiver.KeepEntries
 	}
 }
@@ -64,9 +68,11 @@ func (n *Node) updateArchiver() {
 func (n *Node) tickArchive() {
 	state := &n.archive
 	if n.updateArchiver(); state.archiver == nil {
+		state.backlog = backlog.Backlog{}
 		return
 	}
 	state.archiver.Tick(n.replicas, n.env.CommittedTime, n.lease.applied)
+	n.logBacklogRemovals()
 	switch cause := state.archiver.GetStats().Error; {
 	case cause != "" && !state.isFailing:
 		n.options.Logger.Warn("uploads to the archive fail", "archive", state.url, "error", cause)
@@ -89,6 +95,12 @@ func (n *Node) uploadLastBatches() {
 			n.options.Logger.Warn("the last upload to the archive failed", "archive", state.url, "error", err)
 		}
 	})
+}
+
+func (n *Node) handleArchiveProgress(from model.NodeID, message *wire.ArchiveProgress) {
+	if n.archive.archiver != nil {
+		n.archive.archiver.HandleProgress(from, message)
+	}
 }
 
 func (n *Node) getArchiveStats() *wire.ArchiveStats {

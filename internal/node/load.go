@@ -42,6 +42,7 @@ func (n *Node) loadFiles(found *diskFindings) (*wal.Scan, error) {
 		return nil, err
 	}
 	found.log, found.hasTables = scan.Replay, n.store.GetCompleteBytes() > 0
+	n.archive.backlog, n.archive.isBacklogLogged = replayer.backlog.BuildBacklog(), logsBacklog(found.stored.Definition)
 	found.matchLogToIdentity(scan, n.options.Mark)
 	return scan, nil
 }

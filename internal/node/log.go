@@ -210,6 +210,7 @@ func (n *Node) reclaimLog(cut wal.LSN, isRepair bool) {
 	for index, r := range n.replicas {
 		live, captures[index] = r.AppendStateRecords(live), r.CaptureEntries(cut)
 	}
+	captures = append(captures, n.captureBacklog())
 	n.runWhenDurable(func() {
 		var err error
 		n.driver.Go(func() {

@@ -160,6 +160,8 @@ func (n *Node) HandlePeerMessage(from model.NodeID, message wire.Message) {
 		n.handleReplication(from, batch)
 	} else if probe, isProbe := message.(*wire.PeerProbe); isProbe {
 		n.handleProbe(from, probe)
+	} else if progress, isProgress := message.(*wire.ArchiveProgress); isProgress {
+		n.handleArchiveProgress(from, progress)
 	} else {
 		n.env.Tables.HandleMessage(from, message)
 	}

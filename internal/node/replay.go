@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/backlog"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
@@ -35,6 +36,7 @@ type logReplayer struct {
 	// running holds the previous batch, which threads apply while the scan queues the next.
 	running []replayShard
 	threads errgroup.Group
+	backlog backlog.Replay
 }
 
 // visitRecord applies or queues the next record.
@@ -46,6 +48,8 @@ func (p *logReplayer) visitRecord(record wal.Record) error {
 	switch {
 	case err != nil:
 		return err
+	case header.Backlog != nil:
+		return p.replayBacklogRecord(record, header.Backlog)
 	case header.Mark != nil:
 		p.node.heldMarks.replayMark(record.LSN, header.Mark)
 		return nil
@@ -67,7 +71,7 @@ func (p *logReplayer) visitRecord(record wal.Record) error {
 			return err
 		}
 	}
-	p.node.getOrCreateReplica(partition).Replay(record, header)
+	p.replayReplicaRecord(p.node.getOrCreateReplica(partition), record, header)
 	return nil
 }
 
@@ -92,7 +96,7 @@ func (p *logReplayer) startQueuedRecords() error {
 	p.shards, p.running, p.queuedCount = p.running, p.shards, 0
 	for index, shard := range p.running {
 		if p.shards[index] = p.shards[index][:0]; len(shard) > 0 {
-			p.threads.Go(shard.applyRecords)
+			p.threads.Go(func() error { return p.applyRecords(shard) })
 		}
 	}
 	return nil
@@ -102,14 +106,14 @@ func (p *logReplayer) applyQueuedRecords() error {
 	return cmp.Or(p.startQueuedRecords(), p.threads.Wait())
 }
 
-func (s replayShard) applyRecords() error {
+func (p *logReplayer) applyRecords(shard replayShard) error {
 	var decoder headerDecoder
-	for _, queued := range s {
+	for _, queued := range shard {
 		header, _, err := decoder.decodeRecord(queued.record)
 		if err != nil {
 			return err
 		}
-		queued.replica.Replay(queued.record, header)
+		p.replayReplicaRecord(queued.replica, queued.record, header)
 	}
 	return nil
 }
@@ -147,6 +151,8 @@ func (d *headerDecoder) decode(data []byte) (*model.LogHeader, model.PartitionID
 		return header, header.Record.Partition, nil
 	case header.Entry == nil && header.State == nil && header.Record == nil && header.Committed != nil:
 		return header, header.Committed.Partition, nil
+	case header.Entry == nil && header.State == nil && header.Record == nil && header.Backlog != nil:
+		return header, header.Backlog.Partition, nil
 	default:
 		return nil, 0, fmt.Errorf("header of %d bytes has no valid content", len(data))
 	}

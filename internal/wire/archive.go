@@ -1,6 +1,8 @@
 package wire
 
-//msgp:vartuple ArchiveStats
+import "github.com/pinecrest-freight/salvor/internal/model"
+
+//msgp:vartuple ArchiveStats ArchiveProgress ArchiveCursor
 
 // ArchiveStats describes the uploads of a node's current run.
 type ArchiveStats struct {
@@ -10,4 +12,16 @@ type ArchiveStats struct {
 	Error string
 	// WrittenBytes counts the keys and values of the archived entries.
 	RequestCount, UploadedBytes, WrittenBytes int64
+}
+
+// ArchiveProgress asks a server for the cursors of the Requested partitions, or answers that. It needs model.ArchiveBacklogVersion.
+type ArchiveProgress struct {
+	Requested []model.PartitionID
+	Cursors   []ArchiveCursor
+}
+
+// ArchiveCursor states that a server uploads every committed entry after Start, and that the archive has those up to Stored.
+type ArchiveCursor struct {
+	Partition     model.PartitionID
+	Start, Stored model.Position
 }

@@ -3,9 +3,230 @@
 package wire
 
 import (
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/tinylib/msgp/msgp"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ArchiveCursor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Partition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Partition")
+		return
+	}
+	o, err = z.Start.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
+		return
+	}
+	o, err = z.Stored.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Stored")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ArchiveCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Partition.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Start.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Stored.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stored")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ArchiveCursor) Msgsize() (s int) {
+	s = 1 + z.Partition.Msgsize() + z.Start.Msgsize() + z.Stored.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ArchiveProgress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Requested)))
+	for za0001 := range z.Requested {
+		o, err = z.Requested[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Requested", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cursors)))
+	for za0002 := range z.Cursors {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Cursors[za0002].Partition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursors", za0002, "Partition")
+			return
+		}
+		o, err = z.Cursors[za0002].Start.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursors", za0002, "Start")
+			return
+		}
+		o, err = z.Cursors[za0002].Stored.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursors", za0002, "Stored")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ArchiveProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Requested")
+			return
+		}
+		if cap(z.Requested) >= int(zb0002) {
+			z.Requested = (z.Requested)[:zb0002]
+		} else {
+			z.Requested = make([]model.PartitionID, zb0002)
+		}
+		for za0001 := range z.Requested {
+			bts, err = z.Requested[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Requested", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursors")
+			return
+		}
+		if cap(z.Cursors) >= int(zb0003) {
+			z.Cursors = (z.Cursors)[:zb0003]
+		} else {
+			z.Cursors = make([]ArchiveCursor, zb0003)
+		}
+		for za0002 := range z.Cursors {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursors", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Cursors[za0002].Partition.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cursors", za0002, "Partition")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Cursors[za0002].Start.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cursors", za0002, "Start")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Cursors[za0002].Stored.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cursors", za0002, "Stored")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = model.SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ArchiveProgress) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Requested {
+		s += z.Requested[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Cursors {
+		s += 1 + z.Cursors[za0002].Partition.Msgsize() + z.Cursors[za0002].Start.Msgsize() + z.Cursors[za0002].Stored.Msgsize()
+	}
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ArchiveStats) MarshalMsg(b []byte) (o []byte, err error) {

@@ -35,6 +35,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[Revocations](),
 	reflect.TypeFor[CommitReport](),
 	reflect.TypeFor[VerifyTables](),
+	reflect.TypeFor[ArchiveProgress](),
 }
 
 // preencoded is a message with the result of AppendMessage.

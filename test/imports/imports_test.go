@@ -30,6 +30,7 @@ var layers = [][]string{
 	{"storage/scrub"},
 	{"storage/engine"},
 	{"node/replica", "network/transport", "operator/admin"},
+	{"node/backlog"},
 	{"node/archiver", "operator/archives", "meta/planner", "meta/report"},
 	{"node", "meta", "network/router", "platform/metrics", "operator/triage"},
 	{"operator/observer", "operator/replay"},

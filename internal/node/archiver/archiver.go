@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/backlog"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
@@ -37,7 +38,11 @@ type Archiver struct {
 	streams     []*stream
 	byPartition map[model.PartitionID]*stream
 
-	backlog   backlog
+	backlog                  *backlog.Backlog
+	sendMessage              func(model.NodeID, wire.Message)
+	cursorsRequestedAt       time.Duration
+	isUploadingUnclaimedItem bool
+
 	batches   batchState
 	jobs      jobState
 	sweeps    sweepState
@@ -46,9 +51,12 @@ type Archiver struct {
 }
 
 // New returns the Archiver of the named cluster.
-func New(env *replica.Environment, store archive.Store, cluster string, options Options) *Archiver {
+func New(
+	env *replica.Environment, unarchived *backlog.Backlog, sendMessage func(model.NodeID, wire.Message), store archive.Store, cluster string, options Options,
+) *Archiver {
 	a := &Archiver{env: env, options: options, store: &countingStore{Store: store}, byPartition: map[model.PartitionID]*stream{}}
 	a.archive, a.tablePool = archive.New(a.store, cluster, options.Concurrency), env.Tables.NewWorkerPool(maxJobCount)
+	a.backlog, a.sendMessage = unarchived, sendMessage
 	a.reader = archive.New(store, cluster, options.Concurrency)
 	// An earlier Archiver of this run has used lower sequences.
 	a.batches.sequence = uint64(env.Now() / time.Microsecond)
@@ -65,9 +73,10 @@ func (a *Archiver) Tick(replicas []*replica.Replica, clusterTime model.ClusterTi
 		a.batches.revision = revision
 	}
 	a.updateStreams(replicas)
-	a.trimBacklog()
+	a.trimBacklog(replicas)
 	a.trimFormerStreams()
 	a.maybeStartBatch()
+	a.maybeUploadUnclaimedItem()
 	a.releasePinsIfSpaceIsLow()
 	a.startJobs()
 }

@@ -1,85 +1,112 @@
 package archiver
 
 import (
+	"maps"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// backupRetention is how long a backup keeps released entries, in case its primary fails before it has uploaded them.
-const backupRetention = 5 * time.Second
-
-type backlogItem struct {
-	replica.ReleasedEntries
-	releasedAt time.Duration
-}
-
-// backlog keeps, in memory, the entries that a checkpoint has replaced before a batch stored them. It is oldest first.
-type backlog []backlogItem
+const (
+	cursorRequestInterval = 450 * time.Millisecond
+	// claimTimeout is how long a node waits for a server to claim entries of the backlog, before it uploads them itself.
+	claimTimeout = 5 * time.Second
+)
 
 // KeepEntries takes the entries that a replica has released.
 func (a *Archiver) KeepEntries(released replica.ReleasedEntries) {
-	a.backlog = append(a.backlog, backlogItem{released, a.env.Now()})
+	a.backlog.AddEntries(released, a.env.Now())
 }
 
-func (item *backlogItem) getLast() model.Position {
-	return item.Entries[len(item.Entries)-1].Position()
+// getCursor confirms nothing without the stream's record, since only that leads a reader to the batches.
+func (s *stream) getCursor() wire.ArchiveCursor {
+	cursor := wire.ArchiveCursor{Partition: s.replica.GetPartition(), Start: s.start, Stored: s.start}
+	if s.record != nil {
+		cursor.Stored = s.cursor
+	}
+	return cursor
 }
 
-// trimBacklog drops what is no longer needed. Beyond the limit it drops the oldest items, those of backups first.
-func (a *Archiver) trimBacklog() {
-	excessSize := -2 * a.getBufferLimit() // One flush can release a whole memory table.
-	a.backlog = slices.DeleteFunc(a.backlog, func(item backlogItem) bool {
-		s := a.byPartition[item.Partition]
-		if s == nil && a.env.Now() > item.releasedAt+backupRetention || s != nil && item.getLast().Decree <= s.cursor.Decree {
-			return true
-		}
-		excessSize += item.Size
-		return false
-	})
-	for _, includesServed := range []bool{false, true} {
-		a.backlog = slices.DeleteFunc(a.backlog, func(item backlogItem) bool {
-			if excessSize <= 0 || !includesServed && a.byPartition[item.Partition] != nil {
-				return false
+// trimBacklog applies the cursors of the node's own streams, and asks the other servers for theirs.
+func (a *Archiver) trimBacklog(replicas []*replica.Replica) {
+	now, hasItem := a.env.Now(), map[model.PartitionID]bool{}
+	for _, item := range a.backlog.ListItems() {
+		hasItem[item.Partition] = true
+	}
+	requests := map[model.NodeID][]model.PartitionID{}
+	for _, r := range replicas {
+		switch partition := r.GetPartition(); {
+		case !hasItem[partition] || r.GetRecord() == nil:
+		case a.byPartition[partition] != nil:
+			a.backlog.ApplyCursor(a.byPartition[partition].getCursor(), now)
+		default:
+			if server := r.GetRecord().FindServer(); server != nil && server.Node != a.env.Node {
+				requests[server.Node] = append(requests[server.Node], partition)
 			}
-			excessSize -= item.Size
-			return true
-		})
+		}
+	}
+	if now >= a.cursorsRequestedAt+cursorRequestInterval && a.exchangesCursors() {
+		a.cursorsRequestedAt = now
+		for _, server := range slices.Sorted(maps.Keys(requests)) {
+			a.sendMessage(server, &wire.ArchiveProgress{Requested: requests[server]})
+		}
+	}
+	// One flush can release a whole memory table.
+	a.backlog.LimitSize(2*a.getBufferLimit(), func(partition model.PartitionID) bool { return a.byPartition[partition] != nil })
+}
+
+func (a *Archiver) exchangesCursors() bool {
+	return a.env.Identity.Definition.HasVersion(model.ArchiveBacklogVersion)
+}
+
+// HandleProgress handles the message of another node's Archiver.
+func (a *Archiver) HandleProgress(from model.NodeID, message *wire.ArchiveProgress) {
+	for _, cursor := range message.Cursors {
+		a.backlog.ApplyCursor(cursor, a.env.Now())
+	}
+	var reply wire.ArchiveProgress
+	for _, partition := range message.Requested {
+		if s := a.byPartition[partition]; s != nil {
+			reply.Cursors = append(reply.Cursors, s.getCursor())
+		}
+	}
+	if len(reply.Cursors) > 0 {
+		a.sendMessage(from, &reply)
 	}
 }
 
 // isBacklogLarge reports whether entries that await a batch might be dropped before the next interval.
 func (a *Archiver) isBacklogLarge() bool {
 	var size int64
-	for index := range a.backlog {
-		if a.byPartition[a.backlog[index].Partition] != nil {
-			size += a.backlog[index].Size
+	for _, item := range a.backlog.ListItems() {
+		if s := a.byPartition[item.Partition]; s != nil && item.Entries[len(item.Entries)-1].Decree > s.cursor.Decree {
+			size += item.Size
 		}
 	}
 	return size > a.getBufferLimit()/4
 }
 
-// findStart returns the oldest position from which the backlog leads to the replica's checkpoint.
-func (b backlog) findStart(r *replica.Replica) model.Position {
-	start := r.GetManifest().Position
-	for index := range slices.Backward(b) {
-		if item := &b[index]; item.Partition == r.GetPartition() && item.getLast() == start {
-			start = item.After
-		}
+// maybeUploadUnclaimedItem stores, as segments, entries that no server has: the partition is dead, or its server is a newer copy.
+func (a *Archiver) maybeUploadUnclaimedItem() {
+	if a.isUploadingUnclaimedItem || a.batches.failure.err != nil || !a.exchangesCursors() {
+		return
 	}
-	return start
-}
-
-// listEntries returns committed entries that follow the decree after, which is not before findStart.
-func (b backlog) listEntries(r *replica.Replica, after model.Decree) []model.Entry {
-	start, entries := r.GetManifest().Position, r.GetCommittedEntries()
-	for index := len(b) - 1; index >= 0 && start.Decree > after; index-- {
-		if item := &b[index]; item.Partition == r.GetPartition() && item.getLast() == start {
-			start, entries = item.After, item.Entries
-		}
+	item, cutoff := a.backlog.TakeUnclaimedItem(a.env.Now(), claimTimeout), a.getCutoff()
+	if item == nil {
+		return
 	}
-	return entries[sort.Search(len(entries), func(index int) bool { return entries[index].Decree > after }):]
+	a.isUploadingUnclaimedItem = true
+	a.runRequests(func() error {
+		var encoder archive.ChunkEncoder
+		var chunks []archive.Chunk
+		for after, entries := item.After, item.Entries; len(entries) > 0; after = chunks[len(chunks)-1].Last {
+			first, _ := limitEntries(entries)
+			chunks, entries = append(chunks, encoder.EncodeChunk(item.Partition, after, first)), entries[len(first):]
+		}
+		return a.reader.PutMissingChunks(chunks, cutoff)
+	}, func() { a.backlog.RemoveItem(item) }, func(error) { a.isUploadingUnclaimedItem = false })
 }

@@ -77,11 +77,11 @@ func (a *Archiver) collectParts() (parts []batchPart, isFull bool) {
 		if !s.isCurrent() || s.cursor.Decree >= committed {
 			continue
 		}
-		if s.cursor.Decree < a.backlog.findStart(s.replica).Decree {
+		if s.cursor.Decree < a.backlog.FindStart(s.replica).Decree {
 			a.restartStream(s)
 		}
 		for after := s.cursor; batchSize < maxBatchSize; {
-			entries, size := limitEntries(a.backlog.listEntries(s.replica, after.Decree))
+			entries, size := limitEntries(a.backlog.ListEntries(s.replica, after.Decree))
 			if len(entries) == 0 {
 				break
 			}

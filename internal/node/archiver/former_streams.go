@@ -6,15 +6,16 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
 )
 
 // collectFormerBatches returns the backlog that streams had not stored when their replicas lost the role. If all nodes stop,
 // no later server has those entries. They are committed and continue the stream, so a reader clips them like any late batch.
 func (a *Archiver) collectFormerBatches() (batches [][]batchPart) {
 	batchSize := maxBatchSize
-	for _, item := range a.backlog {
+	for _, item := range a.backlog.ListItems() {
 		s, entries := cmp.Or(a.byPartition[item.Partition], a.batches.formerStreams[item.Partition]), item.Entries
-		if s == nil || s.isCurrent() || item.getLast().Ballot > s.writer.Ballot {
+		if s == nil || s.isCurrent() || entries[len(entries)-1].Ballot > s.writer.Ballot {
 			continue
 		}
 		cursorIndex := slices.IndexFunc(entries, func(entry model.Entry) bool { return entry.Position() == s.cursor })
@@ -43,7 +44,8 @@ func (a *Archiver) keepFormerStream(s *stream) {
 
 // trimFormerStreams forgets the former streams whose partitions have no backlog, so that their replicas can be freed.
 func (a *Archiver) trimFormerStreams() {
+	items := a.backlog.ListItems()
 	maps.DeleteFunc(a.batches.formerStreams, func(partition model.PartitionID, _ *stream) bool {
-		return !slices.ContainsFunc(a.backlog, func(item backlogItem) bool { return item.Partition == partition })
+		return !slices.ContainsFunc(items, func(item replica.ReleasedEntries) bool { return item.Partition == partition })
 	})
 }

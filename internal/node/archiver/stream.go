@@ -31,8 +31,8 @@ type stream struct {
 	conflictAt time.Duration
 	// conflictDecree is the committed decree at conflictAt.
 	conflictDecree model.Decree
-	// cursor is the end of the entries that batches have stored.
-	cursor model.Position
+	// Batches have stored the entries from start to cursor.
+	start, cursor model.Position
 	// startCount counts the calls of restartStream. Each voids what the running jobs learn about the base.
 	startCount int
 	// completeAt is when the archive last held every committed entry.
@@ -106,9 +106,10 @@ func (a *Archiver) newStream(r *replica.Replica) *stream {
 // restartStream moves the cursor before the oldest entry in memory. The archive ignores duplicates, so no read delays the next batch.
 func (a *Archiver) restartStream(s *stream) {
 	s.startCount++
-	if s.cursor, s.base = a.backlog.findStart(s.replica), baseUnknown; s.cursor.Decree == 0 {
+	if s.cursor, s.base = a.backlog.FindStart(s.replica), baseUnknown; s.cursor.Decree == 0 {
 		s.base = baseArchived
 	}
+	s.start = s.cursor
 }
 
 // isCurrent reports whether the replica still has the stream's role, which can end between two ticks.

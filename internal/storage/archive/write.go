@@ -1,6 +1,10 @@
 package archive
 
-import "github.com/pinecrest-freight/salvor/internal/model"
+import (
+	"fmt"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
 
 const (
 	// recordCopyCount copies of a record are stored, since no entry can be used without the newest seals.
@@ -65,4 +69,25 @@ func (a *Archive) PutSegments(writer Writer, nextSequence uint64, chunks []Chunk
 func (a *Archive) PutCheckpoint(partition model.PartitionID, ballot model.Ballot, manifest *model.Manifest) error {
 	key := checkpointKey{manifest.Position, manifest.Time, manifest.DeletionSequence, ballot, manifest.GetDigest()}
 	return a.putObject(formatName(a.getPartitionDirectory(partition), key), encodeEnvelope(manifest))
+}
+
+// PutMissingChunks stores, as segments, those committed chunks of one partition that no segment has, and that are neither void
+// nor expired by the time cutoff. The caller need not serve the partition.
+func (a *Archive) PutMissingChunks(chunks []Chunk, cutoff int64) error {
+	last := chunks[len(chunks)-1]
+	covered, err := a.readCoverage(&Sweep{Cutoff: cutoff, Pause: func() {}, coverages: map[model.PartitionID]*coverage{}}, last.Partition)
+	if err != nil {
+		return err
+	} else if covered.record == nil || covered.record.Ballot < last.Last.Ballot {
+		return fmt.Errorf("the archive lacks the record of partition %d at ballot %d", last.Partition, last.Last.Ballot)
+	}
+	var missing []Chunk
+	for _, chunk := range chunks {
+		if isNeeded, err := covered.needsChunk(&chunk.ChunkHeader); err != nil {
+			return err
+		} else if isNeeded {
+			missing = append(missing, chunk)
+		}
+	}
+	return a.PutSegments(Writer{Ballot: last.Last.Ballot}, 0, missing)
 }

@@ -174,7 +174,7 @@ func TestHungStoreDelaysNoFailoverOfACleanStop(t *testing.T) {
 	})
 }
 
-func TestKillOfEveryCopyAfterAFlushLeavesAnArchiveGap(t *testing.T) {
+func TestKillOfEveryCopyAfterAFlushLeavesNoArchiveGap(t *testing.T) {
 	runScript(t, donorOptions, func(s *scenario) {
 		s.writeKey()
 		writes := s.flushUnarchivedWrites()
@@ -183,7 +183,7 @@ func TestKillOfEveryCopyAfterAFlushLeavesAnArchiveGap(t *testing.T) {
 		s.waitUntilHealthy()
 		require.NoError(s.t, s.SyncArchive())
 		s.restoreToTime(archive.Latest).requireValues(writes...)
-		knownbug.ExpectSymptom(s.t, 260, len(s.verifyArchive(false).Gaps) > 0, "the times between the last batch and the flush are not restorable")
+		require.Empty(s.t, s.verifyArchive(false).Gaps)
 	})
 }
 

@@ -24,10 +24,10 @@
   test: TestExistingClusterIsGivenAnArchive
 - name: archive_backup_keeps_released_entries
   file: node/archiver/backlog.go
-  text: 'item.releasedAt+backupRetention'
-  replacement: 'item.releasedAt'
+  text: 'cursor.Stored = s.cursor'
+  replacement: 'cursor.Stored = s.replica.GetCommitted()'
   package: testing/incident
-  test: TestNewPrimaryArchivesWhatItsPredecessorHadFlushedAndNotUploaded
+  test: TestSomeCopyKeepsEachEntryUntilTheStoreHasIt
 - name: archive_base_has_expired
   file: storage/archive/garbage.go
   text: 'h.readExpiredManifest(checkpoint, cutoff)'

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/backlog"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
+)
+
+func logsBacklog(definition *model.Definition) bool {
+	return definition.HasVersion(model.ArchiveBacklogVersion) && definition.Settings.Archive != ""
+}
+
+// replayReplicaRecord runs on any thread of the replay.
+func (p *logReplayer) replayReplicaRecord(r *replica.Replica, record wal.Record, header *model.LogHeader) {
+	if header.State != nil && header.State.Manifest != nil && logsBacklog(p.found.stored.Definition) {
+		p.backlog.ReplayCheckpoint(r, header.State.Manifest)
+	}
+	r.Replay(record, header)
+}
+
+func (p *logReplayer) replayBacklogRecord(record wal.Record, header *model.BacklogHeader) (err error) {
+	if header.IsStart() {
+		err = p.applyQueuedRecords()
+	}
+	if !record.Damaged {
+		p.backlog.ReplayRecord(header, record.Payload)
+	}
+	return err
+}
+
+func (n *Node) logBacklogRemovals() {
+	state, isLogged := &n.archive, logsBacklog(n.identity.current.Definition)
+	headers := state.backlog.TakeRemovalRecords()
+	if isLogged && !state.isBacklogLogged {
+		headers = append(headers, backlog.NewStartRecord())
+	}
+	if state.isBacklogLogged = isLogged; isLogged && !n.IsReadOnly() && n.HasSpace() {
+		for _, header := range headers {
+			n.appendRecord(header, nil)
+		}
+	}
+}
+
+// captureBacklog is as Replica.CaptureEntries. It omits a backlog that would take the disk space of live writes.
+func (n *Node) captureBacklog() func([]wal.Record) []wal.Record {
+	var items []replica.ReleasedEntries
+	if logsBacklog(n.identity.current.Definition) && n.HasSpace() {
+		items = n.archive.backlog.ListItems()
+	}
+	minFreeSize := int64(n.options.Settings.LogSize)
+	for _, item := range items {
+		minFreeSize += 2 * item.Size
+	}
+	return func(records []wal.Record) []wal.Record {
+		if len(items) == 0 {
+			return records
+		}
+		if freeSize, err := n.options.FS.GetFreeBytes(); err != nil || freeSize < minFreeSize {
+			return records
+		}
+		return append(records, backlog.EncodeRecords(items)...)
+	}
+}

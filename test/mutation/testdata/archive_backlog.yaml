@@ -1,0 +1,24 @@
+- name: replay_restores_the_backlog
+  file: node/archive_backlog.go
+  text: 'p.backlog.ReplayCheckpoint(r, header.State.Manifest)'
+  replacement: ''
+  package: testing/incident
+  test: TestSomeCopyKeepsEachEntryUntilTheStoreHasIt
+- name: side_file_keeps_the_backlog
+  file: node/log.go
+  text: 'captures = append(captures, n.captureBacklog())'
+  replacement: ''
+  package: testing/incident
+  test: TestSomeCopyKeepsEachEntryUntilTheStoreHasIt
+- name: cursor_confirms_nothing_before_its_start
+  file: node/backlog/backlog.go
+  text: ' || comparePositions(kept.After, cursor.Start) < 0'
+  replacement: ''
+  package: testing/incident
+  test: TestSomeCopyKeepsEachEntryUntilTheStoreHasIt
+- name: backlog_removals_are_logged
+  file: node/archive.go
+  text: 'n.logBacklogRemovals()'
+  replacement: ''
+  package: testing/incident
+  test: TestArchivedEntriesAreNotUploadedAgainAfterARestart
