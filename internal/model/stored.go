@@ -18,6 +18,8 @@ type LogHeader struct {
 	// ClusterTime accompanies Revision. It is the highest committed time that the node has seen.
 	ClusterTime ClusterTime
 	Committed   *CommittedPoint
+	// Backlog needs ArchiveBacklogVersion.
+	Backlog *BacklogHeader
 	// Lineage changes the node's lineage. It needs LineageVersion.
 	Lineage *LineageUpdate
 	// Confirmed and Held accompany Revision from ConfirmedLogVersion. Confirmed is that of the newest confirmed assignment, and Held

@@ -35,6 +35,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[Revocations](),
 	reflect.TypeFor[CommitReport](),
 	reflect.TypeFor[VerifyTables](),
+	reflect.TypeFor[ArchiveProgress](),
 	reflect.TypeFor[HoldRequest](), reflect.TypeFor[HoldReply](), reflect.TypeFor[HeldLogRequest](), reflect.TypeFor[HeldLogReply](),
 }
 
