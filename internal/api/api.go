@@ -75,6 +75,8 @@ type Error struct {
 	Leader string `json:"leader,omitempty"`
 	// AwaitsNodes is set by a new leader that answers once it knows which nodes are alive, which can take a lease.
 	AwaitsNodes bool `json:"awaits_nodes,omitempty"`
+	// IsWaiting is set by a leader whose Message names what the request waits for.
+	IsWaiting bool `json:"waiting,omitempty"`
 }
 
 // Status summarizes the cluster.
@@ -185,6 +187,8 @@ type Recovery struct {
 	ApprovalPending bool `json:"approval_pending,omitempty"`
 	// ApprovalEnded is set if the request named a partition, and a block of its last approval is lost and no longer approved.
 	ApprovalEnded bool `json:"approval_ended,omitempty"`
+	// ArchiveError is the failure of one node to read the archive.
+	ArchiveError string `json:"archive_error,omitempty"`
 }
 
 // ArchiveWaiverSuffix ends the token of a report of lost blocks that warns of an unread archive. Its approval deletes them even if
@@ -260,6 +264,8 @@ type TaskState struct {
 	BlocksChecked      int64 `json:"blocks_checked"`
 	BlocksRepaired     int64 `json:"blocks_repaired"`
 	BlocksUnrepairable int64 `json:"blocks_unrepairable"`
+	// WaitingFor names the nodes or partitions that have not finished.
+	WaitingFor []string `json:"waiting_for,omitempty"`
 	// Errors describes each node's failure.
 	Errors []string `json:"errors"`
 	// Unreachable names the nodes that are down or did not answer.

@@ -63,15 +63,18 @@ type RestoredPartition struct {
 	Record []byte `json:"record"`
 }
 
-func listArchiveConditions(name string, stats *wire.ArchiveStats) []Condition {
+func listArchiveConditions(name string, stats *wire.ArchiveStats) (conditions []Condition) {
+	if stats != nil && stats.ReadError != "" {
+		conditions = append(conditions, NewCondition(ConditionArchiveUnreadable, name, "a restore cannot read the archive: "+stats.ReadError))
+	}
 	if stats == nil || stats.Error == "" && time.Duration(stats.Lag) <= maxArchiveLag {
-		return nil
+		return conditions
 	}
 	cause := fmt.Sprintf("the archive lags by %v", time.Duration(stats.Lag).Round(time.Second))
 	if stats.Error != "" {
 		cause += ", and its requests fail: " + stats.Error
 	}
-	return []Condition{NewCondition(ConditionArchiveBehind, name, cause)}
+	return append(conditions, NewCondition(ConditionArchiveBehind, name, cause))
 }
 
 // ArchiveReadOverdueMessage is part of the refusal of an approval that awaits a read of the archive.

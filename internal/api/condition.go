@@ -48,6 +48,7 @@ const (
 	ConditionPartitionsDegraded ConditionKind = "partitions_degraded"
 	ConditionDiskSpaceLow       ConditionKind = "disk_space_low"
 	ConditionClockWrong         ConditionKind = "clock_wrong"
+	ConditionArchiveUnreadable  ConditionKind = "archive_unreadable"
 	ConditionArchiveBehind      ConditionKind = "archive_behind"
 	ConditionRebuildHindered    ConditionKind = "rebuild_hindered"
 	ConditionRebuildLacksSpace  ConditionKind = "rebuild_lacks_space"
@@ -86,6 +87,7 @@ var ConditionRules = []ConditionRule{
 	{ConditionNodeAlarm, SeverityCritical, true, showNodeLog},
 	{ConditionSyncedWritesLost, SeverityCritical, true, "salvor ok-to-stop SUBJECT"},
 	{ConditionProcessRefused, SeverityCritical, true, showNodeLog},
+	{ConditionArchiveUnreadable, SeverityWarning, true, showNodeLog},
 	{ConditionDiskUnusable, SeverityWarning, true, showNodeLog},
 	{ConditionMemberDown, SeverityWarning, true, "systemctl start salvor-meta@SUBJECT"},
 	{ConditionNodeDown, SeverityWarning, false, "systemctl start salvor-node@SUBJECT"},
@@ -150,6 +152,14 @@ func (s *Status) AddConditions(conditions ...Condition) {
 			s.Alarms = append(s.Alarms, condition.String())
 		}
 	}
+}
+
+// AppendFirstAlarm adds the most urgent alarm, if there is one, to the text of a command that waits.
+func (s *Status) AppendFirstAlarm(text string) string {
+	if len(s.Alarms) == 0 {
+		return text
+	}
+	return text + "; alarm: " + s.Alarms[0]
 }
 
 // ListConditions returns a condition for each count that should be 0.

@@ -36,6 +36,16 @@ func (l *Leader) GetArchive() (api.Archive, error) {
 	return result, nil
 }
 
+// findArchiveReadError returns that of one live node, or "".
+func (l *Leader) findArchiveReadError() string {
+	for _, session := range l.sessions {
+		if stats := session.stats.Archive; stats != nil && stats.ReadError != "" && session.isLive() {
+			return l.GetNodeName(session.node) + ": " + stats.ReadError
+		}
+	}
+	return ""
+}
+
 // PollArchiveSync starts the sync id on every live node that does not know it, and returns its state. A partition counts only
 // on the word of its recorded server. Errors of a state that is not done may yet end.
 func (l *Leader) PollArchiveSync(id uint64, done func(api.TaskState, error)) {
@@ -55,7 +65,7 @@ func (l *Leader) PollArchiveSync(id uint64, done func(api.TaskState, error)) {
 			case server == nil && !l.isAdvancing(partition):
 				deadCount++
 			case server == nil || archivedBy[wire.Progress{Partition: partition, Ballot: l.getRecord(partition).Ballot}] != l.GetNodeName(server.Node):
-				state.Done = false
+				state.Done, state.WaitingFor = false, append(state.WaitingFor, fmt.Sprint("partition ", partition))
 			}
 		}
 		if deadCount > 0 {

@@ -12,7 +12,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-var errReconfiguring = fmt.Errorf("partitions are being reconfigured: %w", ErrNotLeader)
+const errReconfiguring = WaitError("partitions are being reconfigured")
 
 // RestoreArchive is `salvor restore`. It seals each partition of an empty cluster at a position of another cluster's archive,
 // from which the partition is then assembled like any other. Repeating a request changes nothing.

@@ -65,7 +65,11 @@ func (l *Leader) listRebuildAlarms() (alarms []string) {
 			}
 			if cause != "" {
 				sources := l.GetNodeNames(l.appendSources(nil, l.getRecord(partition)))
+				if len(sources) == 0 && l.cluster.HasArchive(l.getRecord(partition)) {
+					sources = []string{"archive"}
+				}
 				stuck.addPartition(cause, partition, fmt.Sprintf(" on %s from %v", l.GetNodeName(progress.node), sources))
+				break // The alarm counts partitions, not copies.
 			}
 		}
 	}

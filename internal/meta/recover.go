@@ -52,7 +52,7 @@ func (l *Leader) Recover(partition *model.PartitionID, done func(api.Recovery, e
 			return wasViewCurrent || l.IsViewCurrent()
 		},
 		finish: func(err error) {
-			result := api.Recovery{Recovered: []api.Recovered{}, Unrecovered: []model.PartitionID{}}
+			result := api.Recovery{Recovered: []api.Recovered{}, Unrecovered: []model.PartitionID{}, ArchiveError: l.findArchiveReadError()}
 			for id := first; id < end; id++ {
 				if isInProgress(id) {
 					result.InProgress++
@@ -112,6 +112,8 @@ type approval struct {
 
 var errStaleToken = errors.New("the token does not match the partition's present loss report")
 
+const errNoArchiveReader = WaitError("no live node can read the archive, so the approval is not stored: start a node, and repeat it")
+
 var errArchiveReadOverdue = errors.New(api.ArchiveReadOverdueMessage + ", so the approval is not stored: check the nodes' access to the store, and repeat it")
 
 // findApproval returns the stored approval of token, or nil.
@@ -141,13 +143,13 @@ func (l *Leader) Approve(partition model.PartitionID, token, operator string, do
 		case (loss == nil || matchesToken(loss, token)) && l.findApproval(partition, token) != nil:
 			resume()
 		case loss == nil && len(silent) > 0:
-			refuse(fmt.Errorf("the nodes %v sent no complete evidence: %w", l.GetNodeNames(silent), ErrNotLeader))
+			refuse(WaitError(fmt.Sprintf("the nodes %v sent no complete evidence", l.GetNodeNames(silent))))
 		case loss == nil:
 			refuse(errors.New("there is no loss to accept: the partition is proven complete"))
 		case state.approval != nil:
-			refuse(fmt.Errorf("another approval is being stored: %w", ErrNotLeader))
+			refuse(WaitError("another approval is being stored"))
 		case !matchesToken(loss, token) && len(silent) > 0:
-			refuse(fmt.Errorf("the nodes %v sent no evidence: %w", l.GetNodeNames(silent), ErrNotLeader))
+			refuse(WaitError(fmt.Sprintf("the nodes %v sent no evidence", l.GetNodeNames(silent))))
 		case !matchesToken(loss, token) && l.needsArchive(&findings[0]) && l.isArchiveReadPending(&findings[0]) && l.mayHaveLiveNode():
 			refuse(fmt.Errorf("%s, so the token cannot be compared with the loss report: repeat the approval", api.ArchiveReadOverdueMessage))
 		case !matchesToken(loss, token):
@@ -180,6 +182,8 @@ func (l *Leader) Approve(partition model.PartitionID, token, operator string, do
 						refuse(pending.refusal)
 					case err == nil && !pending.stored && l.needsArchive(&pending.surveyed) && l.isArchiveReadOverdue(partition):
 						refuse(errArchiveReadOverdue)
+					case err == nil && !pending.stored && l.needsArchive(&pending.surveyed) && !l.mayHaveLiveNode():
+						refuse(errNoArchiveReader)
 					case err != nil || l.findApproval(partition, token) == nil:
 						refuse(ErrNotLeader)
 					default:

@@ -77,13 +77,16 @@ func (l *Leader) pollTaskOnce(kind wire.TaskKind, id uint64, done func(api.TaskS
 	if kind == wire.TaskCheckpoint {
 		var failoverCount int
 		if failoverCount, unflushedCount = l.countPartitionsWithoutPrimary(); failoverCount > 0 {
+			state.WaitingFor = []string{fmt.Sprintf("the failover of %d partitions", failoverCount)}
 			done(state, nil) // The nodes would skip those partitions.
 			return
 		}
 	}
 	state.Done = true
 	l.askLiveNodes(&wire.Task{ID: id, Kind: kind}, func(name string, reply *wire.TaskReply) {
-		state.Done = state.Done && reply.Done
+		if !reply.Done {
+			state.Done, state.WaitingFor = false, append(state.WaitingFor, name)
+		}
 		state.BlocksTotal += reply.Scrub.Total
 		state.BlocksChecked += reply.Scrub.Checked
 		state.BlocksRepaired += reply.Scrub.Repaired
@@ -93,6 +96,7 @@ func (l *Leader) pollTaskOnce(kind wire.TaskKind, id uint64, done func(api.TaskS
 		}
 	}, func(down, silent []string, err error) {
 		state.Done, state.Unreachable = state.Done && len(silent) == 0, append(down, silent...)
+		state.WaitingFor = append(state.WaitingFor, silent...)
 		if !slices.ContainsFunc(l.sessions, func(s *session) bool { return s.isLive() }) {
 			state.Errors = append(state.Errors, "no node is alive")
 		} else if unflushedCount > 0 {

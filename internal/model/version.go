@@ -23,6 +23,8 @@ const (
 // HasVersion about a gate, never about a number. Gates may share a version until it is released. A gate is deleted,
 // with the code for its absence, once MinClusterVersion reaches it.
 const (
+	// ArchiveReadErrorVersion permits the failure of reads in a node's archive statistics.
+	ArchiveReadErrorVersion ClusterVersion = 4
 	// ArchiveBacklogVersion permits the revision in a batch, and the messages and log records about unarchived entries.
 	ArchiveBacklogVersion ClusterVersion = 4
 	// ConfirmedLogVersion permits the messages and files with which nodes hold and confirm the metadata log.

@@ -1,9 +1,13 @@
 package node
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/archiver"
 	"github.com/pinecrest-freight/salvor/internal/node/backlog"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -26,6 +30,9 @@ type archiveState struct {
 	// source is the archive of restoreSource, or nil.
 	restoreSource model.RestoreSource
 	source        *archive.Archive
+	reads         archiver.ReadMonitor
+	// readError is the result of reads at the last tick.
+	readError string
 	// isFailing is set from the log line of a failure to that of its end.
 	isFailing bool
 	// isUploadingLastBatches delays the exit of a clean stop. isExitPending is set once nothing else does.
@@ -36,7 +43,8 @@ type archiveState struct {
 func (n *Node) getSourceArchive() *archive.Archive {
 	state, access, source := &n.archive, &n.options.Archive, n.identity.current.Definition.GetRestoreSource()
 	if source != nil && access.OpenStore != nil && (state.restoreSource.URL != source.URL || state.restoreSource.Cluster != source.Cluster) {
-		state.restoreSource, state.source = *source, archive.NewRestoreSource(access.OpenStore(source.URL), source.Cluster, access.Concurrency)
+		store := state.reads.WrapStore(access.OpenStore(source.URL))
+		state.restoreSource, state.source = *source, archive.NewRestoreSource(store, source.Cluster, access.Concurrency)
 	}
 	return state.source
 }
@@ -60,13 +68,19 @@ func (n *Node) updateArchiver() {
 	}
 	if state.url, state.archiver, n.env.OnRelease = definition.Settings.Archive, nil, nil; state.url != "" {
 		cluster := archive.FormatClusterName(n.options.ClusterID, definition.Origin)
-		state.archiver = archiver.New(&n.env, &state.backlog, n.driver.SendLive, access.OpenStore(state.url), cluster, access.Options)
+		host := archiver.Host{Environment: &n.env, Backlog: &state.backlog, Reads: &state.reads, SendMessage: n.driver.SendLive}
+		state.archiver = archiver.New(host, access.OpenStore(state.url), cluster, access.Options)
 		n.env.OnRelease = state.archiver.KeepEntries
 	}
 }
 
 func (n *Node) tickArchive() {
 	state := &n.archive
+	readError := state.reads.DescribeFailure(n.driver.Now())
+	if readError != "" && state.readError == "" {
+		n.options.Logger.Warn("reads of the archive fail", "error", readError)
+	}
+	state.readError = readError
 	if n.updateArchiver(); state.archiver == nil {
 		state.backlog = backlog.Backlog{}
 		return
@@ -103,11 +117,17 @@ func (n *Node) handleArchiveProgress(from model.NodeID, message *wire.ArchivePro
 	}
 }
 
-func (n *Node) getArchiveStats() *wire.ArchiveStats {
-	if n.archive.archiver == nil {
-		return nil
+func (n *Node) getArchiveStats() (stats *wire.ArchiveStats) {
+	if n.archive.archiver != nil {
+		stats = n.archive.archiver.GetStats()
 	}
-	return n.archive.archiver.GetStats()
+	isAssembler := func(r *replica.Replica) bool { return r.GetRole() == model.RoleAssembler }
+	// The report of a lost block has its own error of the archive.
+	if n.archive.readError != "" && slices.ContainsFunc(n.replicas, isAssembler) && n.identity.current.Definition.HasVersion(model.ArchiveReadErrorVersion) {
+		stats = cmp.Or(stats, &wire.ArchiveStats{})
+		stats.ReadError = n.archive.readError
+	}
+	return stats
 }
 
 // startArchiveSync never finishes its task, because the node may yet become the server of another partition.

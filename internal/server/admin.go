@@ -201,6 +201,7 @@ func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, ope
 			case errors.Is(err, meta.ErrNotLeader):
 				admin.WriteJSON(writer, http.StatusServiceUnavailable, api.Error{
 					Message: err.Error(), Leader: s.getOtherLeader(), AwaitsNodes: errors.Is(err, meta.ErrNodesUnheard),
+					IsWaiting: errors.As(err, new(meta.WaitError)),
 				})
 			case errors.Is(err, errMalformed):
 				admin.WriteJSON(writer, http.StatusBadRequest, api.Error{Message: err.Error()})

@@ -12,6 +12,8 @@ type ArchiveStats struct {
 	Error string
 	// WrittenBytes counts the keys and values of the archived entries.
 	RequestCount, UploadedBytes, WrittenBytes int64
+	// ReadError is a lasting failure to read the archive or the source of a restore. It needs model.ArchiveReadErrorVersion.
+	ReadError string
 }
 
 // ArchiveProgress asks a server for the cursors of the Requested partitions, or answers that. It needs model.ArchiveBacklogVersion.

@@ -231,13 +231,14 @@ func (z *ArchiveProgress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ArchiveStats) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.Lag)
 	o = msgp.AppendString(o, z.Error)
 	o = msgp.AppendInt64(o, z.RequestCount)
 	o = msgp.AppendInt64(o, z.UploadedBytes)
 	o = msgp.AppendInt64(o, z.WrittenBytes)
+	o = msgp.AppendString(o, z.ReadError)
 	return
 }
 
@@ -290,6 +291,14 @@ func (z *ArchiveStats) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReadError, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadError")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -304,6 +313,6 @@ func (z *ArchiveStats) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ArchiveStats) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.StringPrefixSize + len(z.Error) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.StringPrefixSize + len(z.Error) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ReadError)
 	return
 }

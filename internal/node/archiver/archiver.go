@@ -50,14 +50,21 @@ type Archiver struct {
 	tablePool transfer.WorkerPool
 }
 
+// Host is the parts of a node that outlive its Archivers.
+type Host struct {
+	Environment *replica.Environment
+	Backlog     *backlog.Backlog
+	Reads       *ReadMonitor
+	SendMessage func(model.NodeID, wire.Message)
+}
+
 // New returns the Archiver of the named cluster.
-func New(
-	env *replica.Environment, unarchived *backlog.Backlog, sendMessage func(model.NodeID, wire.Message), store archive.Store, cluster string, options Options,
-) *Archiver {
+func New(host Host, store archive.Store, cluster string, options Options) *Archiver {
+	env := host.Environment
 	a := &Archiver{env: env, options: options, store: &countingStore{Store: store}, byPartition: map[model.PartitionID]*stream{}}
 	a.archive, a.tablePool = archive.New(a.store, cluster, options.Concurrency), env.Tables.NewWorkerPool(maxJobCount)
-	a.backlog, a.sendMessage = unarchived, sendMessage
-	a.reader = archive.New(store, cluster, options.Concurrency)
+	a.backlog, a.sendMessage = host.Backlog, host.SendMessage
+	a.reader = archive.New(host.Reads.WrapStore(store), cluster, options.Concurrency)
 	// An earlier Archiver of this run has used lower sequences.
 	a.batches.sequence = uint64(env.Now() / time.Microsecond)
 	a.sweeps.startedAt = env.Now()

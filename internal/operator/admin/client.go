@@ -33,6 +33,13 @@ type RefusalError struct {
 
 func (e *RefusalError) Error() string { return e.Message }
 
+// waitError is an answer with Error.IsWaiting. It matches ErrNoLeader, since the request can be repeated.
+type waitError string
+
+func (e waitError) Error() string { return string(e) }
+
+func (waitError) Unwrap() error { return ErrNoLeader }
+
 // ClusterHeader is the HTTP header with the caller's cluster ID. A member of another cluster answers 421.
 const ClusterHeader = "Salvor-Cluster"
 
@@ -157,7 +164,7 @@ func callMembers[Response any](ctx context.Context, c *Client, path string, requ
 			}
 			return response, nil
 		}
-		if isRefusal(result.err) || errors.Is(result.err, errAwaitsNodes) {
+		if isRefusal(result.err) || errors.Is(result.err, errAwaitsNodes) || errors.As(result.err, new(waitError)) && ctx.Err() == nil {
 			return nil, result.err
 		}
 		failures = append(failures, fmt.Sprintf("%s at %s: %v", result.member.Name, result.member.AdminAddress, result.err))
@@ -248,6 +255,9 @@ func decodeFailure(response *http.Response, path string) error {
 	}
 	if failure.AwaitsNodes {
 		return errAwaitsNodes
+	}
+	if failure.IsWaiting {
+		return waitError(failure.Message)
 	}
 	if failure.Leader != "" {
 		return fmt.Errorf("%s (it follows %s)", failure.Message, failure.Leader)

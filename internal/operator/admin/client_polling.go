@@ -28,7 +28,7 @@ func (c *Client) WaitForStatus(ctx context.Context, isExpected func(*api.Status)
 		case err == nil && isExpected(status):
 			return nil
 		case err == nil:
-			lastAnswer = "partitions: " + status.Partitions.String()
+			lastAnswer = status.AppendFirstAlarm("partitions: " + status.Partitions.String())
 		case errors.Is(err, ErrNoLeader):
 			lastAnswer = err.Error()
 		case ctx.Err() == nil:
@@ -60,7 +60,7 @@ func runTask(
 	for interval := pollInterval; ; interval = min(interval*3/2, time.Second) {
 		state, err := pollTask(ctx, taskID)
 		if err != nil {
-			return lastState, err
+			return lastState, explainUnfinishedTask(lastState, err)
 		}
 		lastState = state
 		if progress != nil {
@@ -70,7 +70,19 @@ func runTask(
 			return state, nil
 		}
 		if err := sleep.ForDuration(ctx, interval); err != nil {
-			return state, err
+			return state, explainUnfinishedTask(state, err)
 		}
+	}
+}
+
+// explainUnfinishedTask adds to err what the task last waited for.
+func explainUnfinishedTask(state *api.TaskState, err error) error {
+	switch len(state.WaitingFor) {
+	case 0:
+		return err
+	case 1:
+		return fmt.Errorf("%w; still waiting for %s", err, state.WaitingFor[0])
+	default:
+		return fmt.Errorf("%w; still waiting for %s and %d more", err, state.WaitingFor[0], len(state.WaitingFor)-1)
 	}
 }

@@ -59,7 +59,7 @@ func newRebuildStatusCommand() *cobra.Command {
 			err = o.client.WaitForStatus(o.Context(), func(status *api.Status) bool {
 				last, totalBytes = status, max(totalBytes, status.Rebuild.BytesRemaining)
 				bar := formatProgressBar(int(totalBytes-status.Rebuild.BytesRemaining), int(max(totalBytes, 1)))
-				printProgress("%s %s", bar, describeRebuildProgress(&status.Rebuild))
+				printProgress("%s %s", bar, status.AppendFirstAlarm(describeRebuildProgress(&status.Rebuild)))
 				return status.Partitions.Healthy == o.cluster.Partitions && status.Rebuild.BytesRemaining == 0
 			})
 		}

@@ -68,9 +68,9 @@ func runRecovery(o operation, partition *model.PartitionID, token *string, wait 
 	progress := func(recovery *api.Recovery) {
 		recoveredCount, deadCount := len(recovery.Recovered), len(recovery.Unrecovered)
 		totalCount := recoveredCount + deadCount
-		printProgress("%s %d of %d recovered, %d in progress, %d waiting for nodes or an approval",
+		printProgress("%s %d of %d recovered, %d in progress, %d waiting for nodes or an approval%s",
 			formatProgressBar(recoveredCount, totalCount), recoveredCount, totalCount, recovery.InProgress,
-			max(0, deadCount-recovery.InProgress))
+			max(0, deadCount-recovery.InProgress), formatArchiveError(recovery))
 	}
 	switch {
 	case partition == nil:
@@ -95,6 +95,13 @@ func runRecovery(o operation, partition *model.PartitionID, token *string, wait 
 	return o.client.FollowApproval(o.Context(), *partition, answer, wait, progress)
 }
 
+func formatArchiveError(recovery *api.Recovery) string {
+	if recovery.ArchiveError == "" {
+		return ""
+	}
+	return "; reads of the archive fail on " + recovery.ArchiveError
+}
+
 // getOperatorName returns user@host. A user without a name, as in many containers, is its UID.
 func getOperatorName() (string, error) {
 	name := strconv.Itoa(os.Getuid())
@@ -109,7 +116,7 @@ func printRecovery(output io.Writer, recovery *api.Recovery, elapsed time.Durati
 	fmt.Fprintf(output, "Recovered %s in %.1f s.\n", formatCount(len(recovery.Recovered), "partition"), elapsed.Seconds())
 	printRecovered(output, recovery.Recovered)
 	if recovery.InProgress > 0 {
-		fmt.Fprintf(output, "Still in progress: %s.\n", formatCount(recovery.InProgress, "partition"))
+		fmt.Fprintf(output, "Still in progress: %s%s.\n", formatCount(recovery.InProgress, "partition"), formatArchiveError(recovery))
 	}
 	if recovery.ApprovalPending {
 		fmt.Fprintln(output, "The approval is not in effect yet: its keys answer DAMAGED until the partition is writable and has applied it.")

@@ -131,7 +131,7 @@ func waitForRestore(ctx context.Context, o operation) (counts api.PartitionCount
 				advice = ". If they do not advance, check that the nodes can read the store, and run `salvor diagnose`"
 			}
 		}
-		printProgress("Partitions: %s%s", counts, advice)
+		printProgress("Partitions: %s", status.AppendFirstAlarm(counts.String()+advice))
 		if counts.Dead+counts.ReadOnly > 0 {
 			return false
 		}

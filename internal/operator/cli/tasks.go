@@ -25,10 +25,7 @@ func newCheckpointCommand() *cobra.Command {
 		ctx, cancel := newTaskContext()
 		defer cancel()
 		state, err := o.client.Checkpoint(ctx, nil)
-		if err != nil {
-			return err
-		}
-		if err := joinMessages(state.Errors); err != nil {
+		if err := errors.Join(err, joinMessages(state.Errors)); err != nil {
 			return err
 		}
 		return printResult(o.Command, state, func(output io.Writer) {

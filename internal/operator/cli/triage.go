@@ -22,6 +22,12 @@ func printTriage(output io.Writer, summary *triage.Summary, suggest suggester) {
 	case len(summary.Causes) == 0:
 		fmt.Fprintln(output, "No partition is dead or damaged.")
 		return
+	case summary.BlockedCount == 0 && summary.ArchiveError != "":
+		fmt.Fprintf(output, "Not serving: %s. Those that need the archive wait until you repair the access to it.\n  %s\n",
+			formatCount(summary.ProvenCount, "partition"), summary.ArchiveError)
+		if !summary.NeedsRecover {
+			return
+		}
 	case summary.BlockedCount == 0 && !summary.NeedsRecover:
 		fmt.Fprintf(output, "Failing over: %s. Nothing is lost, and no action is needed.\n", formatCount(summary.ProvenCount, "partition"))
 		return

@@ -28,6 +28,8 @@ type Summary struct {
 	Unresponsive []string `json:"unresponsive"`
 	// Unverified sums the loss reports whose tables are not verified.
 	Unverified VerificationProgress `json:"unverified"`
+	// ArchiveError is the condition of one node that cannot read the archive, or empty.
+	ArchiveError string `json:"archive_error,omitempty"`
 	// Provisional is that of the diagnosis.
 	Provisional bool `json:"provisional"`
 	// LacksQuorum is also set for the diagnosis of a leader that can commit nothing.
@@ -48,6 +50,9 @@ func Summarize(diagnosis *api.Diagnosis, nodes []api.NodeStatus, isRecoveryManua
 		racks[node.Name], isAlive[node.Name] = node.Rack, node.Alive
 	}
 	summary := &Summary{Unresponsive: diagnosis.Unresponsive, Provisional: diagnosis.Provisional, LacksQuorum: diagnosis.LacksQuorum()}
+	if index := slices.IndexFunc(diagnosis.Conditions, func(c api.Condition) bool { return c.Kind == api.ConditionArchiveUnreadable }); index >= 0 {
+		summary.ArchiveError = diagnosis.Conditions[index].String()
+	}
 	for _, cause := range causesBySeverity {
 		summary.Causes = append(summary.Causes, CauseCount{Cause: cause})
 	}

@@ -3,7 +3,6 @@ package transfer
 import (
 	"cmp"
 	"errors"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -74,11 +73,8 @@ func (m *Manager) sendToHolder(node model.NodeID, request *wire.BlockRequest) {
 			}
 		}
 	}, func() {
-		if err == nil || archive.IsDamage(err) {
+		if err == nil || archive.IsDamage(err) { // Otherwise the request times out, and the node reports the error of its store.
 			m.handleReply(node, reply)
-		} else if now := m.Host.Now(); now >= m.nextArchiveWarningTime { // The request times out, as with a dead node.
-			m.nextArchiveWarningTime = now + time.Minute
-			slog.Warn("cannot read table blocks from the archive", "error", err)
 		}
 	})
 }

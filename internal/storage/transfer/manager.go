@@ -78,8 +78,7 @@ type Manager struct {
 	// FindArchive returns the archive that may hold a partition's data, or nil.
 	FindArchive func(model.PartitionID) *archive.Archive
 	// FindRestoreSource returns the archive of another cluster from which a table was restored, or nil.
-	FindRestoreSource      func(model.FileID) *archive.Archive
-	nextArchiveWarningTime time.Duration
+	FindRestoreSource func(model.FileID) *archive.Archive
 }
 
 // NewManager returns the Manager of store.

@@ -1,7 +1,6 @@
 package incident
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -86,7 +84,7 @@ func TestApprovalNamesAStoreThatHangsForEveryNode(t *testing.T) {
 	})
 }
 
-func TestApprovalWithoutALiveNodeReportsNoLeader(t *testing.T) {
+func TestApprovalWithoutALiveNodeNamesTheArchive(t *testing.T) {
 	runScript(t, donorOptions, func(s *scenario) {
 		s.writeArchivedHistory()
 		s.wipeReplicas()
@@ -96,9 +94,9 @@ func TestApprovalWithoutALiveNodeReportsNoLeader(t *testing.T) {
 		s.requireStaysDead()
 		s.Run(2 * observationPeriod)
 		err := s.approveOnce(s.diagnosePartition(0).Loss.Token)
-		require.Error(s.t, err)
+		require.ErrorContains(s.t, err, "no live node can read the archive")
+		require.ErrorAs(s.t, err, new(meta.WaitError))
 		require.Empty(s.t, s.GetLeader().GetHistory(0).Approvals)
-		knownbug.ExpectSymptom(s.t, 323, errors.Is(err, meta.ErrNotLeader), "an approval that awaits the archive reports a missing leader")
 	})
 }
 

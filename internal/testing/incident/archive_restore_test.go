@@ -125,3 +125,20 @@ func TestRestoreKeepsExpiriesAndTheClusterTime(t *testing.T) {
 		target.requireAbsent(expiring, unflushed)
 	})
 }
+
+func TestWaitingRestoreReportsTheErrorOfTheStore(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		writes := s.writeTable(20)
+		require.NoError(s.t, s.SyncArchive())
+		target := s.newEmptyCluster()
+		target.setStoreFate(sim.StoreFails, 0, isTableRead)
+		require.NoError(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)))
+		target.Run(5 * time.Second)
+		require.Contains(s.t, new(target.GetLeader().GetStatus()).AppendFirstAlarm(""), "the simulated store failed")
+		target.Store.Filter = nil
+		target.waitUntilHealthy()
+		target.requireValues(writes...)
+		target.Run(observationPeriod)
+		require.Empty(s.t, target.GetLeader().GetStatus().Alarms)
+	})
+}
