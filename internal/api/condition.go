@@ -36,7 +36,6 @@ const (
 	ConditionPartitionsReadOnly  ConditionKind = "partitions_read_only"
 	ConditionNetworkSplit        ConditionKind = "network_split"
 	ConditionDisksFull           ConditionKind = "disks_full"
-	ConditionRelocationWaiting   ConditionKind = "relocation_waiting"
 	ConditionEvidenceOverdue     ConditionKind = "evidence_overdue"
 	ConditionCertificateExpired  ConditionKind = "certificate_expired"
 	ConditionNodeAlarm           ConditionKind = "node_alarm"
@@ -82,7 +81,6 @@ var ConditionRules = []ConditionRule{
 	{ConditionPartitionsReadOnly, SeverityCritical, false, "salvor rebuild status"},
 	{ConditionNetworkSplit, SeverityCritical, true, "salvor status --nodes"},
 	{ConditionDisksFull, SeverityCritical, true, "salvor status --nodes"},
-	{ConditionRelocationWaiting, SeverityCritical, true, "salvor diagnose"},
 	{ConditionEvidenceOverdue, SeverityCritical, true, showNodeLog},
 	{ConditionCertificateExpired, SeverityCritical, true, "salvor issue --help"},
 	{ConditionNodeAlarm, SeverityCritical, true, showNodeLog},

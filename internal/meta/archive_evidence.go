@@ -171,7 +171,6 @@ func (l *Leader) handleArchiveReply(read *archiveRead, reply *wire.TaskReply) {
 	if archived := read.result.Record; archived != nil && !l.state.Contains(archived.Revision) {
 		read.result = wire.TaskReply{Error: archive.ErrForked.Error()}
 	}
-	l.checkArchivedTerm(record, read.result.Record)
 	state.SetArchiveAnswer(record, &read.result, l.now)
 	l.completeArchiveAnswer(read)
 	state.rebuild.size = max(state.rebuild.size, read.result.CheckpointSize)

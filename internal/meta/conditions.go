@@ -50,7 +50,6 @@ func (l *Leader) listConditions(status *api.Status) (conditions []api.Condition)
 		conditions = append(conditions, api.NewCondition(api.ConditionSyncedWritesLost, name, cause))
 	}
 	conditions = append(conditions, l.listClockConditions()...)
-	addConditions(api.ConditionRelocationWaiting, l.listRelocationAlarms()...)
 	addConditions(api.ConditionRebuildHindered, l.listRebuildAlarms()...)
 	rebuildStatus := &status.Rebuild
 	if nodes := rebuildStatus.ConflictNodes; len(nodes) > 0 {

@@ -19,9 +19,8 @@ type definitionState struct {
 	// newest is the last definition that this leader proposed, or else the stored one. It is nil before a bootstrap.
 	newest *model.Definition
 	// changedAt is when the stored definition was applied, or when the leadership began.
-	changedAt   time.Duration
-	survey      contentsSurvey
-	relocations relocationState
+	changedAt time.Duration
+	survey    contentsSurvey
 	// retainedIndex is the applied entry at the last check of Definition.Retained.
 	retainedIndex uint64
 	// expiredTimeouts lists each Definition.FormerIsolationTimeout that this leader has removed.
@@ -85,7 +84,6 @@ func (s *Service) loadDefinition() error {
 // startDefinition begins a leadership.
 func (l *Leader) startDefinition() {
 	l.definition = definitionState{newest: l.state.Definition, changedAt: l.now}
-	l.definition.relocations.pending = make(map[model.PartitionID]model.Relocation)
 	l.maybeProposeMigration()
 	if stored := l.state.Definition; stored != nil {
 		for _, difference := range l.file.DescribeDifferences(config.ListSettings(stored.Recovery, stored.Settings)) {

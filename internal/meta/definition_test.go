@@ -2,7 +2,6 @@ package meta
 
 import (
 	"log/slog"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,14 +40,6 @@ func TestFirstDefinitionKeepsTheRegisteredIDs(t *testing.T) {
 	require.Equal(t, []string{"b", "unstarted", "gone", "new"}, newDefinition(file, state, model.MinClusterVersion).NodeNames)
 }
 
-func TestIncident47RebuildRefusesAnOrderThatTheRecordsContradict(t *testing.T) {
-	records := []*model.Record{{Copies: []model.Copy{{Node: 0, Run: 10}, {Node: 1, Run: 11}}}}
-	dumps := []*wire.RecordDump{{Address: wire.NodeAddress{Run: 10}, Records: records}, {Address: wire.NodeAddress{Run: 11}, Records: records}}
-	require.NoError(t, checkDumps(&model.Definition{NodeNames: []string{"a", "b"}}, dumps))
-	slices.Reverse(dumps)
-	require.ErrorContains(t, checkDumps(&model.Definition{NodeNames: []string{"b", "a"}}, dumps), "b as node 1, and the cluster file as node 0")
-}
-
 func TestBootstrapRefusesAnotherPartitionCountThanTheLeadersFile(t *testing.T) {
 	service := NewService(&testDriver{}, config.NewCluster(8), slog.New(slog.DiscardHandler))
 	service.BecomeLeader(1, 5)
@@ -56,10 +47,4 @@ func TestBootstrapRefusesAnotherPartitionCountThanTheLeadersFile(t *testing.T) {
 	service.leader.Bootstrap(config.NewCluster(16), func(_ api.Bootstrap, err error) { refusal = err })
 	require.ErrorContains(t, refusal, "has 8 partitions, and this one has 16")
 	require.True(t, service.leader.command.IsEmpty())
-}
-
-func TestRebuildRefusesVersion1DisksBesideAnotherBootstrap(t *testing.T) {
-	foreign, records := &model.Definition{NodeNames: []string{"a", "b"}, Origin: 7}, []*model.Record{{}}
-	dumps := []*wire.RecordDump{{Records: records}, {Records: records, Definition: foreign}}
-	require.ErrorContains(t, checkDumps(foreign, dumps), "groups [[a] [b]]")
 }

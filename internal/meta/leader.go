@@ -68,8 +68,8 @@ type Leader struct {
 	diskChecks map[string]*diskCheck
 	// messageTimes holds the time of each node's last message, by name, whether or not its run is registered.
 	messageTimes map[string]time.Duration
-	// dumps is not nil while a rebuild collects the nodes' records, by name.
-	dumps map[string]*wire.RecordDump
+	// metadataRebuild is nil unless `salvor meta rebuild` is running.
+	metadataRebuild *metadataRebuild
 
 	commits    commitState
 	definition definitionState
@@ -196,9 +196,7 @@ func (l *Leader) tick() {
 	l.updateDemand()
 	l.expireFormerPeriods()
 	l.maintainRoster()
-	l.tickRelocations()
 	l.tickRetainedState()
-	l.tickImages()
 	for deadline, partition := range l.timers.takeExpired(l.now) {
 		if state := &l.partitions[partition]; state.wakeAt == deadline {
 			state.wakeAt = 0

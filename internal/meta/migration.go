@@ -25,7 +25,7 @@ func (l *Leader) maybeProposeMigration() {
 		stored, l.command.Addresses = l.cluster, listFileAddresses(l.file, l.cluster)
 	}
 	next := *stored
-	next.Version, next.UpgradeTermOffset = model.MinClusterVersion, l.state.TermOffset
+	next.Version = model.MinClusterVersion
 	l.logger.Info("migrating the metadata", "cluster_version", next.Version)
 	l.proposeDefinition(&next)
 }

@@ -174,7 +174,5 @@ func (l *Leader) completeChange(change *metastate.Change) {
 			change.Event.Complete(record, next, l.getCorrectedWallTime())
 		}
 		l.stampCopying(next)
-		committed := l.partitions[next.Partition].GetKnownCommitted(&l.state.Partitions[next.Partition])
-		next.FormerRuns = l.state.ListFormerRuns(record, next, committed)
 	}
 }

@@ -14,7 +14,7 @@ func (l *Leader) newPlanner() planner.Planner {
 		Clock: l.driver, GetCorrectedWallTime: l.getCorrectedWallTime, State: l.state, StartedAt: l.startedAt, GetBallotBase: l.getBallotBase,
 		IsImpaired: l.isImpaired, IsCutOff: l.detector.IsCutOff, CanStoreEntries: l.canStoreEntries, MayBePrimary: l.mayBePrimary,
 		LacksCopy: l.lacksCopy, IsNewCopy: l.isNewCopy, ListUnheardHolders: l.listUnheardHolders,
-		MayRecover: l.mayRecover, IsRecoveringMany: l.isRecoveringMany, HasRelocationQuorum: l.hasRelocationQuorum,
+		MayRecover: l.mayRecover, IsRecoveringMany: l.isRecoveringMany,
 		GrantRole: l.grantRole, PlanNewCopy: l.planNewCopy, PlanLearners: l.planLearners, IsDraining: l.isDraining, FindRunFailure: l.findRunFailure,
 		DescribeImpairment: func(node model.NodeID) string { return l.DescribeImpairment(l.detector.GetVerdict(node)) },
 		IsLive:             func(node model.NodeID) bool { return l.getSession(node).isLive() },
@@ -34,7 +34,7 @@ func (l *Leader) newPlanner() planner.Planner {
 func (l *Leader) getView(record *model.Record) planner.View {
 	return planner.View{
 		Record: record, Progress: &l.partitions[record.Partition].Progress, Now: l.now, NodeReturnedAt: l.massRecovery.nodeReturnedAt,
-		Definition: l.cluster, SyncedDefinition: l.definition.relocations.synced, Verdicts: l.marks.verdicts,
+		Definition: l.cluster, Verdicts: l.marks.verdicts,
 		ServerRun: l.getServerRun(record.Partition),
 	}
 }
@@ -71,11 +71,6 @@ func (l *Leader) queueActions(partition model.PartitionID, actions *planner.Acti
 	}
 	if actions.ChangesLimit {
 		l.proposeLimit(partition)
-	}
-	if pending := l.definition.relocations.pending; actions.EndsRelocation {
-		delete(pending, partition)
-	} else if actions.Relocation != (model.Relocation{}) {
-		pending[partition] = actions.Relocation
 	}
 	if actions.ReadsArchive {
 		l.requestArchiveEvidence(partition)

@@ -171,7 +171,7 @@ func mergeViews(file *config.Cluster, states []*metastate.State, views []*wire.N
 	}
 	for _, view := range views {
 		if isOfOrigin(view, state.Definition) {
-			mergeRecords(state, listValidRecords(&view.Dump, len(state.Partitions)))
+			mergeRecords(state, view.Dump.ListValidRecords(len(state.Partitions)))
 		}
 	}
 	presumeFirstPlacement(state)

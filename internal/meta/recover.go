@@ -152,8 +152,6 @@ func (l *Leader) Approve(partition model.PartitionID, token, operator string, do
 			refuse(fmt.Errorf("%s, so the token cannot be compared with the loss report: repeat the approval", api.ArchiveReadOverdueMessage))
 		case !matchesToken(loss, token):
 			refuse(errStaleToken)
-		case l.checkDeferredRegistrations() != nil:
-			refuse(l.checkDeferredRegistrations())
 		case l.checkServerArchiveAccess(&findings[0]) != nil:
 			refuse(l.checkServerArchiveAccess(&findings[0]))
 		case l.lacksDirectoryWaiver(&findings[0], token):

@@ -81,10 +81,6 @@ func (l *Leader) handleRegister(connection Connection, request wire.Register) {
 		l.proposeRegistration(connection, request)
 	case request.Address.Run == l.getRun(node):
 		l.answerRegistration(connection.ID, &request)
-	case l.isReturnedDisk(connection, &request):
-		l.driver.SendNode(connection.ID, newDumpTask())
-	case l.needsApprovalCheck(connection, &request):
-		l.requestApprovalCheck(connection, node)
 	case l.isChallenge(&request):
 		l.handleChallenge(connection, &request)
 	default:
@@ -178,15 +174,4 @@ func (l *Leader) answerRegistration(connection uint64, request *wire.Register) {
 		reply.IsMassRecovery = l.isRecoveringMany()
 	}
 	l.driver.SendNode(connection, reply)
-}
-
-// sendRebuiltGeneration repeats the answer to the registration of node's run if a rebuild may have raised its generation since.
-// It must precede every assignment and fence on connection, so that the run's evidence has the stored generation.
-func (l *Leader) sendRebuiltGeneration(connection uint64, node model.NodeID) {
-	if stored := l.state.GetNode(node); stored.Generation >= unknownGenerationLead {
-		run := stored.Address.Run
-		l.driver.SendNode(connection, &wire.Registered{
-			Run: run, Generation: stored.Generation, Current: run, IsUnstored: stored.HasUnstoredRun(), Epoch: l.state.Applied.Epoch,
-		})
-	}
 }

@@ -122,7 +122,7 @@ func (s *Service) applyAtCommit(position model.Revision, command *metastate.Comm
 
 func (s *Service) applyCommand(revision model.Revision, command *metastate.Command) error {
 	s.sampleProgress(command.Progress)
-	if s.leader != nil && s.leader.isRecoveringMany() && command.ReturnedDisk == nil {
+	if s.leader != nil && s.leader.isRecoveringMany() {
 		s.state.ApplyInParallel(revision, command, s.driver.RunParallel)
 	} else {
 		s.state.Apply(revision, command)

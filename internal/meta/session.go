@@ -58,12 +58,6 @@ type session struct {
 	refusalAlarmUntil time.Duration
 	// evidenceAlarmUntil is renewed while a partition waits too long for the run's evidence.
 	evidenceAlarmUntil time.Duration
-	// unusableDump is the connection of a returned disk whose records cannot be merged, or 0.
-	unusableDump uint64
-	// requestedDump is the last connection of requestApprovalCheck, and checkedDump the last that has passed checkApprovals.
-	requestedDump, checkedDump uint64
-	// hasReturnedUnheard is set once the node has sent a dump for mergeReturnedDisk, which compares it with the approvals.
-	hasReturnedUnheard bool
 	// stoppedRun is the last run that a registration has shown to have stopped cleanly, or 0.
 	stoppedRun model.RunID
 	// drainingRun is the run whose drain this leader has proposed.
@@ -129,11 +123,11 @@ func (l *Leader) markNodeDirty(session *session) {
 // HandleNodeMessage handles a message from a process of a node.
 func (l *Leader) HandleNodeMessage(connection Connection, message wire.Message) {
 	l.now = l.driver.Now()
-	if l.dumps != nil && connection.ID > l.connections[connection.Name] {
-		l.driver.SendNode(connection.ID, newDumpTask()) // The running rebuild has asked only the earlier connections.
-	}
 	l.connections[connection.Name] = max(l.connections[connection.Name], connection.ID)
 	l.messageTimes[connection.Name] = l.now
+	if l.handleRebuildReply(connection, message) {
+		return
+	}
 	session := l.findSession(connection.Name)
 	isRegistered := session != nil && session.connection == connection.ID
 	switch message := message.(type) {
@@ -156,11 +150,6 @@ func (l *Leader) HandleNodeMessage(connection Connection, message wire.Message) 
 	case *wire.TaskReply:
 		if message.Lineage != nil {
 			l.finishDiskCheck(connection, message)
-		} else if message.Dump != nil && l.dumps != nil {
-			l.dumps[connection.Name] = message.Dump
-		} else if message.Dump != nil && session != nil {
-			l.checkApprovals(connection, session, message.Dump)
-			l.mergeReturnedDisk(connection, session, message.Dump)
 		} else if isRegistered {
 			l.collectReply(message.ID, session.node, message)
 		} else {
@@ -242,7 +231,6 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 		return
 	}
 	if connection.ID != session.connection || heartbeat.Resume {
-		l.sendRebuiltGeneration(connection.ID, session.node)
 		session.lineage = newLineageCursor(disk)
 	}
 	session.connection = connection.ID

@@ -31,16 +31,13 @@ type Definition struct {
 	FormerLease, FormerIsolationTimeout time.Duration
 	// Origin tells apart the bootstraps that used one cluster ID. It is nonzero.
 	Origin uint64
-	// Relocations holds the last relocation of each partition that has had one, sorted by partition.
-	Relocations []Relocation
-	// A later definition takes effect only once RelocationQuorum nodes have synced it. FormerRelocationQuorum is the
-	// higher one of the preceding definition, which still applies to this one, or 0.
-	RelocationQuorum, FormerRelocationQuorum int
+
+	Relocations                              RetiredList
+	RelocationQuorum, FormerRelocationQuorum RetiredNumber
 	// RestoreSource is nil unless `salvor restore` has filled the cluster.
-	RestoreSource *RestoreSource
-	Retained      RetainedState
-	// UpgradeTermOffset is the term offset of the last `meta rebuild` before the upgrade to cluster version 3, or 0.
-	UpgradeTermOffset uint64
+	RestoreSource     *RestoreSource
+	Retained          RetainedState
+	UpgradeTermOffset RetiredNumber
 }
 
 // GetOrigin returns Origin, or 0 if the receiver is nil.

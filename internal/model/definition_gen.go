@@ -31,16 +31,21 @@ func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.FormerLease)
 	o = msgp.AppendDuration(o, z.FormerIsolationTimeout)
 	o = msgp.AppendUint64(o, z.Origin)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Relocations)))
-	for za0002 := range z.Relocations {
-		o, err = z.Relocations[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Relocations", za0002)
-			return
-		}
+	o, err = z.Relocations.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Relocations")
+		return
 	}
-	o = msgp.AppendInt(o, z.RelocationQuorum)
-	o = msgp.AppendInt(o, z.FormerRelocationQuorum)
+	o, err = z.RelocationQuorum.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RelocationQuorum")
+		return
+	}
+	o, err = z.FormerRelocationQuorum.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FormerRelocationQuorum")
+		return
+	}
 	if z.RestoreSource == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -55,7 +60,11 @@ func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Retained")
 		return
 	}
-	o = msgp.AppendUint64(o, z.UpgradeTermOffset)
+	o, err = z.UpgradeTermOffset.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UpgradeTermOffset")
+		return
+	}
 	return
 }
 
@@ -157,28 +166,15 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Relocations.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Relocations")
 			return
 		}
-		if cap(z.Relocations) >= int(zb0004) {
-			z.Relocations = (z.Relocations)[:zb0004]
-		} else {
-			z.Relocations = make([]Relocation, zb0004)
-		}
-		for za0002 := range z.Relocations {
-			bts, err = z.Relocations[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Relocations", za0002)
-				return
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.RelocationQuorum, bts, err = msgp.ReadIntBytes(bts)
+		bts, err = z.RelocationQuorum.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "RelocationQuorum")
 			return
@@ -186,7 +182,7 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.FormerRelocationQuorum, bts, err = msgp.ReadIntBytes(bts)
+		bts, err = z.FormerRelocationQuorum.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "FormerRelocationQuorum")
 			return
@@ -221,7 +217,7 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.UpgradeTermOffset, bts, err = msgp.ReadUint64Bytes(bts)
+		bts, err = z.UpgradeTermOffset.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "UpgradeTermOffset")
 			return
@@ -247,17 +243,13 @@ func (z *Definition) Msgsize() (s int) {
 	for za0001 := range z.NodeNames {
 		s += msgp.StringPrefixSize + len(z.NodeNames[za0001])
 	}
-	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0002 := range z.Relocations {
-		s += z.Relocations[za0002].Msgsize()
-	}
-	s += msgp.IntSize + msgp.IntSize
+	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + z.Relocations.Msgsize() + z.RelocationQuorum.Msgsize() + z.FormerRelocationQuorum.Msgsize()
 	if z.RestoreSource == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.RestoreSource.Msgsize()
 	}
-	s += z.Retained.Msgsize() + msgp.Uint64Size
+	s += z.Retained.Msgsize() + z.UpgradeTermOffset.Msgsize()
 	return
 }
 

@@ -1,6 +1,8 @@
 package model
 
-//msgp:vartuple Copy LeaseHolder Record FormerRun
+import "slices"
+
+//msgp:vartuple Copy LeaseHolder Record
 
 // Role is what the metadata service allows one run of one node to do with its copy (I3).
 type Role uint8
@@ -94,8 +96,7 @@ type Record struct {
 	LostEntries []DecreeRange
 	// FailoversSince, if nonzero, is a ballot after which a witness that never stopped has decided every seal.
 	FailoversSince Ballot
-	// FormerRuns lists, oldest first, a run of each node whose copy has lost its grant or was recently removed.
-	FormerRuns []FormerRun
+	FormerRuns     RetiredList
 	// AwaitsArchive forbids the deletion of AcceptedBlocks unless the archive has answered the primary.
 	AwaitsArchive bool
 	// Adopted is the revision of the foreign record that a forced rebuild has kept for lack of another, or nil. A copy with that
@@ -104,16 +105,6 @@ type Record struct {
 	// OmittedBallots has, for each forced rebuild, the ballots between the record that it kept and its own. The history lacks
 	// their writes, and a copy whose record has one is foreign. It needs LineageVersion.
 	OmittedBallots BallotRanges
-}
-
-// FormerRun is a run that the disk Member has stored. Registration is the entry that registered it, or a later one.
-type FormerRun struct {
-	Member       Member
-	Run          RunID
-	Registration Revision
-	// Ballot and Decree, if nonzero, identify an entry that was committed when Member was in the write set.
-	Ballot Ballot
-	Decree Decree
 }
 
 // FindCopy returns node's element of Copies, or nil.
@@ -134,6 +125,12 @@ func (r *Record) FindServer() *Copy {
 		}
 	}
 	return nil
+}
+
+// IsSuspended reports whether a forced rebuild has stored the record. It is open, and its write set has generation 0, which is
+// no disk's, so the partition has no witness.
+func (r *Record) IsSuspended() bool {
+	return r.Rebuilt && !slices.ContainsFunc(r.WriteSet, func(member Member) bool { return member.Generation != 0 })
 }
 
 // IsAccepted reports whether an operator approved the loss of block.

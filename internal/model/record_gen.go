@@ -125,106 +125,6 @@ func (z *Copy) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *FormerRun) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o, err = z.Member.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Member")
-		return
-	}
-	o = msgp.AppendUint64(o, uint64(z.Run))
-	o, err = z.Registration.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Registration")
-		return
-	}
-	o = msgp.AppendUint64(o, uint64(z.Ballot))
-	o = msgp.AppendUint64(o, uint64(z.Decree))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *FormerRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Member.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Member")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Run")
-				return
-			}
-			z.Run = RunID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Registration.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Registration")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ballot")
-				return
-			}
-			z.Ballot = Ballot(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Decree")
-				return
-			}
-			z.Decree = Decree(zb0004)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = SkipZeroField(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *FormerRun) Msgsize() (s int) {
-	s = 1 + z.Member.Msgsize() + msgp.Uint64Size + z.Registration.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *LeaseHolder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -395,13 +295,10 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, uint64(z.FailoversSince))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerRuns)))
-	for za0010 := range z.FormerRuns {
-		o, err = z.FormerRuns[za0010].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "FormerRuns", za0010)
-			return
-		}
+	o, err = z.FormerRuns.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FormerRuns")
+		return
 	}
 	o = msgp.AppendBool(o, z.AwaitsArchive)
 	if z.Adopted == nil {
@@ -414,11 +311,11 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OmittedBallots)))
-	for za0011 := range z.OmittedBallots {
+	for za0010 := range z.OmittedBallots {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.OmittedBallots[za0011].First))
-		o = msgp.AppendUint64(o, uint64(z.OmittedBallots[za0011].Last))
+		o = msgp.AppendUint64(o, uint64(z.OmittedBallots[za0010].First))
+		o = msgp.AppendUint64(o, uint64(z.OmittedBallots[za0010].Last))
 	}
 	return
 }
@@ -756,23 +653,10 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0018 uint32
-		zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.FormerRuns.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "FormerRuns")
 			return
-		}
-		if cap(z.FormerRuns) >= int(zb0018) {
-			z.FormerRuns = (z.FormerRuns)[:zb0018]
-		} else {
-			z.FormerRuns = make([]FormerRun, zb0018)
-		}
-		for za0010 := range z.FormerRuns {
-			bts, err = z.FormerRuns[za0010].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "FormerRuns", za0010)
-				return
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -804,50 +688,50 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0019 uint32
-		zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0018 uint32
+		zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "OmittedBallots")
 			return
 		}
-		if cap(z.OmittedBallots) >= int(zb0019) {
-			z.OmittedBallots = (z.OmittedBallots)[:zb0019]
+		if cap(z.OmittedBallots) >= int(zb0018) {
+			z.OmittedBallots = (z.OmittedBallots)[:zb0018]
 		} else {
-			z.OmittedBallots = make(BallotRanges, zb0019)
+			z.OmittedBallots = make(BallotRanges, zb0018)
 		}
-		for za0011 := range z.OmittedBallots {
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for za0010 := range z.OmittedBallots {
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "OmittedBallots", za0011)
+				err = msgp.WrapError(err, "OmittedBallots", za0010)
 				return
 			}
-			for zb0020 > 0 {
+			for zb0019 > 0 {
+				{
+					var zb0020 uint64
+					zb0020, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "OmittedBallots", za0010, "First")
+						return
+					}
+					z.OmittedBallots[za0010].First = Ballot(zb0020)
+				}
+				if zb0019--; zb0019 == 0 {
+					break
+				}
 				{
 					var zb0021 uint64
 					zb0021, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "OmittedBallots", za0011, "First")
+						err = msgp.WrapError(err, "OmittedBallots", za0010, "Last")
 						return
 					}
-					z.OmittedBallots[za0011].First = Ballot(zb0021)
+					z.OmittedBallots[za0010].Last = Ballot(zb0021)
 				}
-				if zb0020--; zb0020 == 0 {
+				if zb0019--; zb0019 == 0 {
 					break
 				}
-				{
-					var zb0022 uint64
-					zb0022, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "OmittedBallots", za0011, "Last")
-						return
-					}
-					z.OmittedBallots[za0011].Last = Ballot(zb0022)
-				}
-				if zb0020--; zb0020 == 0 {
-					break
-				}
-				for ; zb0020 > 0; zb0020-- {
+				for ; zb0019 > 0; zb0019-- {
 					bts, err = SkipZeroField(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -914,11 +798,7 @@ func (z *Record) Msgsize() (s int) {
 	for za0009 := range z.LostEntries {
 		s += z.LostEntries[za0009].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0010 := range z.FormerRuns {
-		s += z.FormerRuns[za0010].Msgsize()
-	}
-	s += msgp.BoolSize
+	s += msgp.Uint64Size + z.FormerRuns.Msgsize() + msgp.BoolSize
 	if z.Adopted == nil {
 		s += msgp.NilSize
 	} else {

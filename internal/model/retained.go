@@ -2,23 +2,16 @@ package model
 
 import "time"
 
-//msgp:vartuple RetainedState RetainedDisk RetainedPolicy
+//msgp:vartuple RetainedState RetainedPolicy
 
-// RetainedState is the part of the metadata service's state that no record implies. Each node stores it with the
-// Definition, so that `salvor meta rebuild` can restore it.
+// RetainedState holds the operators' decisions that no record implies. Each node stores it with the Definition, so that a
+// forced rebuild keeps them without any snapshot.
 type RetainedState struct {
 	// Decommissioned lists, in order, the nodes that an operator has decommissioned.
 	Decommissioned []NodeID
-	FormerDisks    []RetainedDisk
+	FormerDisks    RetiredList
 	Policy         RetainedPolicy
-	// ShortDisks lists the former disks that must reach a known log end to resume. FormerDisks omits them, so none resumes after a rebuild.
-	ShortDisks []RetainedDisk
-}
-
-// RetainedDisk is a generation that another disk ended.
-type RetainedDisk struct {
-	Member  Member
-	LastRun RunID
+	ShortDisks     RetiredList
 }
 
 // RetainedPolicy is the operator's settings for the rebuild of copies.

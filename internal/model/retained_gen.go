@@ -7,67 +7,6 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *RetainedDisk) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Member.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Member")
-		return
-	}
-	o = msgp.AppendUint64(o, uint64(z.LastRun))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RetainedDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Member.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Member")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LastRun")
-				return
-			}
-			z.LastRun = RunID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = SkipZeroField(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *RetainedDisk) Msgsize() (s int) {
-	s = 1 + z.Member.Msgsize() + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *RetainedPolicy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -156,32 +95,20 @@ func (z *RetainedState) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Decommissioned {
 		o = msgp.AppendUint32(o, uint32(z.Decommissioned[za0001]))
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
-	for za0002 := range z.FormerDisks {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.FormerDisks[za0002].Member.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "FormerDisks", za0002, "Member")
-			return
-		}
-		o = msgp.AppendUint64(o, uint64(z.FormerDisks[za0002].LastRun))
+	o, err = z.FormerDisks.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FormerDisks")
+		return
 	}
 	o, err = z.Policy.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Policy")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.ShortDisks)))
-	for za0003 := range z.ShortDisks {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.ShortDisks[za0003].Member.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "ShortDisks", za0003, "Member")
-			return
-		}
-		o = msgp.AppendUint64(o, uint64(z.ShortDisks[za0003].LastRun))
+	o, err = z.ShortDisks.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ShortDisks")
+		return
 	}
 	return
 }
@@ -220,53 +147,10 @@ func (z *RetainedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.FormerDisks.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "FormerDisks")
 			return
-		}
-		if cap(z.FormerDisks) >= int(zb0004) {
-			z.FormerDisks = (z.FormerDisks)[:zb0004]
-		} else {
-			z.FormerDisks = make([]RetainedDisk, zb0004)
-		}
-		for za0002 := range z.FormerDisks {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "FormerDisks", za0002)
-				return
-			}
-			for zb0005 > 0 {
-				bts, err = z.FormerDisks[za0002].Member.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FormerDisks", za0002, "Member")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				{
-					var zb0006 uint64
-					zb0006, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "FormerDisks", za0002, "LastRun")
-						return
-					}
-					z.FormerDisks[za0002].LastRun = RunID(zb0006)
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = SkipZeroField(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -279,53 +163,10 @@ func (z *RetainedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.ShortDisks.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ShortDisks")
 			return
-		}
-		if cap(z.ShortDisks) >= int(zb0007) {
-			z.ShortDisks = (z.ShortDisks)[:zb0007]
-		} else {
-			z.ShortDisks = make([]RetainedDisk, zb0007)
-		}
-		for za0003 := range z.ShortDisks {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ShortDisks", za0003)
-				return
-			}
-			for zb0008 > 0 {
-				bts, err = z.ShortDisks[za0003].Member.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ShortDisks", za0003, "Member")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				{
-					var zb0009 uint64
-					zb0009, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "ShortDisks", za0003, "LastRun")
-						return
-					}
-					z.ShortDisks[za0003].LastRun = RunID(zb0009)
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				for ; zb0008 > 0; zb0008-- {
-					bts, err = SkipZeroField(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -344,13 +185,6 @@ func (z *RetainedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RetainedState) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Decommissioned) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
-	for za0002 := range z.FormerDisks {
-		s += 1 + z.FormerDisks[za0002].Member.Msgsize() + msgp.Uint64Size
-	}
-	s += z.Policy.Msgsize() + msgp.ArrayHeaderSize
-	for za0003 := range z.ShortDisks {
-		s += 1 + z.ShortDisks[za0003].Member.Msgsize() + msgp.Uint64Size
-	}
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Decommissioned) * (msgp.Uint32Size)) + z.FormerDisks.Msgsize() + z.Policy.Msgsize() + z.ShortDisks.Msgsize()
 	return
 }

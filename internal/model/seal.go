@@ -25,9 +25,8 @@ type Seal struct {
 	// Approved is set when an operator accepted a loss, in this seal or in one that it subsumes.
 	Approved bool
 	// Pruned applies to the ballots from the preceding seal's Fence up to, and excluding, Position.Ballot.
-	Pruned Pruning
-	// ApprovalTime, if nonzero, is the corrected wall time of the approval.
-	ApprovalTime int64
+	Pruned       Pruning
+	ApprovalTime RetiredNumber
 }
 
 // LastSeal returns the newest seal.

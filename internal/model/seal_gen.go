@@ -48,7 +48,11 @@ func (z *Seal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendBool(o, z.Approved)
 	o = msgp.AppendUint8(o, uint8(z.Pruned))
-	o = msgp.AppendInt64(o, z.ApprovalTime)
+	o, err = z.ApprovalTime.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ApprovalTime")
+		return
+	}
 	return
 }
 
@@ -109,7 +113,7 @@ func (z *Seal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ApprovalTime, bts, err = msgp.ReadInt64Bytes(bts)
+		bts, err = z.ApprovalTime.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ApprovalTime")
 			return
@@ -131,6 +135,6 @@ func (z *Seal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Seal) Msgsize() (s int) {
-	s = 1 + z.Position.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size + msgp.Int64Size
+	s = 1 + z.Position.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size + z.ApprovalTime.Msgsize()
 	return
 }

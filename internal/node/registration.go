@@ -125,9 +125,6 @@ func (n *Node) sendRegistration() {
 
 func (n *Node) handleRegistered(reply *wire.Registered) {
 	state := &n.identity
-	if n.isActive() && reply.Run == state.current.Run && reply.Current == reply.Run && reply.Generation > state.current.Generation {
-		n.adoptGeneration(reply.Generation)
-	}
 	switch {
 	case reply.Run != n.getRequestedIdentity().Run || state.phase == phaseStoring:
 	case reply.Refusal != "":
@@ -153,12 +150,4 @@ func (n *Node) handleRegistered(reply *wire.Registered) {
 		}
 		n.sendHeartbeat(n.driver.Now())
 	}
-}
-
-// adoptGeneration takes the generation that a rebuild has given this run's disk, as a restart would. No earlier write set names
-// it, so the disk is a witness only in the write sets that it joins afterwards.
-func (n *Node) adoptGeneration(generation model.Generation) {
-	n.options.Logger.Info("a rebuild of the metadata has raised the generation", "generation", generation, "previous", n.identity.current.Generation)
-	n.identity.current.Generation = generation
-	n.logRun()
 }

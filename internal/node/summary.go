@@ -23,8 +23,8 @@ func (n *Node) getStats() wire.NodeStats {
 		BytesCopied: n.entryBytesCopied + tables.BytesCopied, BytesRemaining: tables.BytesRemaining, TableBytes: tables.TableBytes,
 		DiskUnusable: n.isDiskUnusable(), Alarms: n.listAlarms(), Archive: n.getArchiveStats(),
 	}
-	if synced := n.files.syncedDefinition; synced != nil {
-		stats.SyncedDefinition, stats.UsesReserve = synced.Revision, n.reserve.isInUse
+	if n.files.syncedDefinition != nil {
+		stats.UsesReserve = n.reserve.isInUse
 	}
 	if err := n.getLocalError(); err != nil {
 		stats.LocalError = err.Error()

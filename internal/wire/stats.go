@@ -16,9 +16,8 @@ type NodeStats struct {
 	// Alarms describes the late survivors that contradicted a decision.
 	Alarms []string
 	// LocalError describes the error that keeps the node from using its files, or is empty.
-	LocalError string
-	// SyncedDefinition is the revision of the definition on the node's disk.
-	SyncedDefinition model.Revision
+	LocalError       string
+	SyncedDefinition model.RetiredList
 	// Archive is nil without an archive.
 	Archive *ArchiveStats
 	// UsesReserve is set while the disk has only the space that deletes need.

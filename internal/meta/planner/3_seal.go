@@ -23,14 +23,6 @@ func (p *Planner) newSealedRecord(
 ) *model.Record {
 	next := metastate.NewEpoch(record)
 	seal := model.Seal{Position: decision.Point, Fence: fence, Time: p.GetCorrectedWallTime(), Approved: event.Loss != nil}
-	if seal.Approved {
-		if seal.ApprovalTime = seal.Time; record.Sealed && event.Loss.Last < record.LostThrough {
-			// This report lacks the decrees of the previous one, so it covers no later write of theirs.
-			seal.ApprovalTime = cmp.Or(record.LastSeal().ApprovalTime, getImplicitApprovalTime(record.LastSeal()), seal.Time)
-		}
-	} else if last := record.LastSeal(); last.Position.Decree >= seal.Position.Decree {
-		seal.ApprovalTime = getImplicitApprovalTime(last) // AppendSeal inherits only a stored ApprovalTime.
-	}
 	// A fast clock dates a seal uncorrected at the bootstrap and in cluster version 2. The correction must not reverse their order.
 	seal.Time = max(seal.Time, min(p.Clock.GetWallTime(), record.LastSeal().Time+1))
 	next.Seals, next.Sealed, next.Ballot, next.Rebuilt = metastate.AppendSeal(record, seal), true, fence, false
@@ -55,14 +47,6 @@ func (p *Planner) newSealedRecord(
 	metastate.RevokeRoles(next)
 	event.Rule, event.Point, event.Evidence = string(decision.Rule), decision.Point, metastate.SummarizeSurvivors(decision.Survivors)
 	return next
-}
-
-// getImplicitApprovalTime returns seal.Time if seal is approved and has no ApprovalTime, as after an upgrade or a restore, and otherwise 0.
-func getImplicitApprovalTime(seal model.Seal) int64 {
-	if seal.Approved && seal.ApprovalTime == 0 {
-		return seal.Time
-	}
-	return 0
 }
 
 // addUnfencedPrimary makes the successors of primary await its isolation timeout.

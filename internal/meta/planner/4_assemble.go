@@ -91,8 +91,6 @@ func (p *Planner) planSealed(record *model.Record) {
 			p.enterPhaseIf(assemblingCount > 0 || p.IsRestoring, record, PhaseAssembling)
 		case assemblingCount > 0 && p.Now < completedAt+readerDelay:
 			p.setDeadline(completedAt + readerDelay)
-		case record.LastSeal().Approved && !p.requestRelocation(record, successor) && p.HasRelocationQuorum():
-			// A lone reader acknowledges no write, so it does not wait for nodes that are down.
 		case record.LastSeal().Approved && p.awaitUnfencedPrimary(record, complete):
 			// No mark holder keeps the old write set from committing.
 		case !p.awaitLeases(record, successor.Run):

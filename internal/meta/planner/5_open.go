@@ -68,9 +68,6 @@ func (p *Planner) proposeOpen(next *model.Record, writable []*model.Copy, seal *
 	optional := slices.DeleteFunc(writable[2:], func(holder *model.Copy) bool { return p.IsImpaired(holder.Node) })
 	writable = writable[:2+len(optional)]
 	members := writable[:min(len(writable), model.ReplicaCount)]
-	if !p.requestRelocation(next, members...) {
-		return
-	}
 	for index, member := range members {
 		role := model.RoleBackup
 		if index == 0 {
@@ -116,25 +113,4 @@ func (p *Planner) rankPrimary(holder *model.Copy) int {
 	default:
 		return 1
 	}
-}
-
-// requestRelocation reports whether replicas may serve the sealed record. If not, the plan awaits the relocation.
-func (p *Planner) requestRelocation(record *model.Record, replicas ...*model.Copy) (isInEffect bool) {
-	p.actions.EndsRelocation = hasFormerMember(record, replicas) ||
-		p.SyncedDefinition.FindRelocation(record.Partition) == record.GetRelocation()
-	if !p.actions.EndsRelocation {
-		p.actions.Relocation = record.GetRelocation()
-	}
-	return p.actions.EndsRelocation
-}
-
-// hasFormerMember reports whether one of replicas is in record's last write set. For a partition that has never been
-// open, its first placement stands for that.
-func hasFormerMember(record *model.Record, replicas []*model.Copy) bool {
-	return slices.ContainsFunc(replicas, func(replica *model.Copy) bool {
-		if len(record.WriteSet) == 0 {
-			return slices.Index(record.Copies, *replica) < model.ReplicaCount
-		}
-		return slices.Contains(record.WriteSet, replica.GetMember())
-	})
 }

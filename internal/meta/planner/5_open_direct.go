@@ -59,7 +59,7 @@ func (p *Planner) planDirectOpen(record *model.Record, decision *recovery.Decisi
 	}
 	ready := p.listReadyCopies(record, decision.Point, decision.ListNodeSurvivors())
 	slices.SortFunc(ready, func(a, b *model.Copy) int { return p.comparePrimaries(record, a, b) })
-	if len(ready) < 2 || !hasFormerMember(record, ready[:2]) {
+	if len(ready) < 2 {
 		return false
 	}
 	if deadline := p.getThirdCopyDeadline(record, len(ready)); p.Now < deadline {

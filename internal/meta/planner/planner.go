@@ -39,7 +39,7 @@ type Cluster struct {
 
 	IsLive, IsImpaired, IsCutOff, HasLocalError, CanStoreEntries, MayBePrimary, IsDraining func(model.NodeID) bool
 
-	IsRecoveringMany, HasRelocationQuorum func() bool
+	IsRecoveringMany func() bool
 
 	MayRecover         func(model.PartitionID) bool
 	HoldsRole          func(model.Copy) bool
@@ -82,10 +82,9 @@ type View struct {
 	ServerRun model.RunID
 	// NodeReturnedAt is the last time at which a node that was down became live.
 	NodeReturnedAt time.Duration
-	// Definition has the longest periods that a renewal may still grant. SyncedDefinition is the newest that a quorum of
-	// nodes is known to have synced, or nil.
-	Definition, SyncedDefinition *model.Definition
-	Verdicts                     recovery.MarkVerdicts
+	// Definition has the longest periods that a renewal may still grant.
+	Definition *model.Definition
+	Verdicts   recovery.MarkVerdicts
 }
 
 // Actions is the result of one plan. It is valid until the Planner's next call.
@@ -99,9 +98,6 @@ type Actions struct {
 	Change metastate.Change
 	// StopsRenewals denies the present primary a renewal until Change is applied.
 	StopsRenewals bool
-	// Relocation, unless it is zero, must be synced before the partition can be served. EndsRelocation withdraws that request.
-	Relocation     model.Relocation
-	EndsRelocation bool
 	// The partition is to be planned again at Deadline, unless that is 0, and when one of AwaitedNodes is heard from.
 	Deadline     time.Duration
 	AwaitedNodes []model.NodeID

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -26,7 +25,6 @@ func AppendSealWithoutPruning(record *model.Record, seal model.Seal) []model.Sea
 		subsumed := earlier.Position.Decree >= seal.Position.Decree
 		if subsumed {
 			seal.Approved, seal.Pruned = seal.Approved || earlier.Approved, max(seal.Pruned, earlier.Pruned)
-			seal.ApprovalTime = cmp.Or(seal.ApprovalTime, earlier.ApprovalTime)
 		}
 		return subsumed
 	})

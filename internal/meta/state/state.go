@@ -30,7 +30,7 @@ func DecodeVersioned(data []byte, value msgp.Unmarshaler) error {
 func (c *Command) IsEmpty() bool {
 	return c.Rollback == "" && c.Rebuild == nil && c.Start == nil && c.Policy == nil && c.Roster == nil && c.Definition == nil && len(c.Addresses)+len(c.Recommissions)+len(c.Zones) == 0 &&
 		len(c.Registrations)+len(c.Decommissions)+len(c.Drains)+len(c.Changes)+len(c.Limits)+len(c.Progress)+len(c.Holders) == 0 &&
-		len(c.Donations)+len(c.Silences)+len(c.Images)+len(c.ReportedImages) == 0 && c.ReturnedDisk == nil && c.Time == 0
+		len(c.Donations)+len(c.Silences) == 0 && c.Time == 0
 }
 
 // Clone returns a copy that later commands do not change.
@@ -98,7 +98,6 @@ func (s *State) applyCommand(revision model.Revision, command *Command, applyCha
 	if command.ReturnedDisk != nil {
 		s.applyReturnedDisk(command.ReturnedDisk)
 	}
-	s.Unheard.applyImages(command)
 	for index := range command.Registrations {
 		s.applyRegistration(&command.Registrations[index])
 	}

@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false
 
-//msgp:vartuple UnheardDisks ReturnedDisk KnownRun HeardDisk HeardCopy HaltedLog
+//msgp:vartuple ReturnedDisk
 //msgp:vartuple FormerDisk NodeRecord State Change LimitChange HolderChange Command RebuildPolicy NodeZone
 //msgp:replace model.NodeID with:uint32
 //msgp:replace model.PartitionID with:uint32
@@ -68,85 +68,12 @@ type FormerDisk struct {
 	MinEnd uint64
 }
 
-// UnheardDisks is what the last metadata rebuild lacks.
-type UnheardDisks struct {
-	// Nodes lists the nodes that were gone, empty or known to have lost data, and whose disks have not returned.
-	Nodes []model.NodeID
-	// Quorum is the lowest relocation quorum of the disks that were heard.
-	Quorum int
-	// DefinitionRevision is the revision that the rebuild's definition had on its node.
-	DefinitionRevision model.Revision
-	// KnownRuns lists the runs that the rebuild knew the unheard nodes to have had.
-	KnownRuns []KnownRun
-	// HeardDisks, which is indexed by node, and HaltedLog let a returning disk expose an image that was heard.
-	HeardDisks []HeardDisk
-	HaltedLog  *HaltedLog
-}
-
-// HeardDisk is what a disk knew when a rebuild heard it, or when it returned.
-type HeardDisk struct {
-	Generation model.Generation
-	// Newest is the newest revision that it had seen.
-	Newest model.Revision
-	// Runs lists its runs that its identity or its records named, and Peers the other nodes in those records.
-	Runs  []model.RunID
-	Peers []model.NodeID
-	// Copies is emptied once IsImage is set and each of the partitions has a loss report.
-	Copies  []HeardCopy
-	IsImage bool
-	// EarlierRuns is that of its identity, and the last runs of the other generations that it has followed.
-	EarlierRuns []model.RunID
-	// ForgottenThrough and Leaderships are as in wire.RecordDump.
-	ForgottenThrough model.Revision
-	Leaderships      []model.Revision
-	// FormerDisks and ShortDisks are those of its definition, for every node.
-	FormerDisks []model.RetainedDisk
-	ShortDisks  []model.RetainedDisk
-}
-
-// HeardCopy is what a HeardDisk held of one partition.
-type HeardCopy struct {
-	Partition model.PartitionID
-	// Ballot is the highest of its record and its entries.
-	Ballot    model.Ballot
-	Committed model.Decree
-	// IsVerified is set for model.TailVerified.
-	IsVerified bool
-	// NextDecree, if nonzero, is the first decree that its log lacked.
-	NextDecree model.Decree
-	// Last is its last entry that may have been acknowledged. LastTime is at or after the Time of that entry.
-	Last     model.Position
-	LastTime int64
-}
-
-// HaltedLog identifies the entries of the log that a rebuild has replaced. Its fields are those of State.
-type HaltedLog struct {
-	Applied     model.Revision
-	Leaderships []model.Revision
-	TermOffset  uint64
-}
-
-// KnownRun is a run of the disk Member. Term and Index are upper bounds on those of the entry that registered it.
-// They are zero if it is only known that another disk has replaced Member after Run.
-type KnownRun struct {
-	Member model.Member
-	Run    model.RunID
-	Term   uint64
-	Index  uint64
-	// NamedAt, if nonzero, is the earliest entry that is known to name Run.
-	NamedAt model.Revision
-	// Source is the node whose record has NamedAt, unless the halted log has that entry.
-	Source model.NodeID
-}
-
-// ReturnedDisk is the disk of an element of UnheardDisks.Nodes. Quorum replaces UnheardDisks.Quorum.
+// ReturnedDisk is a disk that a metadata rebuild of cluster version 3 did not hear. Only the logs of that version have it.
 type ReturnedDisk struct {
-	Node   model.NodeID
-	Disk   FormerDisk
-	Quorum int
-	// Heard and KnownRuns are added to UnheardDisks.
-	Heard     HeardDisk
-	KnownRuns []KnownRun
+	Node             model.NodeID
+	Disk             FormerDisk
+	Quorum           model.RetiredNumber
+	Heard, KnownRuns model.RetiredList
 }
 
 // RebuildPolicy is the operator's settings for the rebuild. A zero field has its default.
@@ -174,8 +101,7 @@ type State struct {
 	Policy     RebuildPolicy
 	// Definition is nil before the bootstrap, and in format version 1.
 	Definition *model.Definition
-	// Unheard is zero before cluster version 3.
-	Unheard UnheardDisks
+	Unheard    model.RetiredList
 	// Time is the committed cluster time.
 	Time model.ClusterTime
 	// Lineage ends at Applied. It is empty before model.LineageVersion.
@@ -239,10 +165,8 @@ type Command struct {
 	// Time raises State.Time.
 	Time model.ClusterTime
 	// TermOffset raises State.TermOffset.
-	TermOffset uint64
-	// Images lists heard disks that are exposed, and ReportedImages those whose partitions all have a loss report.
-	Images         []model.NodeID
-	ReportedImages []model.NodeID
+	TermOffset             uint64
+	Images, ReportedImages model.RetiredList
 	// Start makes this the first entry of a model.Leadership. It needs model.LineageVersion.
 	Start *model.LeadershipStart
 	// Roster replaces State.Roster.

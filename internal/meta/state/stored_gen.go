@@ -274,13 +274,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, int64(z.Time))
 	o = msgp.AppendUint64(o, z.TermOffset)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Images)))
-	for za0013 := range z.Images {
-		o = msgp.AppendUint32(o, uint32(z.Images[za0013]))
+	o, err = z.Images.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Images")
+		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.ReportedImages)))
-	for za0014 := range z.ReportedImages {
-		o = msgp.AppendUint32(o, uint32(z.ReportedImages[za0014]))
+	o, err = z.ReportedImages.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ReportedImages")
+		return
 	}
 	if z.Start == nil {
 		o = msgp.AppendNil(o)
@@ -719,52 +721,18 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0019 uint32
-		zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Images.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Images")
 			return
 		}
-		if cap(z.Images) >= int(zb0019) {
-			z.Images = (z.Images)[:zb0019]
-		} else {
-			z.Images = make([]model.NodeID, zb0019)
-		}
-		for za0013 := range z.Images {
-			{
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Images", za0013)
-					return
-				}
-				z.Images[za0013] = model.NodeID(zb0020)
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0021 uint32
-		zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.ReportedImages.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ReportedImages")
 			return
-		}
-		if cap(z.ReportedImages) >= int(zb0021) {
-			z.ReportedImages = (z.ReportedImages)[:zb0021]
-		} else {
-			z.ReportedImages = make([]model.NodeID, zb0021)
-		}
-		for za0014 := range z.ReportedImages {
-			{
-				var zb0022 uint32
-				zb0022, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ReportedImages", za0014)
-					return
-				}
-				z.ReportedImages[za0014] = model.NodeID(zb0022)
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -889,7 +857,7 @@ func (z *Command) Msgsize() (s int) {
 	for za0012 := range z.Silences {
 		s += z.Silences[za0012].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Images) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.ReportedImages) * (msgp.Uint32Size))
+	s += msgp.Int64Size + msgp.Uint64Size + z.Images.Msgsize() + z.ReportedImages.Msgsize()
 	if z.Start == nil {
 		s += msgp.NilSize
 	} else {
@@ -971,515 +939,6 @@ func (z *FormerDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z FormerDisk) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *HaltedLog) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Applied.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaderships)))
-	for za0001 := range z.Leaderships {
-		o, err = z.Leaderships[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Leaderships", za0001)
-			return
-		}
-	}
-	o = msgp.AppendUint64(o, z.TermOffset)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *HaltedLog) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Applied.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Applied")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Leaderships")
-			return
-		}
-		if cap(z.Leaderships) >= int(zb0002) {
-			z.Leaderships = (z.Leaderships)[:zb0002]
-		} else {
-			z.Leaderships = make([]model.Revision, zb0002)
-		}
-		for za0001 := range z.Leaderships {
-			bts, err = z.Leaderships[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Leaderships", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.TermOffset, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "TermOffset")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = model.SkipZeroField(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *HaltedLog) Msgsize() (s int) {
-	s = 1 + z.Applied.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Leaderships {
-		s += z.Leaderships[za0001].Msgsize()
-	}
-	s += msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *HeardCopy) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendUint32(o, uint32(z.Partition))
-	o = msgp.AppendUint64(o, uint64(z.Ballot))
-	o = msgp.AppendUint64(o, uint64(z.Committed))
-	o = msgp.AppendBool(o, z.IsVerified)
-	o = msgp.AppendUint64(o, uint64(z.NextDecree))
-	o, err = z.Last.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Last")
-		return
-	}
-	o = msgp.AppendInt64(o, z.LastTime)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *HeardCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Partition")
-				return
-			}
-			z.Partition = model.PartitionID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ballot")
-				return
-			}
-			z.Ballot = model.Ballot(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Committed")
-				return
-			}
-			z.Committed = model.Decree(zb0004)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsVerified, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsVerified")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "NextDecree")
-				return
-			}
-			z.NextDecree = model.Decree(zb0005)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Last.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Last")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.LastTime, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LastTime")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = model.SkipZeroField(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *HeardCopy) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.Last.Msgsize() + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *HeardDisk) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
-	o = msgp.AppendUint32(o, uint32(z.Generation))
-	o, err = z.Newest.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Newest")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
-	for za0001 := range z.Runs {
-		o = msgp.AppendUint64(o, uint64(z.Runs[za0001]))
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
-	for za0002 := range z.Peers {
-		o = msgp.AppendUint32(o, uint32(z.Peers[za0002]))
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
-	for za0003 := range z.Copies {
-		o, err = z.Copies[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Copies", za0003)
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.IsImage)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierRuns)))
-	for za0004 := range z.EarlierRuns {
-		o = msgp.AppendUint64(o, uint64(z.EarlierRuns[za0004]))
-	}
-	o, err = z.ForgottenThrough.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ForgottenThrough")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaderships)))
-	for za0005 := range z.Leaderships {
-		o, err = z.Leaderships[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Leaderships", za0005)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
-	for za0006 := range z.FormerDisks {
-		o, err = z.FormerDisks[za0006].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "FormerDisks", za0006)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.ShortDisks)))
-	for za0007 := range z.ShortDisks {
-		o, err = z.ShortDisks[za0007].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "ShortDisks", za0007)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *HeardDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Generation")
-				return
-			}
-			z.Generation = model.Generation(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Newest.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Newest")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Runs")
-			return
-		}
-		if cap(z.Runs) >= int(zb0003) {
-			z.Runs = (z.Runs)[:zb0003]
-		} else {
-			z.Runs = make([]model.RunID, zb0003)
-		}
-		for za0001 := range z.Runs {
-			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Runs", za0001)
-					return
-				}
-				z.Runs[za0001] = model.RunID(zb0004)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Peers")
-			return
-		}
-		if cap(z.Peers) >= int(zb0005) {
-			z.Peers = (z.Peers)[:zb0005]
-		} else {
-			z.Peers = make([]model.NodeID, zb0005)
-		}
-		for za0002 := range z.Peers {
-			{
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Peers", za0002)
-					return
-				}
-				z.Peers[za0002] = model.NodeID(zb0006)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Copies")
-			return
-		}
-		if cap(z.Copies) >= int(zb0007) {
-			z.Copies = (z.Copies)[:zb0007]
-		} else {
-			z.Copies = make([]HeardCopy, zb0007)
-		}
-		for za0003 := range z.Copies {
-			bts, err = z.Copies[za0003].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Copies", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsImage, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsImage")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "EarlierRuns")
-			return
-		}
-		if cap(z.EarlierRuns) >= int(zb0008) {
-			z.EarlierRuns = (z.EarlierRuns)[:zb0008]
-		} else {
-			z.EarlierRuns = make([]model.RunID, zb0008)
-		}
-		for za0004 := range z.EarlierRuns {
-			{
-				var zb0009 uint64
-				zb0009, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "EarlierRuns", za0004)
-					return
-				}
-				z.EarlierRuns[za0004] = model.RunID(zb0009)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.ForgottenThrough.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ForgottenThrough")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Leaderships")
-			return
-		}
-		if cap(z.Leaderships) >= int(zb0010) {
-			z.Leaderships = (z.Leaderships)[:zb0010]
-		} else {
-			z.Leaderships = make([]model.Revision, zb0010)
-		}
-		for za0005 := range z.Leaderships {
-			bts, err = z.Leaderships[za0005].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Leaderships", za0005)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FormerDisks")
-			return
-		}
-		if cap(z.FormerDisks) >= int(zb0011) {
-			z.FormerDisks = (z.FormerDisks)[:zb0011]
-		} else {
-			z.FormerDisks = make([]model.RetainedDisk, zb0011)
-		}
-		for za0006 := range z.FormerDisks {
-			bts, err = z.FormerDisks[za0006].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "FormerDisks", za0006)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0012 uint32
-		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ShortDisks")
-			return
-		}
-		if cap(z.ShortDisks) >= int(zb0012) {
-			z.ShortDisks = (z.ShortDisks)[:zb0012]
-		} else {
-			z.ShortDisks = make([]model.RetainedDisk, zb0012)
-		}
-		for za0007 := range z.ShortDisks {
-			bts, err = z.ShortDisks[za0007].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ShortDisks", za0007)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = model.SkipZeroField(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *HeardDisk) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Newest.Msgsize() + msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
-	for za0003 := range z.Copies {
-		s += z.Copies[za0003].Msgsize()
-	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size)) + z.ForgottenThrough.Msgsize() + msgp.ArrayHeaderSize
-	for za0005 := range z.Leaderships {
-		s += z.Leaderships[za0005].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0006 := range z.FormerDisks {
-		s += z.FormerDisks[za0006].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0007 := range z.ShortDisks {
-		s += z.ShortDisks[za0007].Msgsize()
-	}
 	return
 }
 
@@ -1573,111 +1032,6 @@ func (z *HolderChange) Msgsize() (s int) {
 	for za0001 := range z.Holders {
 		s += z.Holders[za0001].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *KnownRun) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o, err = z.Member.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Member")
-		return
-	}
-	o = msgp.AppendUint64(o, uint64(z.Run))
-	o = msgp.AppendUint64(o, z.Term)
-	o = msgp.AppendUint64(o, z.Index)
-	o, err = z.NamedAt.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "NamedAt")
-		return
-	}
-	o = msgp.AppendUint32(o, uint32(z.Source))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *KnownRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Member.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Member")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Run")
-				return
-			}
-			z.Run = model.RunID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Term")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Index")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.NamedAt.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "NamedAt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Source")
-				return
-			}
-			z.Source = model.NodeID(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = model.SkipZeroField(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *KnownRun) Msgsize() (s int) {
-	s = 1 + z.Member.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.NamedAt.Msgsize() + msgp.Uint32Size
 	return
 }
 
@@ -2277,19 +1631,20 @@ func (z *ReturnedDisk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.Disk.Generation))
 	o = msgp.AppendUint64(o, uint64(z.Disk.LastRun))
 	o = msgp.AppendUint64(o, z.Disk.MinEnd)
-	o = msgp.AppendInt(o, z.Quorum)
+	o, err = z.Quorum.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Quorum")
+		return
+	}
 	o, err = z.Heard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Heard")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.KnownRuns)))
-	for za0001 := range z.KnownRuns {
-		o, err = z.KnownRuns[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "KnownRuns", za0001)
-			return
-		}
+	o, err = z.KnownRuns.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "KnownRuns")
+		return
 	}
 	return
 }
@@ -2365,7 +1720,7 @@ func (z *ReturnedDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Quorum, bts, err = msgp.ReadIntBytes(bts)
+		bts, err = z.Quorum.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Quorum")
 			return
@@ -2381,23 +1736,10 @@ func (z *ReturnedDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.KnownRuns.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "KnownRuns")
 			return
-		}
-		if cap(z.KnownRuns) >= int(zb0006) {
-			z.KnownRuns = (z.KnownRuns)[:zb0006]
-		} else {
-			z.KnownRuns = make([]KnownRun, zb0006)
-		}
-		for za0001 := range z.KnownRuns {
-			bts, err = z.KnownRuns[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "KnownRuns", za0001)
-				return
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2416,10 +1758,7 @@ func (z *ReturnedDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReturnedDisk) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + z.Heard.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.KnownRuns {
-		s += z.KnownRuns[za0001].Msgsize()
-	}
+	s = 1 + msgp.Uint32Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + z.Quorum.Msgsize() + z.Heard.Msgsize() + z.KnownRuns.Msgsize()
 	return
 }
 
@@ -2744,189 +2083,5 @@ func (z *State) Msgsize() (s int) {
 		s += z.Roster.Msgsize()
 	}
 	s += z.RosterRevision.Msgsize() + z.HolderRevision.Msgsize() + z.Confirmed.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *UnheardDisks) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-	for za0001 := range z.Nodes {
-		o = msgp.AppendUint32(o, uint32(z.Nodes[za0001]))
-	}
-	o = msgp.AppendInt(o, z.Quorum)
-	o, err = z.DefinitionRevision.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "DefinitionRevision")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.KnownRuns)))
-	for za0002 := range z.KnownRuns {
-		o, err = z.KnownRuns[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "KnownRuns", za0002)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.HeardDisks)))
-	for za0003 := range z.HeardDisks {
-		o, err = z.HeardDisks[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "HeardDisks", za0003)
-			return
-		}
-	}
-	if z.HaltedLog == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.HaltedLog.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "HaltedLog")
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *UnheardDisks) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Nodes")
-			return
-		}
-		if cap(z.Nodes) >= int(zb0002) {
-			z.Nodes = (z.Nodes)[:zb0002]
-		} else {
-			z.Nodes = make([]model.NodeID, zb0002)
-		}
-		for za0001 := range z.Nodes {
-			{
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Nodes", za0001)
-					return
-				}
-				z.Nodes[za0001] = model.NodeID(zb0003)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Quorum, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Quorum")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.DefinitionRevision.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "DefinitionRevision")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "KnownRuns")
-			return
-		}
-		if cap(z.KnownRuns) >= int(zb0004) {
-			z.KnownRuns = (z.KnownRuns)[:zb0004]
-		} else {
-			z.KnownRuns = make([]KnownRun, zb0004)
-		}
-		for za0002 := range z.KnownRuns {
-			bts, err = z.KnownRuns[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "KnownRuns", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HeardDisks")
-			return
-		}
-		if cap(z.HeardDisks) >= int(zb0005) {
-			z.HeardDisks = (z.HeardDisks)[:zb0005]
-		} else {
-			z.HeardDisks = make([]HeardDisk, zb0005)
-		}
-		for za0003 := range z.HeardDisks {
-			bts, err = z.HeardDisks[za0003].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HeardDisks", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.HaltedLog = nil
-		} else {
-			if z.HaltedLog == nil {
-				z.HaltedLog = new(HaltedLog)
-			}
-			bts, err = z.HaltedLog.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HaltedLog")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = model.SkipZeroField(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *UnheardDisks) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint32Size)) + msgp.IntSize + z.DefinitionRevision.Msgsize() + msgp.ArrayHeaderSize
-	for za0002 := range z.KnownRuns {
-		s += z.KnownRuns[za0002].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0003 := range z.HeardDisks {
-		s += z.HeardDisks[za0003].Msgsize()
-	}
-	if z.HaltedLog == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.HaltedLog.Msgsize()
-	}
 	return
 }

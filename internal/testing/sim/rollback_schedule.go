@@ -8,7 +8,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
-	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -115,7 +114,7 @@ func (s *rollbackSchedule) observeCommit() {
 	state := s.GetState()
 	s.revisions = append(s.revisions, state.Applied)
 	if state.TermOffset > s.termOffset {
-		s.tracef("the metadata is rebuilt, with the unheard nodes %v", state.Unheard.Nodes)
+		s.tracef("the metadata is rebuilt")
 		s.Coverage["metadata rebuild"]++
 		s.forgetLostDecisions()
 		s.checkUnheardNodes()
@@ -279,7 +278,7 @@ func (s *rollbackSchedule) forgetLostDecisions() {
 	for index, partition := range s.GetState().Partitions {
 		truth, fence := &s.checker.partitions[index], partition.Record.LastSeal().Fence
 		for entry := range s.clients.observed {
-			if entry.partition == partition.Record.Partition && metastate.IsSuspended(partition.Record) {
+			if entry.partition == partition.Record.Partition && partition.Record.IsSuspended() {
 				fence = max(fence, entry.ballot) // That ballot has followed its seal, which an unheard disk may have had.
 			}
 		}
@@ -289,7 +288,7 @@ func (s *rollbackSchedule) forgetLostDecisions() {
 			settled := max(truth.highestAcknowledged, partition.Record.LastSeal().Position.Decree)
 			maps.DeleteFunc(truth.committed, func(decree model.Decree, _ model.Digest) bool { return decree > settled })
 		}
-		if metastate.IsSuspended(partition.Record) {
+		if partition.Record.IsSuspended() {
 			s.checker.approvedKeys.absences = nil // Only unheard disks may know the approval that made a key absent.
 		}
 	}

@@ -57,12 +57,6 @@
   replacement: 'state.received'
   package: testing/incident
   test: TestExpiredKeyNeverReturnsWhenAllClocksGoBack
-- name: rebuild_keeps_cluster_time
-  file: meta/restore_metadata.go
-  text: 'state.Time = max(state.Time, dump.ClusterTime)'
-  replacement: ''
-  package: testing/incident
-  test: TestExpiredKeyNeverReturnsWhenAllClocksGoBack
 - name: due_key_awaits_the_time
   file: node/replica/expiry.go
   text: 'if expiresAt == 0 || committed.HasPassed(expiresAt) {'

@@ -112,12 +112,6 @@
   replacement: 'true'
   package: testing/incident
   test: TestIncident49DiskOfAnotherBootstrapIsRefused
-- name: rebuild_refuses_empty_and_foreign_disks
-  file: meta/restore_metadata.go
-  text: 'cmp.Or(err, checkDumps(definition, indexed))'
-  replacement: 'err'
-  package: testing/incident
-  test: TestRebuildRefusesAnEmptyOrForeignDisk
 - name: copy_is_removed_once_that_is_stored
   file: meta/plan_retirement.go
   text: 'state.removedNodes = append(state.removedNodes, node)'

@@ -5,18 +5,6 @@
   replacement: 'Index: revision.Index, Stamp'
   package: meta/state
   test: TestLogLacksLostEntriesAtTheIndexesOfAnElection
-- name: history_logs_decide_between_branches
-  file: meta/restore_branches.go
-  text: '!metastate.ExcludesWithoutApproval(later.record, h.settled)'
-  replacement: 'true'
-  package: meta
-  test: TestSealOfAStaleCopyIsAnotherBranch
-- name: history_entry_of_the_whole_write_set_is_settled
-  file: meta/restore_branches.go
-  text: 'end.Decree > held.settled.Decree'
-  replacement: 'false'
-  package: meta
-  test: TestSealOfAStaleCopyIsAnotherBranch
 - name: history_handshake_compares_commits
   file: meta/consensus/fork.go
   text: 'isComparable && (status.IsForked || m.hasOtherHistory(status))'
@@ -47,45 +35,15 @@
   replacement: 'requiredCount >= 0 &&'
   package: meta
   test: TestDecommissionWaitsForItsOwnEntry
-- name: history_whole_write_set_ends_its_branch
-  file: meta/restore_branches.go
-  text: '!held.isUnsucceeded(copies, definition)'
-  replacement: 'true'
-  package: meta
-  test: TestSealOfAStaleCopyIsAnotherBranch
-- name: history_member_with_lost_records_is_missing
-  file: meta/restore_branches.go
-  text: 'h.log.Tail != model.TailUnbounded'
-  replacement: 'true'
-  package: meta
-  test: TestMemberThatHasLostLogRecordsMayHideALaterWriteSet
 - name: history_append_follows_the_name
   file: meta/consensus/log_store.go
   text: ' || info.Inode != s.inode'
   replacement: ''
   package: meta/consensus
   test: TestAppendFollowsTheNameOfTheLog
-- name: history_member_needs_its_generation
-  file: meta/restore_branches.go
-  text: ' && h.log.Member.Generation == member.Generation'
-  replacement: ''
-  package: meta
-  test: TestMemberThatHasLostLogRecordsMayHideALaterWriteSet
-- name: history_replacement_disk_is_unheard
-  file: meta/restore_images.go
-  text: 'return !hasEntry && !isMember &&'
-  replacement: 'return false && !hasEntry && !isMember &&'
-  package: meta
-  test: TestDiskWithoutFormerDisksNeedsTheBranchOfItsPeer
 - name: history_commit_is_saved_before_it_is_applied
   file: meta/consensus/machine.go
   text: ' && a.passBarrier(leading, getPosition(entry))'
   replacement: ''
   package: meta/consensus
   test: TestCommitJustBeforeAPowerCutRevealsARestore
-- name: other_branch_excuses_no_recent_run
-  file: meta/restore_images.go
-  text: 'forgottenThrough.Term != 0 &&'
-  replacement: 'false &&'
-  package: meta
-  test: TestDiskWithoutLeadershipsMustListARecentRun

@@ -1,0 +1,28 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// UnknownDecreeLead raises a rebuilt decree limit beyond any that the lost records could have had.
+const UnknownDecreeLead = 1 << 40
+
+// HasSuspendedPartition reports whether a forced rebuild has left a partition that is neither approved nor proven.
+func (s *State) HasSuspendedPartition() bool {
+	return slices.ContainsFunc(s.Partitions, func(partition Partition) bool { return partition.Record.IsSuspended() })
+}
+
+// applyReturnedDisk lets the node's next registration continue the generation of the returned disk.
+func (s *State) applyReturnedDisk(returned *ReturnedDisk) {
+	node := s.GetOrCreateNode(returned.Node)
+	node.Decommissioned = slices.Contains(s.Definition.Retained.Decommissioned, returned.Node)
+	node.FormerDisks = append(slices.Clip(node.FormerDisks), returned.Disk)
+}
+
+// isAdopted reports whether record replaces a suspended one. It may come from a disk that has returned, and so skip epochs.
+func (s *State) isAdopted(record *model.Record) bool {
+	current := s.Partitions[record.Partition].Record
+	return current.IsSuspended() && record.Epoch > current.Epoch
+}
