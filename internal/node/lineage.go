@@ -22,19 +22,22 @@ func (n *Node) isEpochRefused(epoch model.ServiceEpoch) bool {
 	return n.getServiceEpoch().IsAfter(epoch)
 }
 
-// syncServiceEpoch makes the node refuse the epochs below epoch, and calls done once that is durable. The zero epoch stores nothing.
+// syncServiceEpoch makes the node refuse the epochs below epoch, and calls done once that is durable. The zero epoch stores
+// nothing. A run that its full disk could not store keeps its epoch, because the next run would lack the new one.
 func (n *Node) syncServiceEpoch(epoch model.ServiceEpoch, done func()) {
-	if epoch.IsZero() || n.isEpochRefused(epoch) {
+	if epoch.IsZero() || n.isEpochRefused(epoch) || n.isRunUnstored() {
 		done()
 		return
 	}
-	n.identity.current.ServiceEpoch = epoch
-	if n.identity.isStored || n.identity.phase >= phaseRegistering || n.identity.writing {
-		n.writeIdentity(done)
+	if n.identity.phase == phaseCompleting {
+		// No service can complete the earlier run's registration now. The new run continues that run, if it was registered.
+		n.storeRegistration()
+	}
+	if n.identity.phase == phaseStoring {
+		replicaHost{n}.RunAfter(TickInterval/10, func() { n.syncServiceEpoch(epoch, done) })
 		return
 	}
-	// No service can complete the earlier run's registration now. The new run continues that run, if it was registered.
-	n.storeRegistration()
+	n.identity.current.ServiceEpoch = epoch
 	n.writeIdentity(done)
 }
 

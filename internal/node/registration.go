@@ -67,10 +67,8 @@ func (n *Node) beginRegistration() {
 	// The earlier run may have been killed before its identity was durable.
 	n.identity.phase = phaseStoring
 	n.runDiskWork("sync the identity", func() error { return n.options.FS.SyncDirectory(".") }, func() {
-		if !n.identity.writing && n.identity.phase == phaseStoring { // syncServiceEpoch may have stored the new run.
-			n.identity.phase = phaseCompleting
-			n.sendRegistration()
-		}
+		n.identity.phase = phaseCompleting
+		n.sendRegistration()
 	})
 }
 

@@ -16,3 +16,10 @@ func (r *Replica) QuarantineForeignCopy() {
 	r.dropRole()
 	r.discardLog(model.Truncation{})
 }
+
+// precedesForcedRebuild reports whether a forced rebuild has followed ballot. The replaced service may have acknowledged writes
+// of that ballot at any time, also after the operator had checked the report.
+func (r *Replica) precedesForcedRebuild(ballot model.Ballot) bool {
+	omitted := r.record.OmittedBallots
+	return len(omitted) > 0 && ballot <= omitted[len(omitted)-1].Last
+}

@@ -1,15 +1,17 @@
 package incident
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
 // The observer has seen the revision of the drop, but holds no record that changed in it.
 func TestIncident27NodeWithoutChangedRecordRemembersRevision(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
+	script := func(s *scenario) {
 		observer := s.Nodes[slices.IndexFunc(s.Nodes, func(node *sim.Node) bool { return !slices.Contains(s.getWriteSet(), node) })]
 		s.waitForIdleDisks()
 		lengthBeforeDrop := s.GetLogLength()
@@ -26,5 +28,8 @@ func TestIncident27NodeWithoutChangedRecordRemembersRevision(t *testing.T) {
 		s.requireNever(2*s.Config.Settings.IsolationTimeout, "the rolled-back service changed the record", func() bool {
 			return s.GetRecord(0).Epoch != epoch
 		})
-	})
+	}
+	for _, version := range []model.ClusterVersion{model.LineageVersion - 1, model.LineageVersion} {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { runScript(t, sim.Options{Nodes: 4, Version: version}, script) })
+	}
 }

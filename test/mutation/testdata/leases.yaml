@@ -147,8 +147,8 @@
   file: model/lineage.go
   text: 'revision.Index <= held.LastIndex'
   replacement: 'true'
-  package: testing/incident
-  test: TestIncident27RolledBackMetadataDecidesNothing
+  package: model
+  test: TestLineageContainsExactlyItsRevisionsAndBallots
 - name: rollback_stamp
   file: meta/state/leaderships.go
   text: 's.Leaderships[count-1].Stamp == revision.Stamp'
@@ -158,7 +158,7 @@
 - name: rollback_is_stored
   file: meta/state/state.go
   text: 'cmp.Or(s.Rollback, command.Rollback)'
-  replacement: '""'
+  replacement: 'cmp.Or(s.Rollback)'
   package: testing/incident
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_settle_timeout
