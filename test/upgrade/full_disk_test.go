@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,10 +18,7 @@ func TestIncident67NodesWithFullDisksStartAsWitnessesAfterTheUpgrade(t *testing.
 	t.Cleanup(c.printLogsOnFailure)
 	lockSharedMemory(t, golden)
 	t.Cleanup(func() { c.requireSuccess(nil, "local down") })
-	var expected expectation
-	content, err := os.ReadFile(filepath.Join(c.directory, expectationFile))
-	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal(content, &expected))
+	expected := c.readExpectation()
 
 	c.requireSuccess(nil, "local limit nodes --disk-free 0")
 	c.requireSuccess(nil, "local start all")

@@ -19,7 +19,7 @@ import (
 var generatedCommit = flag.String("generate", "", "write the golden directories of this released commit")
 
 // dataPathPattern matches what a deployment has on its disks. The marker belongs to the fault layer.
-var dataPathPattern = regexp.MustCompile(`^(cluster\.yaml|expected\.json|\w+/data(/(identity|log|tables|quarantine|raft)(/.*)?)?)$`)
+var dataPathPattern = regexp.MustCompile(`^(cluster\.yaml|expected\.json|` + objectStoreDirectory + `(/.*)?|\w+/data(/(identity|log|tables|quarantine|raft)(/.*)?)?)$`)
 
 // generator brings a local cluster of the released binary into one state, and tracks what it must show afterwards.
 type generator struct {
@@ -33,7 +33,7 @@ func TestGenerateGoldenDirectories(t *testing.T) {
 	}
 	binary := buildBinary(t, extractRelease(t, *generatedCommit))
 	require.NoError(t, os.MkdirAll(filepath.Join("testdata", *generatedCommit), 0o755))
-	for _, golden := range goldenDirectories {
+	for _, golden := range listGoldenDirectories(*generatedCommit) {
 		t.Run(golden.name, func(t *testing.T) {
 			t.Parallel()
 			archive := generateArchive(t, binary, golden)
@@ -117,8 +117,11 @@ func (g *generator) recordOutputs() {
 	}
 	for _, commandLine := range commandLines {
 		var output map[string]any
-		g.requireSuccess(&output, "%s", commandLine)
+		exitCode, text := g.runCommand(&output, commandLine)
+		unreachable, _ := output["unreachable"].([]any)
+		require.True(g.t, exitCode == 0 || len(unreachable) > 0, "salvor %s: %.1500s", commandLine, text)
 		delete(output, "unreachable")
+		delete(output, "error")
 		g.Outputs[commandLine] = output
 	}
 }

@@ -58,6 +58,14 @@ var goldenDirectories = []goldenDirectory{
 	{name: "pending_loss", flags: "--nodes 3", generate: generatePendingLoss},
 }
 
+// listGoldenDirectories returns the states in which commit can leave a cluster.
+func listGoldenDirectories(commit string) []goldenDirectory {
+	if commit == firstRelease || commit == secondRelease {
+		return goldenDirectories
+	}
+	return append(slices.Clip(goldenDirectories), archivedDirectory)
+}
+
 // generateTables leaves two tables in each partition, and entries that no table holds.
 func generateTables(g *generator) {
 	g.requireSuccess(nil, "checkpoint")

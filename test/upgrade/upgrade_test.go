@@ -14,14 +14,14 @@ import (
 
 func TestGoldenDirectoriesOpenWhole(t *testing.T) {
 	binary := buildBinary(t, "../..")
-	for _, commit := range []string{firstRelease, secondRelease} {
+	for _, commit := range []string{firstRelease, secondRelease, lastRelease} {
 		verifyRelease(t, binary, commit)
 	}
 }
 
 // verifyRelease upgrades each directory of commit twice: "salvor bootstrap" is not needed, and does no harm.
 func verifyRelease(t *testing.T, binary, commit string) {
-	for _, golden := range goldenDirectories {
+	for _, golden := range listGoldenDirectories(commit) {
 		for _, runsBootstrap := range []bool{false, true} {
 			t.Run(fmt.Sprint(commit, "/", golden.name, "/bootstrap=", runsBootstrap), func(t *testing.T) {
 				t.Parallel()
@@ -76,13 +76,17 @@ func lockSharedMemory(t *testing.T, golden goldenDirectory) {
 	require.NoError(t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
 }
 
-// verifyGoldenDirectory requires the recorded state, also after a scrub, new tables and a restart. It then approves the
-// remaining losses, and requires a cluster without damage.
-func (c *cluster) verifyGoldenDirectory(restartProcesses func()) {
-	var expected expectation
+func (c *cluster) readExpectation() (expected expectation) {
 	content, err := os.ReadFile(filepath.Join(c.directory, expectationFile))
 	require.NoError(c.t, err)
 	require.NoError(c.t, json.Unmarshal(content, &expected))
+	return expected
+}
+
+// verifyGoldenDirectory requires the recorded state, also after a scrub, new tables and a restart. It then approves the
+// remaining losses, and requires a cluster without damage.
+func (c *cluster) verifyGoldenDirectory(restartProcesses func()) {
+	expected := c.readExpectation()
 	requireExpectedState := func() {
 		c.requireReplies(expected.Replies)
 		c.waitForHealthyCount(partitionCount - expected.DeadCount)

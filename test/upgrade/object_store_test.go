@@ -1,0 +1,61 @@
+package upgrade
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// objectStoreDirectory holds the cluster's archive in archivedDirectory.
+const objectStoreDirectory = "object_store"
+
+var archivedDirectory = goldenDirectory{
+	name: "archived", flags: "--nodes 3", generate: generateArchived, requiredFiles: []string{objectStoreDirectory + "/*"},
+}
+
+func (c *cluster) getObjectStoreURL() string {
+	return "file://" + filepath.Join(c.directory, objectStoreDirectory)
+}
+
+// generateArchived archives tables and later entries. It then clears the setting, since a copy has another path.
+func generateArchived(g *generator) {
+	directory := createSharedMemoryDirectory(g.t) // The metadata log keeps this path.
+	g.requireSuccess(nil, "settings set archive=file://%s archive_retention=876000h", directory)
+	g.waitForSuccess("archive sync")
+	generateTables(g)
+	g.waitForSuccess("archive sync")
+	g.requireSuccess(nil, "settings set archive=none")
+	g.requireSuccess(nil, "local down")
+	require.NoError(g.t, os.CopyFS(filepath.Join(g.directory, objectStoreDirectory), os.DirFS(directory)))
+}
+
+func TestArchiveOfTheLastReleaseIsRestoredAndContinued(t *testing.T) {
+	t.Parallel()
+	packed, err := os.ReadFile(archivedDirectory.getArchivePath(lastRelease))
+	require.NoError(t, err)
+	c, _ := startGoldenDirectory(t, buildBinary(t, "../.."), archivedDirectory, packed)
+	expected := c.readExpectation().Replies
+	c.requireRestoredReplies(expected)
+
+	c.waitForSuccess("settings set archive=" + c.getObjectStoreURL())
+	c.waitForSuccess("upgrade finalize")
+	written := generateValues(keyPrefix, keyCount, 7, "upgraded")
+	c.writeKeys(written)
+	maps.Copy(expected, written)
+	c.waitForSuccess("archive sync")
+	c.requireRestoredReplies(expected)
+}
+
+// requireRestoredReplies verifies the archive of c, and restores it into a new cluster.
+func (c *cluster) requireRestoredReplies(expected replies) {
+	c.requireSuccess(nil, "archive verify --archive %s", c.getObjectStoreURL())
+	restored := &cluster{t: c.t, binary: c.binary, directory: c.t.TempDir()}
+	restored.requireSuccess(nil, "local up --nodes 3 --racks 3 --meta 1 --partitions %d", partitionCount)
+	defer restored.printLogsOnFailure()
+	defer restored.runCommand(nil, "local down")
+	restored.requireSuccess(nil, "restore --archive %s", c.getObjectStoreURL())
+	restored.requireReplies(expected)
+}
