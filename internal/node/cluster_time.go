@@ -26,7 +26,7 @@ const (
 	maxWallClockError = 2*time.Second + maxRenewalDelay
 )
 
-// timeState is a node's view of the cluster time. Keys expire by replica.Environment.CommittedTime, which is the lower
+// timeState is a node's view of the cluster time. Keys expire by kv.Environment.CommittedTime, which is the lower
 // of received and durable. The estimate only makes requests wait for that.
 type timeState struct {
 	// received is the committed time of the newest Assignment whose records the run has applied.
@@ -60,7 +60,7 @@ type timeWaiter struct {
 	done      func(isSettled bool)
 }
 
-// EstimateClusterTime implements replica.Host.
+// EstimateClusterTime implements kv.Clock.
 func (n *Node) EstimateClusterTime() (estimate model.ClusterTime, isAgreed bool) {
 	state := &n.time
 	if state.renewal == 0 && n.driver.Now() < state.agreementDeadline {
@@ -75,7 +75,7 @@ func (n *Node) EstimateClusterTime() (estimate model.ClusterTime, isAgreed bool)
 	return max(state.received, state.minEstimate, state.renewal+model.ClusterTime(elapsed.Milliseconds())), true
 }
 
-// GetExpiryStart implements replica.Host. Beyond maxRenewalAge it adds only the drift that the wall clock confirms.
+// GetExpiryStart implements kv.Clock. Beyond maxRenewalAge it adds only the drift that the wall clock confirms.
 // It adds the lag, since a step of the cluster time to the later of two wall clocks would otherwise shorten the time to live.
 func (n *Node) GetExpiryStart() (start model.ClusterTime, isAgreed bool) {
 	state, now := &n.time, n.driver.Now()
@@ -93,7 +93,7 @@ func (n *Node) GetExpiryStart() (start model.ClusterTime, isAgreed bool) {
 // not report more than the time to live that it was given.
 const maxIgnoredLag model.ClusterTime = 100
 
-// GetTimeToLiveOrigin implements replica.Host. A key expires by the cluster time, which does not include the lag.
+// GetTimeToLiveOrigin implements kv.Clock. A key expires by the cluster time, which does not include the lag.
 func (n *Node) GetTimeToLiveOrigin() model.ClusterTime {
 	start, _ := n.GetExpiryStart()
 	return start - max(n.time.lag-maxIgnoredLag, 0)

@@ -21,7 +21,8 @@ const (
 // newNode returns a node without replicas and tables. Its log only buffers appends.
 func newNode(driver Driver, options Options) *Node {
 	n := &Node{driver: driver, options: options, byPartition: make(map[model.PartitionID]*replica.Replica)}
-	n.log.Log, n.env = &wal.Log{}, replica.Environment{Host: replicaHost{n}, Identity: &n.identity.current}
+	n.log.Log, n.env = &wal.Log{}, replica.Environment{Host: replicaHost{n}}
+	n.env.Runtime, n.env.Clock, n.env.Identity = replicaHost{n}, replicaHost{n}, &n.identity.current
 	return n
 }
 

@@ -284,7 +284,7 @@ func (n *Node) exitRun(err error) {
 	}
 }
 
-// replicaHost implements replica.Host and transfer.Host.
+// replicaHost implements replica.Host, component.Runtime, kv.Clock and transfer.Host.
 type replicaHost struct{ *Node }
 
 func (h replicaHost) Now() time.Duration   { return h.driver.Now() }

@@ -29,6 +29,8 @@ var layers = [][]string{
 	{"storage/transfer", "storage/archive/objectstore", "network/credentials", "meta/rebuild", "meta/state"},
 	{"storage/scrub"},
 	{"storage/engine"},
+	{"kv"},
+	{"node/component"},
 	{"node/replica", "network/transport", "operator/admin"},
 	{"node/backlog"},
 	{"node/archiver", "operator/archives", "meta/planner", "meta/report"},

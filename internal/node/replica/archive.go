@@ -49,7 +49,9 @@ func (unloggedHost) Append(*Replica, *model.LogHeader, []byte) wal.LSN { return 
 func (r *Replica) newStagingReplica() *Replica {
 	env, log := *r.env, r.log
 	env.Host, log.entries, log.slots, log.arena = unloggedHost{env.Host}, slices.Clone(log.entries), slices.Clone(log.slots), nil
-	return &Replica{env: &env, partition: r.partition, log: log, record: r.record, grantBallot: r.grantBallot, assembly: r.assembly}
+	staging := New(&env, r.partition)
+	staging.log, staging.record, staging.grantBallot, staging.assembly = log, r.record, r.grantBallot, r.assembly
+	return staging
 }
 
 // getRestoredReplica returns the replica that takes the archive's entries: the staging one, unless a node's donation has overtaken it.

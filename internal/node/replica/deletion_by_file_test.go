@@ -14,10 +14,9 @@ func TestDeletionAppliesByFileOnlyIfNoNewerTableHasItsRecords(t *testing.T) {
 	}
 	damaged, mergeInput, flushed := newFile(2, 10), newFile(1, 10), newFile(3, 20)
 	block := model.LostBlock{File: damaged.ID, Keys: model.KeyRange{Start: []byte("c"), End: []byte("e")}}
-	env := &Environment{Identity: &model.Identity{Definition: &model.Definition{Version: 3}}}
 	isApplicable := func(primaryGaps []model.Gap, files ...model.TableFile) bool {
 		current := &model.Manifest{Files: []model.TableFile{newFile(4, 30), flushed, damaged}, Gaps: primaryGaps}
-		primary := &Replica{env: env, record: &model.Record{}, log: entryLog{manifest: current}}
+		primary := &Replica{record: &model.Record{}, log: entryLog{manifest: current}}
 		record := &model.Record{Deletions: []model.Deletion{*primary.newDeletion([]model.LostBlock{block}, nil)}}
 		return !(&Replica{record: record, log: entryLog{manifest: &model.Manifest{Files: files}}}).hasInapplicableDeletion()
 	}

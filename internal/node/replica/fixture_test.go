@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/component"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
@@ -24,6 +25,7 @@ const (
 // testHost records the output of one replica on node 0. A method that it lacks panics.
 type testHost struct {
 	Host
+	component.Runtime
 	lastLSN    wal.LSN
 	outbox     wire.Replication
 	responses  []wire.Response
@@ -97,12 +99,14 @@ type testReplica struct {
 }
 
 // newTestReplica returns node 0's replica after a replay of entries. An entry without a value is damaged.
-func newTestReplica(t *testing.T, entries ...model.Entry) testReplica {
+func newTestReplica(t testing.TB, entries ...model.Entry) testReplica {
 	store, err := table.Open(vfs.NewMemory(), table.Options{})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	host := &testHost{}
-	r := New(&Environment{Host: host, Tables: engine.New(nil, store), Identity: &model.Identity{Run: testRun}}, 0)
+	env := &Environment{Host: host}
+	env.Runtime, env.Clock, env.Tables, env.Identity = host, host, engine.New(nil, store), &model.Identity{Run: testRun}
+	r := New(env, 0)
 	for _, entry := range entries {
 		host.lastLSN++
 		r.Replay(wal.Record{LSN: host.lastLSN, Payload: entry.Value, Damaged: entry.Value == nil},

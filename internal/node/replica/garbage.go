@@ -52,7 +52,7 @@ func (r *Replica) getReplacedSize() int64 {
 // estimateDeleteCount samples the entries through the decree through. It returns 0 if fewer than a quarter are deletes
 // or expired sets.
 func (r *Replica) estimateDeleteCount(through model.Decree) (count int64) {
-	now := r.getLikelyTime()
+	now := r.env.GetLikelyTime()
 	entries := r.log.entries[:r.log.countThrough(through)]
 	stride := len(entries)/deleteSampleCount | 1
 	for index := 0; index < len(entries); index += stride {

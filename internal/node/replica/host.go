@@ -7,21 +7,15 @@ package replica
 import (
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/kv"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/storage/engine"
+	"github.com/pinecrest-freight/salvor/internal/node/component"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // Host is the node that holds a replica. No method blocks or calls back into the replica.
 type Host interface {
-	// Now returns monotonic time.
-	Now() time.Duration
-	// GetWallTime returns Unix nanoseconds.
-	GetWallTime() int64
-	// Go runs work on another goroutine, and then done on the event loop.
-	Go(work, done func())
-
 	// Append adds a record to the shared log, and calls replica.HandleDurable once it is prepared.
 	Append(replica *Replica, header *model.LogHeader, payload []byte) wal.LSN
 	// HasSpace reports whether the log accepts entries.
@@ -49,18 +43,6 @@ type Host interface {
 	// AddPendingBytes counts size more bytes of a Caller.Size. It returns false if the node is then overloaded.
 	AddPendingBytes(size int) bool
 
-	// EstimateClusterTime returns a time that is not below any that the metadata service has committed. Unless isAgreed is
-	// set, it is math.MaxInt64 while a new run awaits the agreement, and then follows the node's own wall clock.
-	EstimateClusterTime() (estimate model.ClusterTime, isAgreed bool)
-	// GetExpiryStart returns the time from which a time to live counts. It is EstimateClusterTime with a drift allowance
-	// that does not grow with a metadata outage, and so is no upper bound.
-	GetExpiryStart() (start model.ClusterTime, isAgreed bool)
-	// GetTimeToLiveOrigin returns the time from which the remaining time of a key is measured.
-	GetTimeToLiveOrigin() model.ClusterTime
-	// AwaitClusterTime has the time committed. It later calls done with whether Environment.CommittedTime and the
-	// estimate agree on expiresAt.
-	AwaitClusterTime(expiresAt model.ClusterTime, done func(isSettled bool))
-
 	// WatchPeer reports that an acknowledgement of node is overdue.
 	WatchPeer(node model.NodeID)
 	// HasLease reports whether the node's lease is valid now.
@@ -74,8 +56,6 @@ type Host interface {
 	RaiseLastingAlarm(partition model.PartitionID, text string)
 	// StoreContradiction has the partition stopped, and calls done once a restart would not forget found.
 	StoreContradiction(found *model.Contradiction, done func())
-	// ReportError reports a failure that the replica will retry, unless it takes the node out of service.
-	ReportError(partition model.PartitionID, err error)
 	// CountCopied adds to the entry bytes received for assembly and catch-up.
 	CountCopied(bytes int64)
 }
@@ -83,20 +63,10 @@ type Host interface {
 // Environment is what all replicas of one run of a node share.
 type Environment struct {
 	Host
-	Tables *engine.Engine
-	Node   model.NodeID
-	// Identity supplies the run ID and the tail epoch.
-	Identity *model.Identity
+	component.Shared
 	// StallTimeout is how long a primary waits for a follower's progress before it asks to drop it.
-	StallTimeout     time.Duration
-	IsolationTimeout time.Duration
+	StallTimeout time.Duration
 
-	// CommittedTime is the cluster time by which keys expire. It is durable on the metadata service and on this node.
-	CommittedTime model.ClusterTime
-	// FullNodes is the newest wire.Assignment.FullNodes.
-	FullNodes []model.NodeID
-	// RestoreFlushSize is the size of entries from the archive at which an assembler writes a table.
-	RestoreFlushSize int64
 	// MemoryShare is the memory table size for each of the node's replicas, or 0 before the first tick.
 	MemoryShare int
 	// TickCount is the number of the node's ticks.
@@ -126,8 +96,7 @@ type Caller struct {
 	// Size is the request's share of the node's bound on pending bytes.
 	Size int
 	// SampledAt is the arrival time of a write whose latency the node measures, and otherwise 0.
-	SampledAt time.Duration
-	Partition model.PartitionID
-	// firstWaitTime is the estimated cluster time at which the request first awaited an expiry, or 0. It awaits no later one.
-	firstWaitTime model.ClusterTime
+	SampledAt  time.Duration
+	Partition  model.PartitionID
+	expiryWait kv.ExpiryWait
 }

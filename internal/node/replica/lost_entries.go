@@ -58,7 +58,7 @@ func (r *Replica) replaceLostEntries() {
 	}
 	if isChanged {
 		log.recomputeSizes()
-		r.index = memoryIndex{}
+		r.resetIndexes()
 		r.quarantineLostWrites()
 	}
 }

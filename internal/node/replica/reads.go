@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/kv"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
@@ -50,86 +51,44 @@ func (q *readQueue) startCheck() {
 	}
 }
 
-// lookUpKey calls done, at once or later, with the state that key has once barrier is committed.
-func (r *Replica) lookUpKey(key []byte, barrier model.Decree, done func(table.Version, error)) {
-	if barrier > r.committed {
-		done(table.NewVersion(r.findNewestEntry(key)), nil)
-	} else if entry := r.findCommittedEntry(key); entry != nil {
-		done(table.NewVersion(entry), nil)
-	} else if r.log.manifest.IsEmpty() {
-		done(table.NewAbsentVersion(r.log.manifest), nil)
-	} else {
-		r.env.Tables.LookupForClient(r.partition, r.getReadManifest(), key, done)
-	}
-}
-
-// startedRead is a read with the state that it reflects.
+// startedRead is a read that began under ballot, and reflects the state once barrier is committed.
 type startedRead struct {
+	kv.Read
+	replica *Replica
 	caller  Caller
-	request wire.Request
 	ballot  model.Ballot
 	barrier model.Decree
-	// time is the committed time at the start. A later one could pass an expiry that a later write has removed.
-	time model.ClusterTime
 }
 
 // startRead reads the committed state as of now, or as of the commit of its barrier.
 func (r *Replica) startRead(caller Caller, request *wire.Request) {
-	read := &startedRead{caller, *request, r.grantBallot, r.findReadBarrier(request), r.env.CommittedTime}
-	if request.Operation == wire.OperationScan {
-		r.scanKeys(read)
-		return
-	}
-	r.lookUpKey(request.Key, read.barrier, func(version table.Version, err error) {
-		version.ApplyTime(read.time)
-		r.settleRead(read, r.newReadResponse(&read.request, &version), version.ExpiresAt, err)
-	})
+	read := &startedRead{replica: r, caller: caller, ballot: r.grantBallot, barrier: r.findReadBarrier(request)}
+	read.Request, read.Wait, read.IncludesUncommitted = *request, caller.expiryWait, read.barrier > r.committed
+	r.machine.StartRead(&read.Read, read)
 }
 
-func (r *Replica) newReadResponse(request *wire.Request, version *table.Version) wire.Response {
-	response := wire.Response{Found: version.Exists}
-	switch {
-	case request.Operation == wire.OperationGet:
-		response.Value = version.Value
-	case request.Options != nil:
-		response.Verdict = evaluateCondition(request.Options, version, model.ClusterTime(request.Options.Expiry))
-	case request.Operation == wire.OperationTimeToLive && version.ExpiresAt == 0:
-		response.TimeToLive = wire.NoExpiry
-	case request.Operation == wire.OperationTimeToLive:
-		response.TimeToLive = int64(max(version.ExpiresAt-r.env.GetTimeToLiveOrigin(), 0))
-	}
-	return response
+func (read *startedRead) HandleResult(response wire.Response, err error) {
+	read.replica.finishRead(read.caller, read.ballot, read.barrier, response, err)
 }
 
-// settleRead finishes read, or repeats it once the cluster time has settled firstExpiry, the earliest expiry of a key
-// that response shows.
-func (r *Replica) settleRead(read *startedRead, response wire.Response, firstExpiry model.ClusterTime, err error) {
-	if err == nil && r.isExpiryUnsettled(&read.caller, read.time, firstExpiry) {
-		r.awaitExpiry(read.caller, firstExpiry, model.FindingNone, func(caller Caller) {
-			if r.grantBallot != read.ballot {
-				caller.firstWaitTime = 0 // A server in between may have used a later time.
-			}
-			r.HandleRequest(caller, &read.request)
-		})
-	} else {
-		r.finishRead(read.caller, read.ballot, read.barrier, response, err)
-	}
+func (read *startedRead) HandleUnsettledExpiry(expiresAt model.ClusterTime) {
+	r := read.replica
+	r.machine.AwaitExpiry(&read.caller.expiryWait, expiresAt, func() {
+		if r.grantBallot != read.ballot {
+			read.caller.expiryWait = kv.ExpiryWait{} // A server in between may have used a later time.
+		}
+		r.HandleRequest(read.caller, &read.Request)
+	}, func(refusal wire.Response) { r.env.Respond(read.caller, refusal) })
 }
 
 // findReadBarrier returns the last entry that a read without a lease must not precede. A lone reader that a remote mark has
 // proven may already show that entry, although no member of this write set is fenced. With a lease, only
 // writeQueue.expiryBarrier needs one.
 func (r *Replica) findReadBarrier(request *wire.Request) model.Decree {
-	switch {
-	case r.committed == r.log.getLast().Decree || (r.primary == nil || r.primary.writes.expiryBarrier <= r.committed) && r.env.HasLease():
+	if r.committed == r.log.getLast().Decree || (r.primary == nil || r.primary.writes.expiryBarrier <= r.committed) && r.env.HasLease() {
 		return 0
-	case request.Operation == wire.OperationScan:
-		return r.log.getLast().Decree
 	}
-	if entry := r.findNewestEntry(request.Key); entry != nil {
-		return entry.Decree
-	}
-	return 0
+	return r.machine.FindLastWrite(request)
 }
 
 // finishRead answers a read that began under ballot, once no later primary can have served before it began.
@@ -197,12 +156,4 @@ func (r *Replica) releaseReads() {
 		}
 	}
 	reads.unconfirmed = slices.Insert(reads.unconfirmed, 0, blocked...)
-}
-
-// scanKeys lists the keys of read that exist once its barrier is committed.
-func (r *Replica) scanKeys(read *startedRead) {
-	entries, request := r.log.entries[:r.log.countThrough(max(r.committed, read.barrier))], &read.request
-	r.env.Tables.ListKeys(r.partition, r.getReadManifest(), entries, request.Key, request.Limit, read.time, func(page table.KeyPage, err error) {
-		r.settleRead(read, wire.Response{Keys: page.Keys, Found: page.Next != nil, Value: page.Next}, page.FirstExpiry, err)
-	})
 }

@@ -74,7 +74,7 @@ func (r *Replica) coverApprovedLoss(horizon model.Deadline, entry *model.Entry) 
 
 // updateReceiptIndex returns the index of the whole log.
 func (r *Replica) updateReceiptIndex() *receiptIndex {
-	index := &r.index.writes
+	index := &r.receipts
 	if index.receipts == nil {
 		index.receipts, index.omittedThrough = make(map[model.WriteID]model.Receipt), make(map[uint64]uint64)
 		if stored := r.log.manifest.Receipts; stored != nil {

@@ -24,7 +24,8 @@ func newManifestOfSize(decree model.Decree, size int) *model.Manifest {
 func TestStateWithAReplacedCheckpointFitsInALogRecord(t *testing.T) {
 	cluster := enginetest.NewMemoryCluster(t, 4096, 1)
 	defer cluster.Close()
-	env := &Environment{Tables: cluster.Nodes[0].Engine, Identity: &model.Identity{Definition: &model.Definition{Version: 3}}}
+	env := &Environment{}
+	env.Tables = cluster.Nodes[0].Engine
 	fetched, deferredCount := newManifestOfSize(2, maxManifestSize), 0
 	for size := 64 << 10; size <= maxManifestSize; size += 64 << 10 {
 		r := &Replica{env: env, assembly: &assemblyState{}, log: entryLog{manifest: newManifestOfSize(1, size)}}

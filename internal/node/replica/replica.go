@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/kv"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -46,8 +47,9 @@ type Replica struct {
 	follower    *followerState
 	assembly    *assemblyState
 
-	tables tableState
-	index  memoryIndex
+	tables   tableState
+	machine  kv.Machine
+	receipts receiptIndex
 	// verification is nil unless the record asks this member for one.
 	verification *Verification
 	// isDeleted is set once the replica has deleted its data under the retired role that it holds.
@@ -61,7 +63,15 @@ type Replica struct {
 
 // New returns an empty replica.
 func New(env *Environment, partition model.PartitionID) *Replica {
-	return &Replica{env: env, partition: partition, log: entryLog{manifest: &model.Manifest{}}}
+	r := &Replica{env: env, partition: partition, log: entryLog{manifest: &model.Manifest{}}}
+	r.machine = kv.NewMachine(&env.Environment, partition, owner{r})
+	return r
+}
+
+// resetIndexes follows each change of the log other than an append or a commit.
+func (r *Replica) resetIndexes() {
+	r.machine.ResetIndex()
+	r.receipts = receiptIndex{}
 }
 
 // GetPartition returns the replica's partition.
@@ -234,7 +244,7 @@ func (r *Replica) applyTruncation(lsn wal.LSN, truncation *model.Truncation) {
 	}
 	item.Entries = r.log.truncate(truncation.Keep)
 	r.committed, r.prepared = min(r.committed, truncation.Keep), min(r.prepared, truncation.Keep)
-	r.index = memoryIndex{}
+	r.resetIndexes()
 	r.dropInstallsAfter(truncation.Keep)
 	if !truncation.Retired && (len(item.Entries) > 0 || truncation.Manifest != nil) {
 		r.env.Quarantine(lsn, item)

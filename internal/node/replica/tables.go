@@ -284,7 +284,7 @@ func (r *Replica) switchManifest(manifest *model.Manifest) {
 	r.reportReleasedEntries(manifest)
 	r.log.setManifest(manifest)
 	r.committed = max(r.committed, r.log.getBase())
-	r.index = memoryIndex{}
+	r.resetIndexes()
 	r.updateDamagedFiles()
 	r.saveState()
 	r.manifestLSN = r.stateLSN

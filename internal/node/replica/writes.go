@@ -5,32 +5,26 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/kv"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // waitingWrite is one attempt of a client's write that has no decree yet.
 type waitingWrite struct {
-	caller Caller
-	// entry is the request as a set. That of a plain set is final, and the log owns its key and value.
-	entry    model.Entry
+	kv.Write
+	caller   Caller
 	deadline model.Deadline
 	// finding accompanies a refusal.
-	finding   model.Finding
-	operation wire.Operation
-	options   *wire.Options
-	// stored is nil unless the key has just been read from the tables.
-	stored *storedVersion
+	finding model.Finding
 	// mayBeRevived is set if an earlier attempt is void only by a seal that fewer than two disks are known to hold.
 	mayBeRevived bool
 }
 
-func (w *waitingWrite) isPlainSet() bool { return w.operation == wire.OperationSet && w.options == nil }
-
 // copyForWait omits the stored value, which the node's bound on pending bytes does not count.
 func (w *waitingWrite) copyForWait() waitingWrite {
 	waiting := *w
-	waiting.stored = nil
+	waiting.ReleaseStoredValue()
 	return waiting
 }
 
@@ -109,16 +103,16 @@ func (r *Replica) startWrite(caller Caller, request *wire.Request) {
 	if isAnswered {
 		return
 	}
-	write := waitingWrite{caller: caller, deadline: request.Deadline, finding: finding, operation: request.Operation, options: request.Options}
+	write := waitingWrite{caller: caller, deadline: request.Deadline, finding: finding}
 	if request.Retry != nil && finding != model.FindingAbsent {
 		r.refuseWrite(&write, wire.Response{Status: wire.StatusTryAgain, Detail: "the primary cannot tell the fate of an earlier attempt"})
 		return
 	}
 	write.finding = r.getFinalFinding(request.Retry, finding)
 	write.mayBeRevived = write.finding != finding
-	write.entry = model.Entry{Kind: model.EntrySet, Key: request.Key, Value: request.Value, Write: request.Write, Lag: request.Lag}
-	if write.isPlainSet() {
-		write.entry = r.log.cloneEntry(&write.entry)
+	write.SetRequest(request)
+	if write.IsBlind() {
+		write.Entry = r.log.cloneEntry(&write.Entry)
 	}
 	r.advanceWrite(&write)
 }
@@ -133,14 +127,14 @@ func (r *Replica) advanceWrite(write *waitingWrite) {
 	switch queue := &r.primary.writes; {
 	case write.hasExpired(r.env.Now()):
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Expired: true, Detail: "the write's deadline has passed"})
-	case r.env.retries.isSuperseded(retryKey{r.partition, write.entry.Write}, write.caller.ID):
+	case r.env.retries.isSuperseded(retryKey{r.partition, write.Entry.Write}, write.caller.ID):
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "a later attempt of the write has arrived"})
 	case queue.isAtBacklogLimit():
 		// Response.Overloaded would shrink the client's window for the node's other partitions too.
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the partition is overloaded: earlier writes await their commit"})
 	case len(queue.blocked) > 0 || !r.canAssignDecree():
 		queue.blocked = append(queue.blocked, write.copyForWait())
-	case write.isPlainSet():
+	case write.IsBlind():
 		r.appendWrite(write)
 	default:
 		r.evaluateWrite(write)
@@ -152,8 +146,8 @@ func (w *waitingWrite) hasExpired(now time.Duration) bool { return int64(now) >=
 
 // appendWrite gives the final entry of write its decree.
 func (r *Replica) appendWrite(write *waitingWrite) model.Decree {
-	queue, decree := &r.primary.writes, r.assignDecree(write.entry)
-	queue.pending = append(queue.pending, pendingWrite{write.caller, r.grantBallot, decree, write.entry.Existed, write.entry.Previous, write.entry.Write, r.env.Now()})
+	queue, decree := &r.primary.writes, r.assignDecree(write.Entry)
+	queue.pending = append(queue.pending, pendingWrite{write.caller, r.grantBallot, decree, write.Entry.Existed, write.Entry.Previous, write.Entry.Write, r.env.Now()})
 	return decree
 }
 

@@ -1,7 +1,7 @@
 - name: ttl_omits_outage_drift
-  file: node/replica/expiry.go
-  text: 'r.env.GetExpiryStart()'
-  replacement: 'r.env.EstimateClusterTime()'
+  file: kv/expiry.go
+  text: 'e.Clock.GetExpiryStart()'
+  replacement: 'e.Clock.EstimateClusterTime()'
   package: testing/incident
   test: TestMetadataOutageDoesNotLengthenATTLThatIsSetDuringIt
 - name: loss_horizon_omits_failovers

@@ -1,28 +1,28 @@
 - name: condition_is_evaluated
-  file: node/replica/conditions.go
-  text: 'if result.Verdict != wire.VerdictHolds {'
+  file: kv/write.go
+  text: 'if response.Verdict != wire.VerdictHolds {'
   replacement: 'if false {'
   package: testing/incident
   test: TestDelayedAttemptOfAFailedConditionHasNoEffect
   simulation: caught
 - name: failed_condition_awaits_commit
-  file: node/replica/conditions.go
-  text: 'r.grantBallot, current.Decree, result'
+  file: node/replica/evaluation.go
+  text: 'r.grantBallot, result.Barrier, result'
   replacement: 'r.grantBallot, 0, result'
   package: testing/incident
   test: TestFailedConditionAwaitsTheWriteThatItSaw
   simulation: caught
 - name: failed_condition_needs_lease
-  file: node/replica/conditions.go
-  text: 'r.finishRead(write.caller, r.grantBallot, current.Decree, result, nil)'
-  replacement: 'r.env.Respond(write.caller, result)'
+  file: node/replica/evaluation.go
+  text: 'r.finishRead(write.caller, r.grantBallot, result.Barrier, result.Response, nil)'
+  replacement: 'r.env.Respond(write.caller, result.Response)'
   package: testing/incident
   test: TestDeposedPrimaryFailsNoConditionOnAStaleValue
   simulation: caught
 - name: condition_refuses_damaged_key
-  file: node/replica/conditions.go
-  text: 'if err != nil {'
-  replacement: 'if false {'
+  file: kv/write.go
+  text: 'if err == nil {'
+  replacement: 'if err = nil; true {'
   package: testing/incident
   test: TestWriteThatDependsOnADamagedKeyIsRefused
 - name: previous_value_answers_retry
@@ -45,7 +45,7 @@
   package: network/resp
   test: TestAppliedWriteReturnsItsPreviousValueWithoutFreeMemory
 - name: expiry_needs_committed_time
-  file: node/replica/reads.go
+  file: kv/read.go
   text: 'version.ApplyTime(read.time)'
   replacement: 'now, _ := r.env.EstimateClusterTime(); version.ApplyTime(now)'
   package: testing/incident
@@ -64,14 +64,14 @@
   package: testing/incident
   test: TestExpiredKeyNeverReturnsWhenAllClocksGoBack
 - name: due_key_awaits_the_time
-  file: node/replica/expiry.go
+  file: kv/expiry.go
   text: 'if expiresAt == 0 || committed.HasPassed(expiresAt) {'
   replacement: 'if true {'
   package: testing/incident
   test: TestPrimaryWithoutALeaseRefusesOnlyTheKeysThatAreDue
   simulation: caught
 - name: expiry_awaits_uncommitted_write
-  file: node/replica/conditions.go
+  file: node/replica/evaluation.go
   text: 'expiryBarrier = decree'
   replacement: 'expiryBarrier = min(decree, 0)'
   package: testing/incident

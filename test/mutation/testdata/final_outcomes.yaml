@@ -23,7 +23,7 @@
   package: node/replica
   test: TestFormerPrimaryProvesAbsenceOnlyIfTheSealKeptAllItsEntries
 - name: failed_condition_needs_final_absence
-  file: node/replica/conditions.go
+  file: node/replica/evaluation.go
   text: ' && write.mayBeRevived'
   replacement: ' && false'
   package: testing/incident

@@ -41,9 +41,9 @@
   test: TestIncident03OneOfLastTwoReplicasIsProvenAlone
   simulation: caught
 - name: i1_read_committed_only
-  file: node/replica/reads.go
-  text: 'r.findCommittedEntry(key); entry != nil'
-  replacement: 'r.findNewestEntry(key); entry != nil'
+  file: kv/read.go
+  text: 'm.findCommittedEntry(read.Request.Key)'
+  replacement: 'm.findNewestEntry(read.Request.Key)'
   package: node/replica
   test: TestReadSeesNoUncommittedWrite
   simulation: caught

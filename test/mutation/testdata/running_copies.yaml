@@ -1,7 +1,7 @@
 - name: read_without_lease_reflects_barrier
   file: node/replica/reads.go
-  text: 'if barrier > r.committed {'
-  replacement: 'if false {'
+  text: 'read.barrier > r.committed'
+  replacement: 'false'
   package: testing/incident
   test: TestReadWithoutALeaseReflectsTheWriteThatItAwaited
 - name: read_barrier_outlasts_renewal

@@ -91,9 +91,9 @@
   package: testing/incident
   test: TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown
 - name: write_delete_sees_uncommitted
-  file: node/replica/conditions.go
-  text: 'r.findNewestEntry(write.entry.Key)'
-  replacement: 'r.findCommittedEntry(write.entry.Key)'
+  file: kv/write.go
+  text: 'm.findNewestEntry(write.Entry.Key)'
+  replacement: 'm.findCommittedEntry(write.Entry.Key)'
   package: node/replica
   test: TestDeleteSeesTheUncommittedWritesBeforeIt
   simulation: caught

@@ -1,4 +1,4 @@
-package replica
+package kv
 
 import (
 	"testing"
@@ -14,6 +14,6 @@ func TestExistsComparesAnAbsoluteExpiry(t *testing.T) {
 		options := &wire.Options{Condition: wire.ConditionShortens, ExpiryKind: wire.ExpiryAbsolute, Expiry: expiry}
 		require.NoError(t, options.Validate(wire.OperationExists))
 		request := &wire.Request{Operation: wire.OperationExists, Options: options}
-		require.Equal(t, expected, new(Replica).newReadResponse(request, &table.Version{Exists: true, ExpiresAt: 5}).Verdict)
+		require.Equal(t, expected, new(Machine).newReadResponse(request, &table.Version{Exists: true, ExpiresAt: 5}).Verdict)
 	}
 }

@@ -1,0 +1,152 @@
+package kv
+
+import (
+	"cmp"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// A write is evaluated against the end of the log, in the step that assigns its decree. The entry holds the result: a
+// plain set or delete, and what a retry must be answered. A write whose condition fails is a read.
+
+// Write is one attempt of a client's write.
+type Write struct {
+	// Entry is the request as a set, until Evaluate makes it the result. It refers to the request's buffers.
+	Entry     model.Entry
+	operation wire.Operation
+	options   *wire.Options
+	// stored is nil unless the key has just been read from the tables.
+	stored *storedVersion
+}
+
+// storedVersion is what the tables of manifest hold for the key of a write.
+type storedVersion struct {
+	table.Version
+	manifest *model.Manifest
+}
+
+// SetRequest initializes a zero Write.
+func (w *Write) SetRequest(request *wire.Request) {
+	w.operation, w.options = request.Operation, request.Options
+	w.Entry = model.Entry{Kind: model.EntrySet, Key: request.Key, Value: request.Value, Write: request.Write, Lag: request.Lag}
+}
+
+// IsBlind reports whether Entry is final without Evaluate.
+func (w *Write) IsBlind() bool { return w.operation == wire.OperationSet && w.options == nil }
+
+// ReleaseStoredValue frees what LoadStoredValue has read.
+func (w *Write) ReleaseStoredValue() { w.stored = nil }
+
+// Outcome tells the caller of Evaluate how to continue.
+type Outcome uint8
+
+const (
+	// OutcomeNeedsTables asks for LoadStoredValue, and then another Evaluate.
+	OutcomeNeedsTables Outcome = iota
+	// OutcomeAwaitsExpiry asks for AwaitExpiry of Result.StoredExpiry, and then another Evaluate.
+	OutcomeAwaitsExpiry
+	// OutcomeRefused ends the attempt with Result.Response.
+	OutcomeRefused
+	// OutcomeUnchanged has no entry. Result.Response holds once Result.Barrier is committed.
+	OutcomeUnchanged
+	// OutcomeSet, OutcomeRewrite and OutcomeDelete have made Write.Entry final. A rewrite repeats the stored value.
+	OutcomeSet
+	OutcomeRewrite
+	OutcomeDelete
+)
+
+// Result holds the details of an Outcome.
+type Result struct {
+	Response wire.Response
+	Barrier  model.Decree
+	// StoredExpiry and StoredSize describe the value that the write has found.
+	StoredExpiry model.ClusterTime
+	StoredSize   int
+	// AddedSize is the bytes of stored values that the entry holds.
+	AddedSize int
+}
+
+// Evaluate executes write against the end of the log, and fills the zero result. It changes no state: a final entry takes
+// effect if the caller appends it before any other.
+func (m *Machine) Evaluate(write *Write, wait ExpiryWait, result *Result) Outcome {
+	current, isRead := table.Version{}, true
+	if write.operation != wire.OperationSet || write.options.ReadsKey() {
+		current, isRead = m.findNewestVersion(write)
+	}
+	switch {
+	case !isRead:
+		return OutcomeNeedsTables
+	case m.env.isExpiryUnsettled(wait, m.env.CommittedTime, current.ExpiresAt):
+		result.StoredExpiry = current.ExpiresAt
+		return OutcomeAwaitsExpiry
+	default:
+		current.ApplyTime(m.env.CommittedTime)
+		return m.decideWrite(write, cmp.Or(write.options, &wire.Options{}), &current, result)
+	}
+}
+
+// findNewestVersion returns the state of write's key at the end of the log. It returns false if that needs the tables.
+func (m *Machine) findNewestVersion(write *Write) (table.Version, bool) {
+	if newest := m.findNewestEntry(write.Entry.Key); newest != nil {
+		return table.NewVersion(newest), true
+	}
+	switch manifest := m.log.GetManifest(); {
+	case manifest.IsEmpty():
+		return table.NewAbsentVersion(manifest), true
+	case write.stored != nil && write.stored.manifest == manifest:
+		return write.stored.Version, true
+	default:
+		return table.Version{}, false
+	}
+}
+
+// LoadHandler receives the end of LoadStoredValue.
+type LoadHandler interface{ HandleLoaded(err error) }
+
+// LoadStoredValue reads the key of write from the tables into write.
+func (m *Machine) LoadStoredValue(write *Write, handler LoadHandler) {
+	stored := &storedVersion{manifest: m.log.GetManifest()}
+	m.env.Tables.LookupForClient(m.partition, m.log.GetReadManifest(), write.Entry.Key, func(version table.Version, err error) {
+		if err == nil {
+			stored.Version, write.stored = version, stored
+		}
+		handler.HandleLoaded(err)
+	})
+}
+
+// decideWrite completes the entry that write makes of the key's state current, or finds that it makes none.
+func (m *Machine) decideWrite(write *Write, options *wire.Options, current *table.Version, result *Result) Outcome {
+	response := &result.Response
+	expiresAt, hasPassed, isKnown := m.env.computeExpiry(options, current)
+	if !isKnown {
+		response.Status, response.Detail = wire.StatusTryAgain, "too few wall clocks agree on the time for a relative expiry"
+		return OutcomeRefused
+	}
+	response.Found, response.Verdict = current.Exists, evaluateCondition(options, current, expiresAt)
+	if options.ReturnsValue {
+		response.Value = current.Value
+	}
+	if write.operation == wire.OperationExpire && !current.Exists {
+		response.Verdict = wire.VerdictFails
+	}
+	if response.Verdict != wire.VerdictHolds {
+		result.Barrier = current.Decree
+		return OutcomeUnchanged
+	}
+	result.StoredExpiry, result.StoredSize, result.AddedSize = current.ExpiresAt, len(current.Value), len(response.Value)
+	entry := &write.Entry
+	entry.Existed, entry.Previous = current.Exists, string(response.Value)
+	switch {
+	case write.operation == wire.OperationDelete || hasPassed:
+		entry.Kind, entry.Value = model.EntryDelete, nil
+		return OutcomeDelete
+	case write.operation == wire.OperationExpire:
+		entry.Value, entry.ExpiresAt, result.AddedSize = current.Value, expiresAt, result.AddedSize+len(current.Value)
+		return OutcomeRewrite
+	default:
+		entry.ExpiresAt = expiresAt
+		return OutcomeSet
+	}
+}

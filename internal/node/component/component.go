@@ -1,0 +1,36 @@
+// Package component has what a replica and its components share. A component owns one part of a replica's state, reads the
+// rest through View, and has no goroutine, clock or I/O of its own.
+package component
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/kv"
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// Runtime is the node's event loop. No method blocks or calls back.
+type Runtime interface {
+	// Now returns monotonic time.
+	Now() time.Duration
+	// GetWallTime returns Unix nanoseconds.
+	GetWallTime() int64
+	// Go runs work on another goroutine, and then done on the event loop.
+	Go(work, done func())
+	// ReportError reports a failure that the replica will retry, unless it takes the node out of service.
+	ReportError(partition model.PartitionID, err error)
+}
+
+// Shared is the state of one run of a node that its replicas' components read.
+type Shared struct {
+	Runtime
+	kv.Environment
+	Node model.NodeID
+	// Identity supplies the run ID, the tail epoch and the cluster's definition.
+	Identity         *model.Identity
+	IsolationTimeout time.Duration
+	// FullNodes is the newest wire.Assignment.FullNodes.
+	FullNodes []model.NodeID
+	// RestoreFlushSize is the size of entries from the archive at which an assembler writes a table.
+	RestoreFlushSize int64
+}

@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"github.com/pinecrest-freight/salvor/internal/kv"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// evaluateWrite continues advanceWrite for a write whose entry depends on the state.
+func (r *Replica) evaluateWrite(write *waitingWrite) {
+	var result kv.Result
+	switch outcome := r.machine.Evaluate(&write.Write, write.caller.expiryWait, &result); {
+	case outcome == kv.OutcomeNeedsTables:
+		loading := &loadingWrite{*write, r}
+		r.machine.LoadStoredValue(&loading.Write, loading)
+	case outcome == kv.OutcomeAwaitsExpiry:
+		waiting := write.copyForWait()
+		r.machine.AwaitExpiry(&waiting.caller.expiryWait, result.StoredExpiry,
+			func() { r.advanceWrite(&waiting) }, func(refusal wire.Response) { r.refuseWrite(&waiting, refusal) })
+	case outcome == kv.OutcomeRefused:
+		r.refuseWrite(write, result.Response)
+	case outcome == kv.OutcomeUnchanged && write.mayBeRevived:
+		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the seal that voids an earlier attempt is not on two disks yet"})
+	case outcome == kv.OutcomeUnchanged:
+		r.finishRead(write.caller, r.grantBallot, result.Barrier, result.Response, nil)
+	case outcome == kv.OutcomeDelete && !r.admitDelete(len(write.Entry.Key), result.StoredSize):
+		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the disks are full, and a merge must first apply the earlier deletes"})
+	case outcome == kv.OutcomeRewrite && !r.admitRewrite(len(write.Entry.Key)+result.StoredSize):
+		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the disks are full, and a merge must first free the values of earlier expiries"})
+	default:
+		if write.caller.Size += result.AddedSize; result.AddedSize > 0 && !r.env.AddPendingBytes(result.AddedSize) {
+			r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: too many pending values"})
+			return
+		}
+		write.Entry = r.log.cloneEntry(&write.Entry)
+		if decree := r.appendWrite(write); result.StoredExpiry != 0 {
+			r.primary.writes.expiryBarrier = decree
+		}
+	}
+}
+
+// loadingWrite is a write whose key is being read from the tables.
+type loadingWrite struct {
+	waitingWrite
+	replica *Replica
+}
+
+func (w *loadingWrite) HandleLoaded(err error) {
+	if r := w.replica; err != nil {
+		r.refuseWrite(&w.waitingWrite, r.handleReadError(err))
+	} else {
+		r.advanceWrite(&w.waitingWrite)
+	}
+}
