@@ -82,3 +82,21 @@
   replacement: 'max(previousBase, 0)'
   package: model
   test: TestFirstEpochContinuesAboveTheBallotsOfUnrecordedTerms
+- name: lineage_archive_refuses_an_older_branch
+  file: storage/archive/lineage.go
+  text: '!stored.Contains(start)'
+  replacement: 'false'
+  package: storage/archive
+  test: TestArchiveKeepsTheNewestLineageAndRefusesAnOlderBranchWithHigherBallots
+- name: lineage_report_covers_unheard_records
+  file: meta/state/state.go
+  text: 's.omitUnheardBallots()'
+  replacement: ''
+  package: meta/report
+  test: TestOpenReportCoversEachBallotThatTheRebuildDidNotKeep
+- name: lineage_report_covers_reused_decrees
+  file: api/loss.go
+  text: ' && (l.RebuildBallot == 0 || ballot == l.BestCopy.Ballot)'
+  replacement: ''
+  package: meta/report
+  test: TestOpenReportCoversEachBallotThatTheRebuildDidNotKeep

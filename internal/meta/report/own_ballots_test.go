@@ -1,0 +1,74 @@
+package report
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+func newRebuildLoss(bestBallot model.Ballot) *api.Loss {
+	return &api.Loss{
+		BestCopy: api.Point{Ballot: bestBallot, Decree: 12}, FirstDecree: 11, LastDecree: metastate.UnknownDecreeLead,
+		LastDecreeSource: recovery.SourceDecreeLimit,
+	}
+}
+
+// startLeadership returns the first ballot of the new leadership.
+func startLeadership(state *metastate.State, stamp uint64, start model.LeadershipStart) model.Ballot {
+	state.Apply(model.Revision{Term: state.Applied.Term - state.TermOffset + 1, Index: state.Applied.Index + 1}, &metastate.Command{Stamp: stamp, Start: &start})
+	return state.Lineage.Last.BallotBase
+}
+
+func TestOpenReportCoversEachBallotThatTheRebuildDidNotKeep(t *testing.T) {
+	state := &metastate.State{}
+	shared := startLeadership(state, 1e7, model.LeadershipStart{Epoch: model.ServiceEpoch{Number: 1}})
+	fork := state.Applied
+	lowerForeign, higherForeign := startLeadership(state.Clone(), 2e7, model.LeadershipStart{}), startLeadership(state.Clone(), 9e9, model.LeadershipStart{})
+	kept := startLeadership(state, 3e7, model.LeadershipStart{})
+	unheard := startLeadership(state, 4e7, model.LeadershipStart{})
+	record := &model.Record{Ballot: kept}
+	state.Partitions = []metastate.Partition{{Record: record}}
+	rebuilt := startLeadership(state, 5e7, model.LeadershipStart{Kind: model.LeadershipForcedRebuild, Epoch: model.ServiceEpoch{Number: 2}, ReportsFrom: &fork})
+	reporter := NewReporter((*testSource)(state))
+	saved := reporter.AddOwnBallots(record, newRebuildLoss(kept))
+	require.False(t, saved.HasReceipt(rebuilt+2, saved.LastDecree+1), "a write after the approval")
+	later := startLeadership(state, 6e7, model.LeadershipStart{})
+
+	loss := reporter.AddOwnBallots(record, newRebuildLoss(kept))
+	for name, test := range map[string]struct {
+		ballot               model.Ballot
+		decree               model.Decree
+		isCovered, isForeign bool
+	}{
+		"before the fork":           {shared, 10, false, false},
+		"reused decree":             {shared, 12, true, false},
+		"best copy":                 {kept, 12, false, false},
+		"after the best copy":       {kept, 13, true, false},
+		"lower branch":              {lowerForeign, 1, true, true},
+		"higher branch":             {higherForeign, loss.LastDecree + 1, true, true},
+		"unheard record":            {unheard, 1, true, false},
+		"election after the report": {later, loss.LastDecree + 1, false, false},
+	} {
+		require.Equal(t, test.isCovered, loss.HasReceipt(test.ballot, test.decree), name)
+		require.Equal(t, test.isForeign, loss.IsForeign(test.ballot, test.decree), name)
+	}
+}
+
+func TestReportOfAVersion3RebuildStaysOpenThroughTheUpgrade(t *testing.T) {
+	state := &metastate.State{TermOffset: 100}
+	state.Apply(model.Revision{Term: 1, Index: 1}, &metastate.Command{Stamp: 1})
+	reporter := NewReporter((*testSource)(state))
+	for range 2 {
+		loss := reporter.AddOwnBallots(&model.Record{}, newRebuildLoss(model.GetLegacyBallotBase(5)))
+		require.False(t, loss.HasReceipt(model.GetLegacyBallotBase(4), 10))
+		for term, isCovered := range map[uint64]bool{50: true, 101: false, 500: true} {
+			require.Equal(t, isCovered, loss.HasReceipt(model.GetLegacyBallotBase(term)+1, loss.LastDecree+1), "term %d", term)
+		}
+		startLeadership(state, 1e10, model.LeadershipStart{Kind: model.LeadershipUpgrade, Epoch: model.ServiceEpoch{Number: 1}})
+	}
+}
