@@ -153,3 +153,38 @@ partitions (calculated), below the goal of 80%.
 - A lie of H counts against S however much later it happens. If H is restored from an image of the run that held the grant, and S has
   lied, the proof is wrong even if their common write set has long been replaced.
 - Two liars that are node and holder now endanger every partition of that node, and not only their common ones.
+
+## Marks disqualify witnesses
+
+A missed mark used to make a tail unverified, and no more. Two rolled-back logs still gave `two_witnesses`, although a live holder had a higher mark for each. And
+a holder that returned after the seal raised only an alarm, so the loss of a last write, whose commit no log has, stopped nothing.
+
+| Option for the late mark | Result |
+| --- | --- |
+| The witnesses' runs in the `Seal` | A record keeps three seals, so three handoffs would erase them |
+| In the leader's memory | The leader fails with the nodes in exactly this case |
+| `Record.DiskProofs`, removed at the first change after one witness has heard all its holders | Chosen. It costs no Raft entry of its own |
+
+One holder's "reached" does not settle a proof, because two rolled-back nodes hold each other's marks. The price is a needless stop if a disk loses a synced
+record that only one holder had stored, and that was therefore never acknowledged.
+
+## Bounded lists
+
+The state kept four runs with holders, so three restarts of a lone survivor erased its proof. Each bounded list of evidence was then checked:
+
+| List | Result |
+| --- | --- |
+| `MarkedRuns`, `Silences` | Now also keep the runs that a record names |
+| A holder's 256 newest marks | Now also keeps the recorded grants, which the leader lists every 10 s |
+| The leader's verdicts | Were cleared together. Now each goes with its run |
+| `FormerDisks` | Already kept the disks of a write set |
+| Seals, approvals in the history, approved contradictions | Eviction is recorded, or only widens or repeats a report |
+
+## Overload
+
+Nine nodes with disks of 20 MB/s lost all 27 holders within 7 s at 600 writes/s of 64 KiB. The timeout was fixed, and the leader excludes a dropped holder for 10 s.
+Dropping a holder only with a replacement was rejected: one stalled disk in a small cluster would stop its peers' writes. The timeout now grows with the node's own
+sync wait, and while most holders are late. All 27 stay in the same test.
+
+This has a cost. In a simulation with syncs of 400 ms and twice the writes that the disks commit, the dropped holders had let over 64 of 3,200 writes succeed. Now none
+does, because a mark waits behind its holder's backlog. That needs admission by the commit rate (known issue 441).

@@ -27,10 +27,14 @@
 #ifndef MAX_COPIES
 #define MAX_COPIES 0
 #endif
+#ifndef HAS_IMAGES
+#define HAS_IMAGES 0
+#endif
 
 mtype = {
   NO_GUARD, MARK_AFTER_SYNC, AWAIT_EVERY_HOLDER, RECORD_HOLDER_DROP, FRESH_GRANT, HOLDER_RUN, HOLDER_GENERATION,
-  HOLDER_LOG_BOUNDED, MARK_PRESENT, END_AT_NEXT_START, MARK_OF_MEMBER_RUN, SHORT_LOG_GENERATION, SHARED_WRITE_SET, HOLDER_FENCE
+  HOLDER_LOG_BOUNDED, MARK_PRESENT, END_AT_NEXT_START, MARK_OF_MEMBER_RUN, SHORT_LOG_GENERATION, SHARED_WRITE_SET, HOLDER_FENCE,
+  MISSED_MARK, LATE_MARK, SEAL_KEEPS_RUN
 };
 
 /* Grants are numbered from 1. Each belongs to one run of the node and one run of one holder. */
@@ -71,10 +75,13 @@ bool is_up = true;
 /* The metadata service. member_run holds the role in the partition's record. */
 byte registered_run, member_run, run_end[MAX_RUNS];
 bool is_witness = true, is_proven;
+/* A seal that needed no mark, with the run of its model.DiskProof. is_seal_short is a ghost variable. */
+bool is_sealed, is_stopped, is_seal_short;
+byte sealed_run;
 
 bool has_lost_write, has_node_lied, has_peer_lied;
 byte write_count, grant_count, holder_fault_count, move_count;
-bool mark_proof_complete = true, mark_alarm_true = true;
+bool mark_proof_complete = true, mark_alarm_true = true, mark_exposes_loss = true;
 hidden byte slot;
 
 #define is_copied (registered_run != own_run)
@@ -85,6 +92,8 @@ hidden byte slot;
 #define is_blocking(g) (g <= MAX_GRANTS && grants[g].is_awaited && !has_confirmed(g))
 #define is_releasing(g) (g <= MAX_GRANTS && grants[g].is_awaited && has_confirmed(g))
 #define is_held_by(g, h) (g <= grant_count && grants[g].holder == h && grants[g].node_run == registered_run)
+#define is_above_end(g, r) (g <= grant_count && grants[g].is_answered && grants[g].node_run == r && grants[g].answer > run_end[r])
+#define has_missed_mark(r) (is_above_end(1, r) || is_above_end(2, r) || is_above_end(3, r))
 #define has_grant(h) (is_held_by(1, h) && grants[1].is_recorded || is_held_by(2, h) && grants[2].is_recorded)
 
 /* Node.applyMarkHolders, with the records of the same Assignment. */
@@ -160,7 +169,12 @@ inline cut_log(length) {
   :: d_step { grants[g].is_recorded && run_end[grants[g].node_run] != 0 && \
               (!has_guard(HOLDER_GENERATION) || holder_of(g).generation == grants[g].holder_generation) -> \
        grants[g].is_answered = true; grants[g].answer = grants[g].received; grants[g].is_fenced = true; \
-       check_property(mark_alarm_true, grants[g].answer <= run_end[grants[g].node_run] || has_node_lied) } \
+       check_property(mark_alarm_true, grants[g].answer <= run_end[grants[g].node_run] || has_node_lied); \
+       /* Leader.stopRefutedPartitions */ \
+       is_stopped = is_stopped || is_sealed && has_guard(LATE_MARK) && \
+                    is_above_end(g, (has_guard(SEAL_KEEPS_RUN) -> sealed_run : member_run)) } \
+  :: d_step { is_seal_short && grants[g].is_recorded && grants[g].is_answered && grants[g].node_run == sealed_run && grants[g].answer != 0 -> \
+       check_property(mark_exposes_loss, is_stopped) } \
   /* recovery.Decide, on the answer of this holder alone. */ \
   :: d_step { is_up && is_witness && grants[g].is_answered && (!has_guard(MARK_OF_MEMBER_RUN) || grants[g].node_run == member_run) && \
               (!has_guard(MARK_PRESENT) || grants[g].answer != 0) && grants[g].answer <= get_end(g) -> \
@@ -198,6 +212,10 @@ end:
   /* A copy of the directory registers while the original process, which the leader cannot reach, runs on. */
   :: d_step { MAX_COPIES > 0 && is_up && !is_copied && !has_peer_lied ->
        has_node_lied = true; run_end[own_run] = synced; registered_run++ }
+  /* recovery.Decide by a rule that needs no mark: the disk is an image with memory, or a second witness is as short. */
+  :: d_step { HAS_IMAGES && is_up && is_witness && !is_sealed && member_run != own_run &&
+              !(has_guard(MISSED_MARK) && has_missed_mark(member_run)) ->
+       is_sealed = true; sealed_run = member_run; is_seal_short = has_lost_write }
   /* The other members bring a later run up to date, and it rejoins the write set. */
   :: d_step { is_up && !is_copied && member_run != own_run ->
        member_run = own_run; acknowledged = 0; has_lost_write = false; is_witness = true; is_proven = false }

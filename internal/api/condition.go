@@ -47,6 +47,7 @@ const (
 	ConditionNodeImpaired       ConditionKind = "node_impaired"
 	ConditionPartitionsDegraded ConditionKind = "partitions_degraded"
 	ConditionDiskSpaceLow       ConditionKind = "disk_space_low"
+	ConditionMarkHoldersMissing ConditionKind = "mark_holders_missing"
 	ConditionClockWrong         ConditionKind = "clock_wrong"
 	ConditionArchiveUnreadable  ConditionKind = "archive_unreadable"
 	ConditionArchiveBehind      ConditionKind = "archive_behind"
@@ -94,6 +95,7 @@ var ConditionRules = []ConditionRule{
 	{ConditionNodeImpaired, SeverityWarning, true, "salvor ok-to-stop SUBJECT"},
 	{ConditionPartitionsDegraded, SeverityWarning, false, "salvor rebuild status"},
 	{ConditionDiskSpaceLow, SeverityWarning, true, "salvor rebuild estimate SUBJECT"},
+	{ConditionMarkHoldersMissing, SeverityWarning, false, "salvor status --nodes"},
 	{ConditionClockWrong, SeverityWarning, true, "timedatectl status"},
 	{ConditionArchiveBehind, SeverityWarning, true, "salvor archive status"},
 	{ConditionRebuildHindered, SeverityWarning, true, "salvor rebuild status"},

@@ -129,6 +129,9 @@ func (l *Leader) listNodeConditions(session *session) []api.Condition {
 	case l.isDraining(session.node):
 		addCondition(api.ConditionNodeDraining, "the node takes no role until it restarts")
 	}
+	if cause := l.describeMissingHolders(session); cause != "" {
+		addCondition(api.ConditionMarkHoldersMissing, cause)
+	}
 	minFreeBytes := max(stats.TableBytes/lowSpaceDivisor, min(minSpareBytes, int64(l.cluster.Settings.LogSize)))
 	switch report := session.report; {
 	case !session.isLive() || stats.DiskUnusable || report == nil:

@@ -200,6 +200,7 @@ func (l *Leader) tick() {
 	}
 	l.tickHandoffs()
 	l.tickTableVerification()
+	l.stopRefutedPartitions()
 	if l.now >= l.nextProgressAt && !l.halted {
 		l.command.Progress, l.progress = append(l.command.Progress, l.progress...), nil
 		l.nextProgressAt = l.now + l.cluster.Settings.ProgressInterval/5

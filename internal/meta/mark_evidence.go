@@ -1,8 +1,10 @@
 package meta
 
 import (
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
@@ -23,12 +25,52 @@ type markQuery struct {
 type markEvidence struct {
 	queries  map[model.GrantID]*markQuery
 	verdicts recovery.MarkVerdicts
+	// isRefutationDue is set while a record may have a refuted model.DiskProof that has not stopped its partition.
+	isRefutationDue bool
+}
+
+// grantListInterval is the period at which a holder is told the grants whose marks it must keep.
+const grantListInterval = 10 * time.Second
+
+func (e *markEvidence) isAnswered(grant model.GrantID) bool {
+	return e.queries[grant] != nil && e.queries[grant].isAnswered
+}
+
+// forgetRemovedRuns deletes the answers about the runs that state no longer has.
+func (e *markEvidence) forgetRemovedRuns(state *metastate.State) {
+	maps.DeleteFunc(e.queries, func(_ model.GrantID, query *markQuery) bool {
+		isRemoved := state.GetNode(query.owner).FindMarkedRun(query.run.Run) == nil
+		if isRemoved {
+			delete(e.verdicts, query.run.Run)
+		}
+		return isRemoved
+	})
+}
+
+// refreshHeldGrants lists the recorded grants of holder's node for its next assignment, and asks for the marks of the ended runs,
+// whether or not their nodes are live.
+func (l *Leader) refreshHeldGrants(holder *session) {
+	plan, run := &holder.holders, l.getRun(holder.node)
+	if plan.listedRun == run && l.now < plan.listedAt+grantListInterval {
+		return
+	}
+	l.marks.forgetRemovedRuns(l.state)
+	l.queryMarks(holder)
+	grants := &wire.GrantList{}
+	for _, owner := range l.sessions {
+		if held := l.state.GetNode(owner.node).ListGrants(holder.node); len(held) > 0 {
+			grants.Grants = append(grants.Grants, held...)
+			l.queryMarks(owner)
+		}
+	}
+	if plan.listedRun, plan.listedAt = run, l.now; l.state.Definition.HasVersion(model.MarkEvidenceVersion) {
+		plan.heldGrants = grants
+	}
 }
 
 // queryMarks asks the live holders of the ended runs of owner's node for the marks that they have not supplied.
 func (l *Leader) queryMarks(owner *session) {
-	// Once most queries concern runs that the state no longer has, the leader starts over.
-	if l.marks.queries == nil || len(l.marks.queries) > 4*metastate.MaxMarkedRunCount*model.MaxHolderCount*len(l.sessions) {
+	if l.marks.queries == nil {
 		l.marks.queries, l.marks.verdicts = make(map[model.GrantID]*markQuery), make(recovery.MarkVerdicts)
 	}
 	runs := l.state.GetNode(owner.node).MarkedRuns
@@ -37,7 +79,7 @@ func (l *Leader) queryMarks(owner *session) {
 			continue
 		}
 		for _, holder := range l.listUnheardHolders(&runs[index]) {
-			if session := l.getSession(holder.Member.Node); session.isLive() {
+			if session := l.getSession(holder.Member.Node); session.isLive() && !slices.Contains(session.markQueries, holder.Grant) {
 				l.marks.queries[holder.Grant] = &markQuery{owner: owner.node, run: &runs[index], holder: holder.Member}
 				session.markQueries = append(session.markQueries, holder.Grant)
 				l.scheduleAssignment(session)
@@ -49,7 +91,7 @@ func (l *Leader) queryMarks(owner *session) {
 // listUnheardHolders returns the holders of run that have not answered, and whose disks were not replaced.
 func (l *Leader) listUnheardHolders(run *model.MarkedRun) (holders []model.MarkHolder) {
 	for _, holder := range run.Holders {
-		if query := l.marks.queries[holder.Grant]; (query == nil || !query.isAnswered) && l.state.HasGeneration(holder.Member) {
+		if !l.marks.isAnswered(holder.Grant) && l.state.HasGeneration(holder.Member) {
 			holders = append(holders, holder)
 		}
 	}
@@ -60,6 +102,7 @@ func (l *Leader) listUnheardHolders(run *model.MarkedRun) (holders []model.MarkH
 func (l *Leader) takeMarkAssignment(session *session) (assignment wire.MarkAssignment) {
 	assignment.Holders = l.state.GetNode(session.node).GetMarkHolders()
 	assignment.Queries, session.markQueries = session.markQueries, nil
+	assignment.Held, session.holders.heldGrants = session.holders.heldGrants, nil
 	return assignment
 }
 
@@ -76,6 +119,7 @@ func (l *Leader) handleMarkAnswers(session *session, answers []model.RemoteMark)
 		}
 		l.marks.verdicts[query.run.Run] = verdict
 		if verdict == recovery.MarkMissed {
+			l.marks.isRefutationDue = true
 			l.logger.Error("alarm", "text", l.DescribeMissedMark(query.owner), "log_end", query.run.End, "mark", mark.LSN)
 		}
 		for _, partition := range l.getSession(query.owner).partitions {

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -38,6 +39,10 @@ type holderPlan struct {
 	heldDownUntil map[model.RunID]time.Duration
 	// isEnabled is that of the node's last wire.MarkReport.
 	isEnabled bool
+	// heldGrants awaits the next assignment. It was last listed at listedAt, for listedRun.
+	heldGrants *wire.GrantList
+	listedAt   time.Duration
+	listedRun  model.RunID
 }
 
 func (l *Leader) handleMarkReport(session *session, report *wire.MarkReport, isPeriodic bool) {
@@ -45,6 +50,7 @@ func (l *Leader) handleMarkReport(session *session, report *wire.MarkReport, isP
 	l.handleMarkAnswers(session, report.Answers)
 	if isPeriodic {
 		l.queryMarks(session)
+		l.refreshHeldGrants(session)
 	}
 	if (isPeriodic || len(report.Suspects) > 0) && l.settled && !session.holders.proposed {
 		l.planMarkHolders(session, report.Suspects)
@@ -89,8 +95,26 @@ func (l *Leader) handleHoldersChanged(changes []metastate.HolderChange) {
 	}
 }
 
-// listHolderCandidates returns, in order, the working nodes that are in an open write set with session's run.
+// describeMissingHolders returns the cause of a condition if session's run has fewer holders than the setting and its peers permit, or "".
+func (l *Leader) describeMissingHolders(session *session) string {
+	count, expectedCount := len(l.state.GetNode(session.node).GetMarkHolders()), int(l.cluster.Settings.MarkHolders)
+	if count >= expectedCount || !session.isLive() || !session.holders.isEnabled {
+		return ""
+	}
+	if expectedCount = min(expectedCount, len(l.listMarkPeers(session))); count >= expectedCount {
+		return ""
+	}
+	return fmt.Sprintf("the node has %d of %d mark holders, so it may not prove its partitions alone after a power cut; "+
+		"check the disks and links of its peers", count, expectedCount)
+}
+
+// listHolderCandidates is listMarkPeers without the nodes that session's run has recently asked to drop.
 func (l *Leader) listHolderCandidates(session *session) []model.NodeID {
+	return slices.DeleteFunc(l.listMarkPeers(session), func(peer model.NodeID) bool { return l.now < session.holders.heldDownUntil[l.getRun(peer)] })
+}
+
+// listMarkPeers returns, in order, the working nodes that are in an open write set with session's run.
+func (l *Leader) listMarkPeers(session *session) []model.NodeID {
 	peers := make(map[model.NodeID]struct{})
 	for _, partition := range session.partitions {
 		record := l.getRecord(partition)
@@ -101,8 +125,7 @@ func (l *Leader) listHolderCandidates(session *session) []model.NodeID {
 		}
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(peers)), func(peer model.NodeID) bool {
-		return peer == session.node || !l.mayBeTarget(peer) || !l.getSession(peer).holders.isEnabled ||
-			l.now < session.holders.heldDownUntil[l.getRun(peer)]
+		return peer == session.node || !l.mayBeTarget(peer) || !l.getSession(peer).holders.isEnabled
 	})
 }
 

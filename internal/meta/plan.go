@@ -179,6 +179,7 @@ func (l *Leader) completeChange(change *metastate.Change) {
 			change.Event.Complete(record, next, l.getCorrectedWallTime())
 		}
 		l.stampCopying(next)
+		l.planner.PruneDiskProofs(next)
 		committed := l.partitions[next.Partition].GetKnownCommitted(&l.state.Partitions[next.Partition])
 		next.FormerRuns = l.state.ListFormerRuns(record, next, committed)
 	}

@@ -13,7 +13,7 @@ func (l *Leader) newPlanner() planner.Planner {
 	return planner.Planner{Cluster: planner.Cluster{
 		Clock: l.driver, GetCorrectedWallTime: l.getCorrectedWallTime, State: l.state, StartedAt: l.startedAt, BallotBase: l.getBallotBase(),
 		IsImpaired: l.isImpaired, IsCutOff: l.detector.IsCutOff, CanStoreEntries: l.canStoreEntries, MayBePrimary: l.mayBePrimary,
-		LacksCopy: l.lacksCopy, IsNewCopy: l.isNewCopy, ListUnheardHolders: l.listUnheardHolders,
+		LacksCopy: l.lacksCopy, IsNewCopy: l.isNewCopy, ListUnheardHolders: l.listUnheardHolders, MayMissMark: l.mayMissMark,
 		MayRecover: l.mayRecover, IsRecoveringMany: l.isRecoveringMany, HasRelocationQuorum: l.hasRelocationQuorum,
 		GrantRole: l.grantRole, PlanNewCopy: l.planNewCopy, PlanLearners: l.planLearners, IsDraining: l.isDraining, FindRunFailure: l.findRunFailure,
 		DescribeImpairment: func(node model.NodeID) string { return l.DescribeImpairment(l.detector.GetVerdict(node)) },

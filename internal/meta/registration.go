@@ -181,6 +181,7 @@ func (l *Leader) answerRegistration(connection uint64, request *wire.Register) {
 	if reply.Current == reply.Run && !request.Stored {
 		reply.Definition, session.connection = l.state.Definition, max(session.connection, connection)
 		l.markHeard(session)
+		l.queryMarks(session) // The answers precede the node's evidence.
 		reply.IsMassRecovery = l.isRecoveringMany()
 	}
 	l.driver.SendNode(connection, reply)

@@ -20,11 +20,15 @@ type Contradiction struct {
 	Keys [][]byte
 	// Approved is set once an operator has accepted the loss. Keys is then empty.
 	Approved bool
+	// IsFromMarks is set for a refuted DiskProof. Node is one of its witnesses, no copy need hold the entries, and Last is only a bound.
+	IsFromMarks bool
 }
 
 // IsImage reports whether no copy holds the entries: a metadata rebuild has relied on an image of Node, which may have hidden
 // them. Last is then only a bound, and has no digest.
-func (c *Contradiction) IsImage() bool { return c.Last.Digest == Digest{} && c.Committed == 0 }
+func (c *Contradiction) IsImage() bool {
+	return c.Last.Digest == Digest{} && c.Committed == 0 && !c.IsFromMarks
+}
 
 // Notice is a node's durable finding about data that it has moved to quarantine. It has an Alarm or a Contradiction.
 type Notice struct {

@@ -98,6 +98,8 @@ type Record struct {
 	FormerRuns []FormerRun
 	// AwaitsArchive forbids the deletion of AcceptedBlocks unless the archive has answered the primary.
 	AwaitsArchive bool
+	// DiskProofs lists, oldest first, the seals that remote marks may yet refute. It needs MarkEvidenceVersion.
+	DiskProofs []DiskProof
 }
 
 // FormerRun is a run that the disk Member has stored. Registration is the entry that registered it, or a later one.

@@ -331,8 +331,8 @@ func (z *LeaseHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 3
@@ -438,6 +438,14 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.AwaitsArchive)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DiskProofs)))
+	for za0011 := range z.DiskProofs {
+		o, err = z.DiskProofs[za0011].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskProofs", za0011)
+			return
+		}
+	}
 	return
 }
 
@@ -837,6 +845,27 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0020 uint32
+		zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskProofs")
+			return
+		}
+		if cap(z.DiskProofs) >= int(zb0020) {
+			z.DiskProofs = (z.DiskProofs)[:zb0020]
+		} else {
+			z.DiskProofs = make([]DiskProof, zb0020)
+		}
+		for za0011 := range z.DiskProofs {
+			bts, err = z.DiskProofs[za0011].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskProofs", za0011)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -896,7 +925,10 @@ func (z *Record) Msgsize() (s int) {
 	for za0010 := range z.FormerRuns {
 		s += z.FormerRuns[za0010].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0011 := range z.DiskProofs {
+		s += z.DiskProofs[za0011].Msgsize()
+	}
 	return
 }
 

@@ -31,6 +31,8 @@ const (
 	ConfirmedLogVersion ClusterVersion = 4
 	// TableVerificationVersion permits wire.VerifyTables and Evidence.Tables.
 	TableVerificationVersion ClusterVersion = 4
+	// MarkEvidenceVersion permits Record.DiskProofs, and keeps each remote mark while a record needs it.
+	MarkEvidenceVersion ClusterVersion = 4
 )
 
 // Gates of released versions, which remain because they decide how stored data is read.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -111,6 +112,7 @@ func (n *Node) handleAssignment(assignment *wire.Assignment) {
 		previous := n.budget.assigned
 		n.applyMarkHolders(assignment.Marks.Holders)
 		n.answerMarkQueries(assignment.Marks.Queries)
+		n.heldMarks.recorded = cmp.Or(assignment.Marks.Held, n.heldMarks.recorded)
 		lease.applied, n.budget.assigned = assignment.Revision, assignment.Budget
 		defer n.applyCommittedTime(assignment.Time.Committed) // The requests that it releases need the renewal.
 		if previous.Paused != assignment.Budget.Paused || previous.FixedRate != assignment.Budget.FixedRate {

@@ -7,9 +7,10 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// maxKeptMarkCount bounds the grants whose marks outlast both a reclamation of the log and the run.
+// maxKeptMarkCount is the number of newest marks that outlast both a reclamation of the log and the run, besides the recorded ones.
 const maxKeptMarkCount = 256
 
 // heldMark is the highest mark of one grant.
@@ -26,6 +27,8 @@ type markStore struct {
 	byGrant map[model.GrantID]*heldMark
 	// answers accompanies the next heartbeat.
 	answers []model.RemoteMark
+	// recorded is the last wire.MarkAssignment.Held. While it is nil, any mark may be needed.
+	recorded *wire.GrantList
 }
 
 func (s *markStore) getOrCreateMark(grant model.GrantID) *heldMark {
@@ -82,11 +85,12 @@ func (s *markStore) replayMark(recordLSN wal.LSN, stored *model.HeldMark) {
 	}
 }
 
-// appendRecords appends the records of the newest marks, which a side file must hold.
+// appendRecords appends the records of the marks that a side file must hold.
 func (s *markStore) appendRecords(records []wal.Record) []wal.Record {
 	newest := slices.SortedFunc(maps.Values(s.byGrant), func(a, b *heldMark) int { return cmp.Compare(b.recordLSN, a.recordLSN) })
-	for _, held := range newest[:min(len(newest), maxKeptMarkCount)] {
-		if held.Mark.LSN != 0 {
+	for index, held := range newest {
+		isNeeded := index < maxKeptMarkCount || s.recorded == nil || slices.Contains(s.recorded.Grants, held.Mark.Grant)
+		if held.Mark.LSN != 0 && isNeeded {
 			records = append(records, wal.Record{LSN: held.recordLSN, Header: model.Append(nil, &model.LogHeader{Mark: &held.HeldMark})})
 		}
 	}

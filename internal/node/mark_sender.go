@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,11 @@ import (
 const (
 	// minOverdueTickCount is the least number of ticks at which a holder must be found to owe the same mark to be suspected.
 	minOverdueTickCount = 4
+	// holderSyncCount is the number of the node's own sync waits that a holder gets in addition. It finishes its running group commit
+	// before the one with the mark, and equally loaded disks differ from one sync to the next.
+	holderSyncCount = 6
+	// syncWaitDecay is the fall of markSender.peakSyncWait at each tick.
+	syncWaitDecay = TickInterval / 16
 	// holderFailureDelay is how long a node outlives a broken connection before it suspects the holder. Nodes that fail
 	// together keep their holders.
 	holderFailureDelay = 50 * time.Millisecond
@@ -50,6 +56,10 @@ type markSender struct {
 	required wal.LSN
 	// synced is the last record that an honest disk keeps in a power cut, and released the last that the replicas know to be durable.
 	synced, released wal.LSN
+	// peakSyncWait is the longest recent wait of one of the node's own records for its sync.
+	peakSyncWait time.Duration
+	// overloadedUntil follows the last tick at which most holders were late.
+	overloadedUntil time.Duration
 }
 
 // applyMarkHolders makes the awaited holders the recorded ones. It follows the records of the same assignment.
@@ -136,8 +146,12 @@ func (n *Node) getMarkedLSN() wal.LSN {
 	return marked
 }
 
-// tickMarks repeats unconfirmed marks, and suspects a holder that has confirmed none for half a lease.
+// tickMarks repeats unconfirmed marks, and suspects a holder that has confirmed none for getHolderTimeout.
 func (n *Node) tickMarks() {
+	now := n.driver.Now()
+	syncWait := now - cmp.Or(n.health.timedAt, now)
+	n.marks.peakSyncWait = max(n.marks.peakSyncWait-syncWaitDecay, min(syncWait, n.env.StallTimeout), 0)
+	timeout := n.getHolderTimeout()
 	for _, holder := range n.marks.holders {
 		if holder.confirmed >= min(holder.sent, n.log.durable) {
 			continue
@@ -145,10 +159,28 @@ func (n *Node) tickMarks() {
 		if holder.owedTickCount++; holder.owedTickCount > 1 {
 			n.sendMark(holder)
 		}
-		if holder.owedTickCount >= max(minOverdueTickCount, int(n.options.Settings.Lease/2/TickInterval)) {
+		if holder.owedTickCount >= int(timeout/TickInterval) {
 			n.raiseHolderState(holder, holderSuspected)
 		}
 	}
+}
+
+// getHolderTimeout allows for a delay that the node's own disk, or most of its holders, have too. A replacement would have it
+// as well, so an overload would otherwise remove every holder.
+func (n *Node) getHolderTimeout() time.Duration {
+	timeout, lateCount := max(minOverdueTickCount*TickInterval, n.options.Settings.Lease/2), 0
+	for _, holder := range n.marks.holders {
+		if holder.owedTickCount > 1 {
+			lateCount++
+		}
+	}
+	if lateCount > max(1, len(n.marks.holders)/2) {
+		n.marks.overloadedUntil = n.driver.Now() + n.env.StallTimeout
+	}
+	if n.driver.Now() < n.marks.overloadedUntil {
+		timeout = max(timeout, n.env.StallTimeout)
+	}
+	return timeout + holderSyncCount*n.marks.peakSyncWait
 }
 
 // awaitsSuspectedHolder reports whether the log's records are held up by a holder that is to be dropped.

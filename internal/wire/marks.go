@@ -2,7 +2,7 @@ package wire
 
 import "github.com/pinecrest-freight/salvor/internal/model"
 
-//msgp:vartuple MarkExchange MarkAssignment MarkReport
+//msgp:vartuple MarkExchange MarkAssignment MarkReport GrantList
 
 // MarkExchange is the part of a Replication that concerns remote marks.
 type MarkExchange struct {
@@ -19,6 +19,13 @@ type MarkAssignment struct {
 	Holders []model.MarkHolder
 	// Queries asks for the marks of ended runs. The node accepts no further mark of these grants.
 	Queries []model.GrantID
+	// Held, unless it is nil, replaces the grants whose marks the node must keep. It needs model.MarkEvidenceVersion.
+	Held *GrantList
+}
+
+// GrantList is every recorded grant of one holder.
+type GrantList struct {
+	Grants []model.GrantID
 }
 
 // MarkReport is the part of a Heartbeat that concerns remote marks.

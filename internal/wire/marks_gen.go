@@ -8,10 +8,77 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *GrantList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
+	for za0001 := range z.Grants {
+		o, err = z.Grants[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Grants", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GrantList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Grants")
+			return
+		}
+		if cap(z.Grants) >= int(zb0002) {
+			z.Grants = (z.Grants)[:zb0002]
+		} else {
+			z.Grants = make([]model.GrantID, zb0002)
+		}
+		for za0001 := range z.Grants {
+			bts, err = z.Grants[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grants", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GrantList) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Grants {
+		s += z.Grants[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *MarkAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
 	for za0001 := range z.Holders {
 		o, err = z.Holders[za0001].MarshalMsg(o)
@@ -26,6 +93,20 @@ func (z *MarkAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Queries", za0002)
 			return
+		}
+	}
+	if z.Held == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 1
+		o = append(o, 0x91)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Held.Grants)))
+		for za0003 := range z.Held.Grants {
+			o, err = z.Held.Grants[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Held", "Grants", za0003)
+				return
+			}
 		}
 	}
 	return
@@ -82,6 +163,56 @@ func (z *MarkAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Held = nil
+		} else {
+			if z.Held == nil {
+				z.Held = new(GrantList)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Held")
+				return
+			}
+			for zb0004 > 0 {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Held", "Grants")
+					return
+				}
+				if cap(z.Held.Grants) >= int(zb0005) {
+					z.Held.Grants = (z.Held.Grants)[:zb0005]
+				} else {
+					z.Held.Grants = make([]model.GrantID, zb0005)
+				}
+				for za0003 := range z.Held.Grants {
+					bts, err = z.Held.Grants[za0003].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Held", "Grants", za0003)
+						return
+					}
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = model.SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -103,6 +234,14 @@ func (z *MarkAssignment) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Queries {
 		s += z.Queries[za0002].Msgsize()
+	}
+	if z.Held == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.ArrayHeaderSize
+		for za0003 := range z.Held.Grants {
+			s += z.Held.Grants[za0003].Msgsize()
+		}
 	}
 	return
 }

@@ -42,6 +42,9 @@ func (p *Planner) planRecovery(record *model.Record, reason string) {
 		p.setDeadline(absentUntil)
 		return
 	}
+	if p.awaitLiveHolders(record, &decision) {
+		return
+	}
 	event := &metastate.Event{Kind: metastate.EventSeal, Reason: p.Round.Reason + "; rule " + string(decision.Rule)}
 	if !p.planDirectOpen(record, &decision, event, waiting) {
 		p.proposeSeal(record, &decision, p.Round.Ballot, event)

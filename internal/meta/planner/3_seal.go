@@ -52,6 +52,7 @@ func (p *Planner) newSealedRecord(
 	if next.FailoversSince = 0; !decision.IsFromDisks && !record.Rebuilt && event.Loss == nil {
 		next.FailoversSince = cmp.Or(record.FailoversSince, record.Ballot)
 	}
+	p.addDiskProof(record, next, decision)
 	metastate.RevokeRoles(next)
 	event.Rule, event.Point, event.Evidence = string(decision.Rule), decision.Point, metastate.SummarizeSurvivors(decision.Survivors)
 	return next

@@ -23,7 +23,7 @@ func ReportContradictions(record *model.Record) *Loss {
 		} else if loss == nil {
 			loss = &Loss{Source: SourceWitness, First: found.First, FromTime: found.FromTime}
 		}
-		if found.IsImage() {
+		if found.IsImage() || found.IsFromMarks {
 			loss.Source = SourceDecreeLimit
 		}
 		loss.First, loss.FromTime = min(loss.First, found.First), min(loss.FromTime, found.FromTime)

@@ -41,7 +41,7 @@ func (s *Survivor) applyMarks(record *model.Record, verdicts MarkVerdicts) {
 		s.Mark = verdicts[grant.Run]
 	}
 	if s.Mark == MarkMissed {
-		s.Tail = model.TailUnverified
+		s.Witness, s.Tail = false, model.TailUnverified
 	}
 }
 

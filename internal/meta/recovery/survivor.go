@@ -10,9 +10,9 @@ import (
 type Survivor struct {
 	model.Evidence
 	// Witness is set for a member of the last write set, of the recorded generation, whose log has lost
-	// no record that it cannot identify.
+	// no record that it cannot identify, and does not end below a remote mark.
 	Witness bool
-	// Mark is MarkUnknown unless Witness is set.
+	// Mark is MarkMissed for a copy that only a mark keeps from being a witness, and otherwise MarkUnknown unless Witness is set.
 	Mark MarkVerdict
 	// isLastSpanClipped is set if the Time of the last span is that of a removed entry, and so only an upper bound.
 	isLastSpanClipped bool

@@ -13,6 +13,10 @@ import (
 // DescribeStop returns the alarm for record's newest contradiction.
 func (r Reporter) DescribeStop(record *model.Record) string {
 	newest := record.Contradictions[len(record.Contradictions)-1]
+	if newest.IsFromMarks {
+		return fmt.Sprintf("%s: partition %d is stopped, because it was recovered from logs that end below their remote marks, and may lack "+
+			"acknowledged writes; run `salvor diagnose --partition %d`", r.source.GetNodeName(newest.Node), record.Partition, record.Partition)
+	}
 	if newest.IsImage() {
 		return fmt.Sprintf("%s: partition %d is stopped, because the metadata was rebuilt without the current disk of this node, and may lack "+
 			"acknowledged writes; run `salvor diagnose --partition %d`", r.source.GetNodeName(newest.Node), record.Partition, record.Partition)

@@ -42,6 +42,8 @@ func (r Reporter) ExplainDecision(record *model.Record, decision *recovery.Decis
 			if survivor.Tail == model.TailVerified {
 				verified = append(verified, name)
 			}
+		case survivor.Mark == recovery.MarkMissed:
+			others = append(others, "the log of "+name+" ends below its remote mark, so it is no witness")
 		case slices.Contains(members, name) && survivor.Tail == model.TailUnbounded:
 			others = append(others, name+" has lost log records, so it is no witness")
 		case slices.Contains(members, name):
@@ -62,9 +64,6 @@ func (r Reporter) ExplainDecision(record *model.Record, decision *recovery.Decis
 	case decision.Problem == recovery.ProblemLoneWitness:
 		reason = fmt.Sprintf("%s is the only witness, and it lost power, so its disk may have dropped acknowledged writes; "+
 			"a proof needs a second witness from %s", witnesses[0], join(members))
-		if slices.ContainsFunc(decision.Survivors, func(survivor recovery.Survivor) bool { return survivor.Mark == recovery.MarkMissed }) {
-			others = append(others, "the log of "+witnesses[0]+" ends below its remote mark")
-		}
 		reason = strings.Join(append([]string{reason}, others...), "; ")
 	case decision.Problem == recovery.ProblemBelowFloor:
 		reason = fmt.Sprintf("decree %d is known to be committed, but the logs of the witnesses %s end before it",
@@ -130,6 +129,9 @@ func (r Reporter) ExplainContradictions(record *model.Record) string {
 	for _, found := range record.Contradictions {
 		switch {
 		case found.Approved:
+		case found.IsFromMarks:
+			explanations = append(explanations, fmt.Sprintf("the log of every witness of a recovery, such as %s, ended below its remote mark, so writes "+
+				"may be lost from decree %d on; an approval resumes service without them", r.source.GetNodeName(found.Node), found.First))
 		case found.IsImage():
 			explanations = append(explanations, fmt.Sprintf("the metadata was rebuilt without the current disk of %s, so writes from before that rebuild "+
 				"may be lost from decree %d on; an approval resumes service without them", r.source.GetNodeName(found.Node), found.First))

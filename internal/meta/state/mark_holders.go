@@ -2,12 +2,13 @@ package state
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// MaxMarkedRunCount bounds NodeRecord.MarkedRuns.
+// MaxMarkedRunCount is the number of newest runs that NodeRecord.MarkedRuns keeps, besides those that a record needs.
 const MaxMarkedRunCount = 4
 
 // GetMarkHolders returns the holders of the registered run.
@@ -25,16 +26,40 @@ func (n *NodeRecord) FindMarkedRun(run model.RunID) *model.MarkedRun {
 	return nil
 }
 
-func (s *State) applyHolderChange(change HolderChange) {
-	node := s.GetOrCreateNode(change.Node)
-	if node.Address.Run != change.Run {
-		return
+// ListGrants returns the grants that holder has for any of the node's runs.
+func (n *NodeRecord) ListGrants(holder model.NodeID) (grants []model.GrantID) {
+	for index := range n.MarkedRuns {
+		for _, recorded := range n.MarkedRuns[index].Holders {
+			if recorded.Member.Node == holder {
+				grants = append(grants, recorded.Grant)
+			}
+		}
 	}
-	runs := slices.DeleteFunc(slices.Clone(node.MarkedRuns), func(marked model.MarkedRun) bool { return marked.Run == change.Run })
-	if len(change.Holders) > 0 {
-		runs = append(runs, model.MarkedRun{Run: change.Run, Generation: node.Generation, Holders: change.Holders})
+	return grants
+}
+
+// MayReturnWith reports whether the node is in service, and has the disk of generation or may get it back.
+func (n *NodeRecord) MayReturnWith(generation model.Generation) bool {
+	return !n.Decommissioned && (n.Generation == generation ||
+		slices.ContainsFunc(n.FormerDisks, func(disk FormerDisk) bool { return disk.Generation == generation }))
+}
+
+func (s *State) applyHolderChanges(changes []HolderChange) {
+	getNeededRuns := sync.OnceValue(s.collectNeededRuns)
+	for _, change := range changes {
+		node := s.GetOrCreateNode(change.Node)
+		if node.Address.Run != change.Run {
+			continue
+		}
+		runs := slices.DeleteFunc(slices.Clone(node.MarkedRuns), func(marked model.MarkedRun) bool { return marked.Run == change.Run })
+		if len(change.Holders) > 0 {
+			runs = append(runs, model.MarkedRun{Run: change.Run, Generation: node.Generation, Holders: change.Holders})
+		}
+		if len(runs) > len(node.MarkedRuns) {
+			runs = pruneRuns(runs, MaxMarkedRunCount, func(marked model.MarkedRun) bool { return getNeededRuns()[marked.Run] })
+		}
+		node.MarkedRuns = runs
 	}
-	node.MarkedRuns = runs[max(0, len(runs)-MaxMarkedRunCount):]
 }
 
 // RecordRunEnd follows the registration request. Only a start that continues a run's generation has seen its log.

@@ -2,11 +2,12 @@ package state
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-// Bounds of Partition.Donations and NodeRecord.Silences.
+// Bounds of Partition.Donations and NodeRecord.Silences. The latter also keeps the runs that a record needs.
 const (
 	maxDonationCount = 32
 	maxSilenceCount  = 4
@@ -19,11 +20,12 @@ func (s *State) applyReports(command *Command) {
 			partition.Donations = appendBounded(partition.Donations, donation, maxDonationCount)
 		}
 	}
+	getNeededRuns := sync.OnceValue(s.collectNeededRuns)
 	for _, silence := range command.Silences {
 		node := s.GetOrCreateNode(silence.Node)
 		node.Silences = slices.DeleteFunc(slices.Clone(node.Silences), func(stored model.Silence) bool { return stored.Run == silence.Run })
 		if silence.Time != 0 {
-			node.Silences = appendBounded(node.Silences, silence, maxSilenceCount)
+			node.Silences = pruneRuns(append(node.Silences, silence), maxSilenceCount, func(stored model.Silence) bool { return getNeededRuns()[stored.Run] })
 		}
 	}
 }

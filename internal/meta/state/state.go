@@ -127,9 +127,7 @@ func (s *State) applyCommand(revision model.Revision, command *Command, applyCha
 		s.GetOrCreateNode(address.Node).DrainingRun = address.Run
 	}
 	s.applyReports(command)
-	for _, change := range command.Holders {
-		s.applyHolderChange(change)
-	}
+	s.applyHolderChanges(command.Holders)
 	applyChanges(command.Changes)
 	for _, change := range command.Limits {
 		partition := &s.Partitions[change.Partition]

@@ -56,7 +56,7 @@ func (s *scenario) requireReportedDecrees(loss *api.Loss, writes []*sim.Call) {
 }
 
 func TestIncident65ReturningCommittedWritesStopThePartition(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
 		lost := s.loseWritesOnTwoDisks()
 		later := s.writeKeys(5)
 		s.startNodes(s.c)
@@ -83,7 +83,7 @@ func TestIncident65ReturningCommittedWritesStopThePartition(t *testing.T) {
 }
 
 func TestIncident65ContradictionOutlastsACrashBeforeItsReport(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
 		lost := s.loseWritesOnTwoDisks()
 		interceptMessages(s, s.c.Address(), sim.Meta, sim.Drop, func(heartbeat *wire.Heartbeat) bool { return len(heartbeat.Contradictions) > 0 })
 		s.startNodes(s.c)
@@ -117,7 +117,7 @@ func TestIncident65DigestConflictStopsThePartitionAfterItsSealIsPruned(t *testin
 }
 
 func TestIncident65EarlierApprovalCoversNoLaterLoss(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
 		s.cutPowerWithLostWrite(s.a)
 		s.startNodes(s.a)
 		s.approveLoss(0, s.requireUnproven(s.b, s.c).Loss)

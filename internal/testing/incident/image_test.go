@@ -33,7 +33,7 @@ func TestIncident40MarkNeverBeatsALongerHistory(t *testing.T) {
 			s.waitForWriteSet(s.a, s.b)
 			seal := s.getLastSeal()
 			image := s.findSurvivor(seal.Evidence, s.a)
-			require.True(s.t, image.TailVerified)
+			require.Equal(s.t, s.Config.Settings.MarkHolders == 0, image.TailVerified && image.Witness)
 			require.Equal(s.t, seal.RecoveryPoint.Decree-1, image.Prepared)
 			s.startNodes(s.c)
 		},
@@ -69,7 +69,7 @@ func TestIncident40MarkWaitsForEveryLiveWitness(t *testing.T) {
 		s.waitForWriteSet(s.a, s.b)
 		rule := recovery.RuleVerifiedTail
 		if hasMarks {
-			rule = recovery.RuleTwoWitnesses // B's remote mark refutes the image's verified tail.
+			rule = recovery.RuleRemoteMark // The mark on B disqualifies the image, which holds the mark of B.
 		}
 		s.requireSealAt(rule, write)
 		s.startNodes(s.c)
@@ -93,7 +93,7 @@ func TestIncident48EmptyMountPointKeepsTheMarkOfTheDisk(t *testing.T) {
 
 // The disk of b lies after b has rejoined as a new generation. That is the one lie of that write set.
 func TestImageThatLosesItsCatchUpIsStillAWitness(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
 		s.waitForIdleDisks()
 		image, generation := s.b.Disk.Snapshot(), s.getGeneration(s.b)
 		s.writeKey()

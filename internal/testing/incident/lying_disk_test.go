@@ -74,7 +74,7 @@ func TestIncident16NewGenerationIsNoSecondWitness(t *testing.T) {
 		"wiped":                      func(node *sim.Node, _ fault.Image) { node.Wipe() },
 		"restored from an older run": (*sim.Node).Restore,
 	}
-	runVariants(t, sim.Options{}, replacements, func(s *scenario, replaceDisk func(*sim.Node, fault.Image)) {
+	runVariants(t, sim.Options{Configure: disableMarks}, replacements, func(s *scenario, replaceDisk func(*sim.Node, fault.Image)) {
 		s.dropReplica(s.b)
 		image := s.b.Disk.Snapshot()
 		s.startNodes(s.b)
@@ -98,7 +98,7 @@ func TestIncident16NewGenerationIsNoSecondWitness(t *testing.T) {
 }
 
 func TestIncident24TailStaysUnverifiedAcrossRestarts(t *testing.T) {
-	runVariants(t, sim.Options{}, verifiedShutdowns, func(s *scenario, shutDown shutdown) {
+	runVariants(t, sim.Options{Configure: disableMarks}, verifiedShutdowns, func(s *scenario, shutDown shutdown) {
 		write := s.cutPowerWithLostWrite(s.a)
 		s.startNodes(s.a)
 		for range 2 {
@@ -148,7 +148,7 @@ func TestIncident25SealVoidsEntriesOfLostTruncation(t *testing.T) {
 func TestIncident32LongestWitnessWins(t *testing.T) {
 	// Manual mode delays the recovery until all three have registered.
 	variants := map[string]bool{"answering first": false, "answering last": true}
-	runVariants(t, sim.Options{Manual: true}, variants, func(s *scenario, answersLast bool) {
+	runVariants(t, sim.Options{Manual: true, Configure: disableMarks}, variants, func(s *scenario, answersLast bool) {
 		write := s.cutPowerWithLostWrite(s.a, s.b)
 		s.requireStaysDead()
 		s.startNodes(s.a, s.b, s.c)

@@ -117,7 +117,7 @@ func TestLogBelowItsMarkProvesNothingAndRaisesAnAlarm(t *testing.T) {
 
 		s.startNodes(s.b)
 		s.waitForWriteSet(s.a, s.b)
-		s.requireSealAt(recovery.RuleTwoWitnesses, write)
+		s.requireSealAt(recovery.RuleRemoteMark, write)
 	})
 }
 

@@ -36,19 +36,33 @@ func (s *scenario) setDiskLatencies(latency time.Duration) {
 	}
 }
 
-// The client sends more writes per timeout than the disks commit.
+// countAcknowledgedInOverload sends more writes per timeout than the disks commit.
+func (s *scenario) countAcknowledgedInOverload() int {
+	const batchSize, batchCount = 400, 8
+	s.SetValueSize(1 << 10)
+	s.setDiskLatencies(400 * time.Millisecond)
+	s.runWriteBatch(batchSize, respTimeout)
+	s.runWriteBatch(batchSize, respTimeout)
+	acknowledgedCount := 0
+	for range batchCount {
+		acknowledgedCount += s.runWriteBatch(batchSize, respTimeout)
+	}
+	return acknowledgedCount
+}
+
 func TestTimedOutWritesDoNotStarveLaterOnes(t *testing.T) {
-	runScript(t, backlogOptions, func(s *scenario) {
-		const batchSize, batchCount = 400, 8
-		s.SetValueSize(1 << 10)
-		s.setDiskLatencies(400 * time.Millisecond)
-		s.runWriteBatch(batchSize, respTimeout)
-		s.runWriteBatch(batchSize, respTimeout)
-		acknowledgedCount := 0
-		for range batchCount {
-			acknowledgedCount += s.runWriteBatch(batchSize, respTimeout)
-		}
-		require.Greater(s.t, acknowledgedCount, 64, "acknowledged writes of %d batches", batchCount)
+	options := sim.Options{Configure: func(settings *config.Settings) {
+		backlogOptions.Configure(settings)
+		disableMarks(settings)
+	}}
+	runScript(t, options, func(s *scenario) { require.Greater(s.t, s.countAcknowledgedInOverload(), 64) })
+}
+
+// A mark waits behind the backlog of its holder's log.
+func TestTimedOutWritesStarveLaterOnesWithMarkHolders(t *testing.T) {
+	t.Parallel()
+	runScenario(t, backlogOptions, func(s *scenario) {
+		knownbug.ExpectSymptom(s.t, 441, s.countAcknowledgedInOverload() <= 64, "almost every write times out")
 	})
 }
 

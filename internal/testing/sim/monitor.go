@@ -21,6 +21,8 @@ type monitor struct {
 	partitions []observedPartition
 	// registrations is indexed by model.NodeID.
 	registrations []registration
+	// answeredMarks has the highest mark of each grant that a holder has sent to a leader.
+	answeredMarks map[model.GrantID]uint64
 }
 
 // registration is the registered run of a node, and the node's highest generation so far.
@@ -100,6 +102,7 @@ func (m *monitor) observeMessage(l *link, message wire.Message, receive func(wir
 		m.checkRegister(sender, message)
 	case *wire.Heartbeat:
 		m.checkHeartbeat(sender, l.to, message)
+		m.recordMarkAnswers(message.Marks.Answers)
 		m.checkChangeRequests(sender, message.Changes)
 		m.checkProgress(sender, message.Progress)
 	case *wire.CommitReport:

@@ -73,7 +73,7 @@ func (s *schedule) checkSealIsLost(previous *model.Record, approval *metastate.E
 func (s *schedule) hasProof(record *model.Record, members []model.Member) bool {
 	witnessCount := 0
 	for _, member := range members {
-		if !s.isWitness(member) {
+		if !s.isWitness(member) || s.hasMissedMark(record, member) {
 			continue
 		}
 		if witnessCount++; !s.machines[member.Node].hasReplacedDisk && s.isTailVerifiable(record, member) {
@@ -81,6 +81,23 @@ func (s *schedule) hasProof(record *model.Record, members []model.Member) bool {
 		}
 	}
 	return witnessCount >= 2
+}
+
+func (m *monitor) recordMarkAnswers(answers []model.RemoteMark) {
+	for _, mark := range answers {
+		if m.answeredMarks == nil {
+			m.answeredMarks = map[model.GrantID]uint64{}
+		}
+		m.answeredMarks[mark.Grant] = max(m.answeredMarks[mark.Grant], mark.LSN)
+	}
+}
+
+// hasMissedMark reports whether a holder has answered with a mark above the end of the run that holds member's role.
+func (s *schedule) hasMissedMark(record *model.Record, member model.Member) bool {
+	marked := s.GetState().GetNode(member.Node).FindMarkedRun(record.FindCopy(member.Node).Run)
+	return marked != nil && slices.ContainsFunc(marked.Holders, func(holder model.MarkHolder) bool {
+		return s.monitor.answeredMarks[holder.Grant] > marked.End
+	})
 }
 
 func (s *schedule) isWitness(member model.Member) bool {

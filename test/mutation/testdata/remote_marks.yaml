@@ -72,7 +72,7 @@
   test: TestMarkOfAnotherSurvivorProvesNoWitness
 - name: remote_mark_contradicts_an_image
   file: meta/recovery/marks.go
-  text: 's.Tail = model.TailUnverified'
+  text: 's.Witness, s.Tail = false, model.TailUnverified'
   replacement: ''
   package: testing/incident
   test: TestIncident40RemoteMarkContradictsAnImageThatAnswersAlone
@@ -118,3 +118,51 @@
   replacement: 'false'
   package: testing/incident
   test: TestLoneSurvivorAndAFormerCopyWaitForTheOldPrimarysIsolation
+- name: missed_mark_is_no_witness
+  file: meta/recovery/marks.go
+  text: 's.Witness, s.Tail = false, model.TailUnverified'
+  replacement: 's.Tail = model.TailUnverified'
+  package: testing/incident
+  test: TestReachableMarkDisqualifiesEveryRestoredWitness
+- name: proof_awaits_live_holders
+  file: meta/planner/2_decide.go
+  text: 'if p.awaitLiveHolders(record, &decision) {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestReachableMarkDisqualifiesEveryRestoredWitness
+- name: late_mark_stops_the_partition
+  file: meta/leader.go
+  text: 'l.stopRefutedPartitions()'
+  replacement: ''
+  package: testing/incident
+  test: TestMarkThatReturnsAfterTheSealStopsThePartition
+- name: proof_keeps_its_marked_runs
+  file: meta/state/needed_runs.go
+  text: 'isNeeded[witness.Run] = true'
+  replacement: '_ = witness'
+  package: testing/incident
+  test: TestMarkThatReturnsAfterTheSealStopsThePartition
+- name: member_keeps_its_marked_run
+  file: meta/state/needed_runs.go
+  text: 'isNeeded[holder.Run] = true'
+  replacement: ''
+  package: testing/incident
+  test: TestRestartsOfALoneSurvivorKeepItsProofByMark
+- name: holder_keeps_recorded_marks
+  file: node/mark_holder.go
+  text: ' || slices.Contains(s.recorded.Grants, held.Mark.Grant)'
+  replacement: ''
+  package: node
+  test: TestHolderKeepsARecordedMarkBehindAnyNumberOfNewerOnes
+- name: holder_timeout_follows_own_syncs
+  file: node/mark_sender.go
+  text: 'timeout + holderSyncCount*n.marks.peakSyncWait'
+  replacement: 'timeout'
+  package: testing/incident
+  test: TestGeneralOverloadRemovesNoMarkHolder
+- name: holder_timeout_follows_late_majority
+  file: node/mark_sender.go
+  text: 'n.driver.Now() < n.marks.overloadedUntil'
+  replacement: 'false'
+  package: testing/incident
+  test: TestGeneralOverloadRemovesNoMarkHolder

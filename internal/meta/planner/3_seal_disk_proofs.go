@@ -1,0 +1,61 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// addDiskProof stores in next, which decision seals, what a later mark needs to stop the partition.
+func (p *Planner) addDiskProof(record, next *model.Record, decision *recovery.Decision) {
+	if !p.Definition.HasVersion(model.MarkEvidenceVersion) {
+		return
+	}
+	if proof := recovery.NewDiskProof(record, decision, next.LastSeal().Time); proof != nil && p.mayBeRefuted(proof) {
+		next.DiskProofs = append(slices.Clip(record.DiskProofs), *proof)
+	}
+}
+
+// PruneDiskProofs removes from next the proofs that no mark can refute any more, and those that have stopped the partition.
+func (c *Cluster) PruneDiskProofs(next *model.Record) {
+	isObsolete := func(proof model.DiskProof) bool {
+		return !c.mayBeRefuted(&proof) || next.HasContradiction(proof.NewContradiction(next.Partition))
+	}
+	if slices.ContainsFunc(next.DiskProofs, isObsolete) {
+		next.DiskProofs = slices.DeleteFunc(slices.Clone(next.DiskProofs), isObsolete)
+	}
+}
+
+// mayBeRefuted reports whether each witness of proof has missed a mark, or has a holder that may still answer.
+func (c *Cluster) mayBeRefuted(proof *model.DiskProof) bool {
+	return !slices.ContainsFunc(proof.Witnesses, func(witness model.WitnessRun) bool {
+		run := c.State.GetNode(witness.Node).FindMarkedRun(witness.Run)
+		return run == nil || run.End == 0 || !c.MayMissMark(run)
+	})
+}
+
+// awaitLiveHolders reports whether a proof from restarted nodes waits for a live mark holder of a witness.
+func (p *Planner) awaitLiveHolders(record *model.Record, decision *recovery.Decision) (isAwaited bool) {
+	deadline := p.Stages.FencedAt + EvidenceTimeout
+	if !decision.IsFromDisks || p.Now >= deadline {
+		return false
+	}
+	for index := range decision.Survivors {
+		survivor := &decision.Survivors[index]
+		if !survivor.Witness {
+			continue
+		}
+		run := p.State.GetNode(survivor.Member.Node).FindMarkedRun(record.FindCopy(survivor.Member.Node).Run)
+		if run == nil || run.End == 0 {
+			continue
+		}
+		for _, holder := range p.ListUnheardHolders(run) {
+			if p.IsLive(holder.Member.Node) {
+				isAwaited, p.actions.AwaitedNodes = true, append(p.actions.AwaitedNodes, holder.Member.Node)
+				p.setDeadline(deadline)
+			}
+		}
+	}
+	return isAwaited
+}

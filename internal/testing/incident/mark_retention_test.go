@@ -1,0 +1,73 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+func TestRestartsOfALoneSurvivorKeepItsProofByMark(t *testing.T) {
+	options := sim.Options{Nodes: 6, Racks: 6, Partitions: 24, Configure: func(settings *config.Settings) { settings.MarkHolders = 3 }}
+	runScript(t, options, func(s *scenario) {
+		s.waitForHolderCount(3)
+		s.Run(observationPeriod)
+		write := s.writeKey()
+		var holders []*sim.Node
+		for _, node := range s.Nodes {
+			if s.isHolder(node, s.a) && node != s.b && node != s.c {
+				holders = append(holders, node)
+			}
+		}
+		s.cutPower(append(holders, s.a, s.b, s.c)...)
+		for range metastate.MaxMarkedRunCount + 1 {
+			s.a.Kill()
+			s.startNodes(s.a)
+			s.waitUntil("the run has a holder", func() bool { return len(s.GetState().GetNode(s.a.ID).GetMarkHolders()) > 0 })
+		}
+		s.startNodes(holders...)
+		s.waitForReader(s.a)
+		s.requireSealAt(recovery.RuleRemoteMark, write)
+	})
+}
+
+func TestGeneralOverloadRemovesNoMarkHolder(t *testing.T) {
+	variants := map[string]model.HolderCount{"one holder": 1, "three holders": 3}
+	runVariants(t, markOptions, variants, func(s *scenario, count model.HolderCount) {
+		require.NoError(s.t, s.SetSettings("mark_holders="+count.String()))
+		s.waitForHolderCount(int(count))
+		s.Run(observationPeriod)
+		before := s.GetState().Clone()
+		for index, node := range s.Nodes {
+			if node != s.b || count == 1 { // Only its holders show b the overload.
+				node.SlowDisk(time.Duration(400+50*index) * time.Millisecond)
+			}
+		}
+		for range 100 {
+			for partition := range model.PartitionID(s.Config.Partitions) {
+				s.RouteWrite(wire.OperationSet, s.newKey(partition), time.Second)
+			}
+			s.Run(70 * time.Millisecond)
+		}
+		for _, node := range s.Nodes {
+			require.Equal(s.t, before.GetNode(node.ID).GetMarkHolders(), s.GetState().GetNode(node.ID).GetMarkHolders(), getName(node))
+		}
+	})
+}
+
+func TestNodeWithTooFewMarkHoldersHasACondition(t *testing.T) {
+	runMarkScript(t, func(s *scenario, outsider *sim.Node) {
+		outsider.StallDisk(time.Second)
+		s.writeKey()
+		require.Contains(s.t, s.waitForCondition(api.ConditionMarkHoldersMissing, getName(s.a)).Cause, "2 of 3")
+		s.waitForNoCondition()
+	})
+}
