@@ -174,5 +174,6 @@ func (l *Leader) completeChange(change *metastate.Change) {
 			change.Event.Complete(record, next, l.getCorrectedWallTime())
 		}
 		l.stampCopying(next)
+		l.planner.PruneDiskProofs(next)
 	}
 }

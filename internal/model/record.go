@@ -99,6 +99,8 @@ type Record struct {
 	FormerRuns     RetiredList
 	// AwaitsArchive forbids the deletion of AcceptedBlocks unless the archive has answered the primary.
 	AwaitsArchive bool
+	// DiskProofs lists, oldest first, the seals that remote marks may yet refute. It needs MarkEvidenceVersion.
+	DiskProofs []DiskProof
 	// Adopted is the revision of the foreign record that a forced rebuild has kept for lack of another, or nil. A copy with that
 	// record is not foreign. It needs LineageVersion.
 	Adopted *Revision

@@ -197,8 +197,8 @@ func (z *LeaseHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o, err = z.Revision.MarshalMsg(o)
@@ -301,6 +301,14 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.AwaitsArchive)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DiskProofs)))
+	for za0010 := range z.DiskProofs {
+		o, err = z.DiskProofs[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskProofs", za0010)
+			return
+		}
+	}
 	if z.Adopted == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -311,11 +319,11 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OmittedBallots)))
-	for za0010 := range z.OmittedBallots {
+	for za0011 := range z.OmittedBallots {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.OmittedBallots[za0010].First))
-		o = msgp.AppendUint64(o, uint64(z.OmittedBallots[za0010].Last))
+		o = msgp.AppendUint64(o, uint64(z.OmittedBallots[za0011].First))
+		o = msgp.AppendUint64(o, uint64(z.OmittedBallots[za0011].Last))
 	}
 	return
 }
@@ -669,6 +677,27 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0018 uint32
+		zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskProofs")
+			return
+		}
+		if cap(z.DiskProofs) >= int(zb0018) {
+			z.DiskProofs = (z.DiskProofs)[:zb0018]
+		} else {
+			z.DiskProofs = make([]DiskProof, zb0018)
+		}
+		for za0010 := range z.DiskProofs {
+			bts, err = z.DiskProofs[za0010].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskProofs", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		if msgp.IsNil(bts) {
 			bts, err = msgp.ReadNilBytes(bts)
 			if err != nil {
@@ -688,50 +717,50 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0018 uint32
-		zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0019 uint32
+		zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "OmittedBallots")
 			return
 		}
-		if cap(z.OmittedBallots) >= int(zb0018) {
-			z.OmittedBallots = (z.OmittedBallots)[:zb0018]
+		if cap(z.OmittedBallots) >= int(zb0019) {
+			z.OmittedBallots = (z.OmittedBallots)[:zb0019]
 		} else {
-			z.OmittedBallots = make(BallotRanges, zb0018)
+			z.OmittedBallots = make(BallotRanges, zb0019)
 		}
-		for za0010 := range z.OmittedBallots {
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for za0011 := range z.OmittedBallots {
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "OmittedBallots", za0010)
+				err = msgp.WrapError(err, "OmittedBallots", za0011)
 				return
 			}
-			for zb0019 > 0 {
-				{
-					var zb0020 uint64
-					zb0020, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "OmittedBallots", za0010, "First")
-						return
-					}
-					z.OmittedBallots[za0010].First = Ballot(zb0020)
-				}
-				if zb0019--; zb0019 == 0 {
-					break
-				}
+			for zb0020 > 0 {
 				{
 					var zb0021 uint64
 					zb0021, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "OmittedBallots", za0010, "Last")
+						err = msgp.WrapError(err, "OmittedBallots", za0011, "First")
 						return
 					}
-					z.OmittedBallots[za0010].Last = Ballot(zb0021)
+					z.OmittedBallots[za0011].First = Ballot(zb0021)
 				}
-				if zb0019--; zb0019 == 0 {
+				if zb0020--; zb0020 == 0 {
 					break
 				}
-				for ; zb0019 > 0; zb0019-- {
+				{
+					var zb0022 uint64
+					zb0022, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "OmittedBallots", za0011, "Last")
+						return
+					}
+					z.OmittedBallots[za0011].Last = Ballot(zb0022)
+				}
+				if zb0020--; zb0020 == 0 {
+					break
+				}
+				for ; zb0020 > 0; zb0020-- {
 					bts, err = SkipZeroField(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -798,7 +827,10 @@ func (z *Record) Msgsize() (s int) {
 	for za0009 := range z.LostEntries {
 		s += z.LostEntries[za0009].Msgsize()
 	}
-	s += msgp.Uint64Size + z.FormerRuns.Msgsize() + msgp.BoolSize
+	s += msgp.Uint64Size + z.FormerRuns.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0010 := range z.DiskProofs {
+		s += z.DiskProofs[za0010].Msgsize()
+	}
 	if z.Adopted == nil {
 		s += msgp.NilSize
 	} else {
