@@ -61,7 +61,8 @@ type Request struct {
 	Assignments    []string        `json:"assignments,omitempty"`
 	// ListedNodes names the nodes of the caller's cluster file.
 	ListedNodes []string `json:"listed_nodes,omitempty"`
-	// WasHalted is as in MetaRebuildRequest.
+	// WasHalted and Force are as in MetaRebuildRequest.
+	Force     bool `json:"force,omitempty"`
 	WasHalted bool `json:"was_halted,omitempty"`
 
 	Revocation wire.Revocation `json:"revocation,omitzero"`

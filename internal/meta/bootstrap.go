@@ -125,7 +125,7 @@ func (s *contentsSurvey) checkEmpty(file *config.Cluster) error {
 
 func (l *Leader) proposeFirstDefinition(file *config.Cluster) {
 	definition := newDefinition(file, l.state, l.getCommonMemberVersion())
-	definition.Origin = max(l.stamp, unrecordedOrigin+1)
+	definition.Origin = max(l.stamp, model.UnrecordedOrigin+1)
 	l.proposeDefinition(definition)
 	l.command.Addresses = listFileAddresses(file, definition)
 	for _, node := range file.Nodes {

@@ -11,9 +11,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// unrecordedOrigin is the Origin of every cluster that format version 1 created.
-const unrecordedOrigin = 1
-
 // definitionState is the leader's view of changes to the cluster's definition.
 type definitionState struct {
 	// newest is the last definition that this leader proposed, or else the stored one. It is nil before a bootstrap.
@@ -31,7 +28,7 @@ type definitionState struct {
 // its index in file if that is unused.
 func newDefinition(file *config.Cluster, state *metastate.State, version model.ClusterVersion) *model.Definition {
 	definition := &model.Definition{
-		Version: version, Partitions: file.Partitions, Recovery: file.Recovery, Settings: file.Settings, Origin: unrecordedOrigin,
+		Version: version, Partitions: file.Partitions, Recovery: file.Recovery, Settings: file.Settings, Origin: model.UnrecordedOrigin,
 		NodeNames: make([]string, max(len(state.Nodes), len(file.Nodes))),
 	}
 	if version < model.ConfirmedLogVersion {

@@ -139,6 +139,7 @@ func (s *Service) applyCommand(revision model.Revision, command *metastate.Comma
 		s.BecomeFollower()
 		s.BecomeLeader(leader.term, leader.stamp)
 		s.leader.proposals = leader.proposals
+		leader.metadataRebuild.resume(s.leader)
 	} else if command.Rebuild != nil {
 		s.markAllRoutes()
 	} else if s.leader != nil {

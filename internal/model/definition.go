@@ -16,6 +16,9 @@ const (
 	RecoveryManual = "manual"
 )
 
+// UnrecordedOrigin is the Origin of every cluster that format version 1 created.
+const UnrecordedOrigin = 1
+
 // Definition is what all processes of a cluster agree on. The metadata service stores it, and each node keeps a copy.
 // A stored Definition is immutable.
 type Definition struct {

@@ -105,6 +105,9 @@ type Record struct {
 	// OmittedBallots has, for each forced rebuild, the ballots between the record that it kept and its own. The history lacks
 	// their writes, and a copy whose record has one is foreign. It needs LineageVersion.
 	OmittedBallots BallotRanges
+	// ReportStart, if nonzero, is at or above the first decree of a suspended record's loss report: another branch may have
+	// acknowledged other writes from there on. It needs LineageVersion.
+	ReportStart Decree
 }
 
 // FindCopy returns node's element of Copies, or nil.

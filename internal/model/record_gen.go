@@ -197,8 +197,8 @@ func (z *LeaseHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o, err = z.Revision.MarshalMsg(o)
@@ -317,6 +317,7 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.OmittedBallots[za0010].First))
 		o = msgp.AppendUint64(o, uint64(z.OmittedBallots[za0010].Last))
 	}
+	o = msgp.AppendUint64(o, uint64(z.ReportStart))
 	return
 }
 
@@ -743,6 +744,18 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0022 uint64
+			zb0022, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReportStart")
+				return
+			}
+			z.ReportStart = Decree(zb0022)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -804,7 +817,7 @@ func (z *Record) Msgsize() (s int) {
 	} else {
 		s += z.Adopted.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.OmittedBallots) * (12 + msgp.Uint64Size + msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.OmittedBallots) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 

@@ -62,8 +62,8 @@ func (n *Node) HandleMetaMessage(message wire.Message) {
 	if reply, isRegistered := message.(*wire.Registered); isRegistered && !n.exited && (reply.Refusal != "" || !n.isEpochRefused(reply.Epoch)) {
 		n.handleRegistered(reply)
 	}
-	if task, isTask := message.(*wire.Task); isTask && task.Kind == wire.TaskDumpRecords && !n.exited {
-		n.syncServiceEpoch(task.Epoch, func() { n.driver.SendMeta(&wire.TaskReply{ID: task.ID, Done: true, Dump: n.createDump(task)}) })
+	if task, isTask := message.(*wire.Task); isTask && task.Kind == wire.TaskDumpRecords && task.Name == wire.DumpWithLineage && !n.exited {
+		n.syncServiceEpoch(task.Epoch, func() { n.driver.SendMeta(&wire.TaskReply{ID: task.ID, Done: true, Dump: n.createDump()}) })
 		return
 	}
 	if task, isTask := message.(*wire.Task); isTask && !n.exited && n.answerLineageTask(task) {

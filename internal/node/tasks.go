@@ -166,7 +166,6 @@ func (n *Node) dumpRecords() *wire.RecordDump {
 		dump.Address.Run = identity.LastRun
 	}
 	for _, r := range n.replicas {
-		dump.HighestTerm = max(dump.HighestTerm, uint64(r.GetPromised()/model.BallotsPerTerm))
 		if record := r.GetRecord(); record != nil {
 			dump.Records = append(dump.Records, record)
 		}

@@ -125,7 +125,7 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	for path, isDryRun := range map[string]bool{api.PathRebuildMeta: false, api.PathPreviewMetaRebuild: true} {
 		handleAdmin(mux, s, path, func(leader *meta.Leader, request *api.Request, done func(api.MetaRebuild, error)) {
 			leader.RestoreMetadata(api.MetaRebuildRequest{
-				Gone: request.Nodes, Listed: request.ListedNodes, DryRun: isDryRun, WasHalted: request.WasHalted,
+				Gone: request.Nodes, Listed: request.ListedNodes, DryRun: isDryRun, WasHalted: request.WasHalted, Force: request.Force, Keep: request.Node,
 			}, done)
 		})
 	}

@@ -40,10 +40,8 @@ const (
 	CursorEntries = 'e'
 )
 
-// DumpWithEvidence, as the Name of a TaskDumpRecords, tells that the leader can decode every field of RecordDump.
-const DumpWithEvidence = "evidence"
-
-// DumpWithLineage is DumpWithEvidence from a leader that supports model.LineageVersion.
+// DumpWithLineage is the Name of a TaskDumpRecords. A node ignores that of an earlier program, whose rebuild would rely on
+// fields that this one no longer stores.
 const DumpWithLineage = "lineage"
 
 // Task starts a task or, when its ID is known to the node, asks for its state.
@@ -96,7 +94,7 @@ type RecordDump struct {
 	// Address has the last run that the node tried to register.
 	Address    NodeAddress
 	Generation model.Generation
-	// HighestTerm is at or above the term of every revision and ballot that the node has seen.
+	// HighestTerm is at or above the term of every revision that the node has seen.
 	HighestTerm uint64
 	Records     []*model.Record
 	// Definition is the one in the node's identity, or nil.
@@ -104,27 +102,25 @@ type RecordDump struct {
 	Software   model.Software
 	// ClusterTime is the highest committed time that the node has seen.
 	ClusterTime model.ClusterTime
-	// The remaining fields are set only for DumpWithEvidence. Evidence describes the copy of each element of Records.
-	Evidence []model.Evidence
-	// Newest is the newest revision that the disk has seen.
+	Evidence    model.RetiredList
+	// Newest is the newest revision that the disk has seen. It and Runs are set only for a TaskDumpRecords, as are the fields from Disk on.
 	Newest model.Revision
-	// Runs lists the runs that the disk's identity names.
+	// Runs lists, oldest first, the last runs that the disk continues without a known loss. It is empty if the disk may lack records.
 	Runs []model.RunID
 	// UnchangedRun and UnchangedRunEnd are Register.LastRun and Register.LastRunEnd while Address.Run is unstored, and
 	// otherwise 0.
 	UnchangedRun    model.RunID
 	UnchangedRunEnd uint64
-	// EarlierRuns is that of the stored identity.
-	EarlierRuns []model.RunID
-	// ForgottenThrough, if nonzero, is a revision that the disk has seen. Runs or EarlierRuns has each of its runs that registered later.
-	ForgottenThrough model.Revision
-	// Leaderships is as in model.Identity, with Newest. It is empty before cluster version 3.
-	Leaderships []model.Revision
+
+	EarlierRuns, ForgottenThrough, Leaderships model.RetiredList
 	// Disk and Lineage are zero unless the disk has a service epoch. Disk.Epoch is durable.
 	Disk    model.DiskRevisions
 	Lineage model.Lineage
-	// HighestBallot is the highest base, promise or ballot of a record on the disk. It is set only for DumpWithLineage.
+	// HighestBallot is the highest base, promise or ballot of a record on the disk.
 	HighestBallot model.Ballot
+	// StoredLastRun and StoredLastRunEnd are Register.LastRun and Register.LastRunEnd of the previous run.
+	StoredLastRun    model.RunID
+	StoredLastRunEnd uint64
 }
 
 // TaskReply is the state of a Task.

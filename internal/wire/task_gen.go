@@ -172,8 +172,8 @@ func (z *QuarantineItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -216,13 +216,10 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ClusterTime")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Evidence)))
-	for za0002 := range z.Evidence {
-		o, err = z.Evidence[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Evidence", za0002)
-			return
-		}
+	o, err = z.Evidence.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Evidence")
+		return
 	}
 	o, err = z.Newest.MarshalMsg(o)
 	if err != nil {
@@ -230,10 +227,10 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
-	for za0003 := range z.Runs {
-		o, err = z.Runs[za0003].MarshalMsg(o)
+	for za0002 := range z.Runs {
+		o, err = z.Runs[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0003)
+			err = msgp.WrapError(err, "Runs", za0002)
 			return
 		}
 	}
@@ -243,26 +240,20 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.UnchangedRunEnd)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierRuns)))
-	for za0004 := range z.EarlierRuns {
-		o, err = z.EarlierRuns[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "EarlierRuns", za0004)
-			return
-		}
+	o, err = z.EarlierRuns.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "EarlierRuns")
+		return
 	}
 	o, err = z.ForgottenThrough.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ForgottenThrough")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaderships)))
-	for za0005 := range z.Leaderships {
-		o, err = z.Leaderships[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Leaderships", za0005)
-			return
-		}
+	o, err = z.Leaderships.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Leaderships")
+		return
 	}
 	o, err = z.Disk.MarshalMsg(o)
 	if err != nil {
@@ -279,6 +270,12 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HighestBallot")
 		return
 	}
+	o, err = z.StoredLastRun.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "StoredLastRun")
+		return
+	}
+	o = msgp.AppendUint64(o, z.StoredLastRunEnd)
 	return
 }
 
@@ -382,23 +379,10 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Evidence.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Evidence")
 			return
-		}
-		if cap(z.Evidence) >= int(zb0003) {
-			z.Evidence = (z.Evidence)[:zb0003]
-		} else {
-			z.Evidence = make([]model.Evidence, zb0003)
-		}
-		for za0002 := range z.Evidence {
-			bts, err = z.Evidence[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Evidence", za0002)
-				return
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -411,21 +395,21 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Runs")
 			return
 		}
-		if cap(z.Runs) >= int(zb0004) {
-			z.Runs = (z.Runs)[:zb0004]
+		if cap(z.Runs) >= int(zb0003) {
+			z.Runs = (z.Runs)[:zb0003]
 		} else {
-			z.Runs = make([]model.RunID, zb0004)
+			z.Runs = make([]model.RunID, zb0003)
 		}
-		for za0003 := range z.Runs {
-			bts, err = z.Runs[za0003].UnmarshalMsg(bts)
+		for za0002 := range z.Runs {
+			bts, err = z.Runs[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Runs", za0003)
+				err = msgp.WrapError(err, "Runs", za0002)
 				return
 			}
 		}
@@ -448,23 +432,10 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.EarlierRuns.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "EarlierRuns")
 			return
-		}
-		if cap(z.EarlierRuns) >= int(zb0005) {
-			z.EarlierRuns = (z.EarlierRuns)[:zb0005]
-		} else {
-			z.EarlierRuns = make([]model.RunID, zb0005)
-		}
-		for za0004 := range z.EarlierRuns {
-			bts, err = z.EarlierRuns[za0004].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "EarlierRuns", za0004)
-				return
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -477,23 +448,10 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Leaderships.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Leaderships")
 			return
-		}
-		if cap(z.Leaderships) >= int(zb0006) {
-			z.Leaderships = (z.Leaderships)[:zb0006]
-		} else {
-			z.Leaderships = make([]model.Revision, zb0006)
-		}
-		for za0005 := range z.Leaderships {
-			bts, err = z.Leaderships[za0005].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Leaderships", za0005)
-				return
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -517,6 +475,22 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.HighestBallot.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "HighestBallot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.StoredLastRun.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoredLastRun")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StoredLastRunEnd, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoredLastRunEnd")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -549,23 +523,11 @@ func (z *RecordDump) Msgsize() (s int) {
 	} else {
 		s += z.Definition.Msgsize()
 	}
-	s += z.Software.Msgsize() + z.ClusterTime.Msgsize() + msgp.ArrayHeaderSize
-	for za0002 := range z.Evidence {
-		s += z.Evidence[za0002].Msgsize()
+	s += z.Software.Msgsize() + z.ClusterTime.Msgsize() + z.Evidence.Msgsize() + z.Newest.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Runs {
+		s += z.Runs[za0002].Msgsize()
 	}
-	s += z.Newest.Msgsize() + msgp.ArrayHeaderSize
-	for za0003 := range z.Runs {
-		s += z.Runs[za0003].Msgsize()
-	}
-	s += z.UnchangedRun.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0004 := range z.EarlierRuns {
-		s += z.EarlierRuns[za0004].Msgsize()
-	}
-	s += z.ForgottenThrough.Msgsize() + msgp.ArrayHeaderSize
-	for za0005 := range z.Leaderships {
-		s += z.Leaderships[za0005].Msgsize()
-	}
-	s += z.Disk.Msgsize() + z.Lineage.Msgsize() + z.HighestBallot.Msgsize()
+	s += z.UnchangedRun.Msgsize() + msgp.Uint64Size + z.EarlierRuns.Msgsize() + z.ForgottenThrough.Msgsize() + z.Leaderships.Msgsize() + z.Disk.Msgsize() + z.Lineage.Msgsize() + z.HighestBallot.Msgsize() + z.StoredLastRun.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -33,7 +33,7 @@ var layers = [][]string{
 	{"node/component"},
 	{"node/replica", "network/transport", "operator/admin"},
 	{"node/backlog"},
-	{"node/archiver", "node/lineagelog", "operator/archives", "meta/planner", "meta/report"},
+	{"node/archiver", "node/lineagelog", "operator/archives", "meta/planner", "meta/reconstruction", "meta/report"},
 	{"node", "meta", "network/router", "platform/metrics", "operator/triage"},
 	{"operator/observer", "operator/replay"},
 	{"client", "network/resp", "operator/inspect", "operator/web"},
@@ -126,6 +126,6 @@ func TestProtocolReachesNoIO(t *testing.T) {
 		}
 	}
 	require.Subset(t, reached, []string{
-		"model", "wire", "node/replica", "meta/planner", "meta/state", "meta/recovery", "meta/placement", "meta/rebuild", "meta/detector", "meta/clustertime",
+		"model", "wire", "node/replica", "meta/planner", "meta/reconstruction", "meta/state", "meta/recovery", "meta/placement", "meta/rebuild", "meta/detector", "meta/clustertime",
 	})
 }

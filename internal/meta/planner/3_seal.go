@@ -44,6 +44,7 @@ func (p *Planner) newSealedRecord(
 	if next.FailoversSince = 0; !decision.IsFromDisks && !record.Rebuilt && event.Loss == nil {
 		next.FailoversSince = cmp.Or(record.FailoversSince, record.Ballot)
 	}
+	next.ReportStart = 0
 	metastate.RevokeRoles(next)
 	event.Rule, event.Point, event.Evidence = string(decision.Rule), decision.Point, metastate.SummarizeSurvivors(decision.Survivors)
 	return next

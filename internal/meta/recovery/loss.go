@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -91,7 +92,7 @@ func (l *Loss) reportDecrees(record *model.Record, decision *Decision, end bound
 		}
 	}
 	if record.Rebuilt && l.Source == SourceDecreeLimit {
-		l.coverLostSeals(decision)
+		l.coverLostSeals(record, decision)
 	}
 	if l.LikelyLast = l.Last; l.Source == SourceDecreeLimit {
 		l.LikelyLast = findHighestKnownDecree(decision)
@@ -103,11 +104,11 @@ func (l *Loss) reportDecrees(record *model.Record, decision *Decision, end bound
 
 // coverLostSeals extends the report of a rebuilt record to every decree that is not known to be committed. A seal that only
 // an unheard node has may have voided those entries of the best copy, and a later ballot may have reused their decrees.
-func (l *Loss) coverLostSeals(decision *Decision) {
-	if decision.Floor+1 < l.First {
-		l.First, l.FromTime = decision.Floor+1, 0
+func (l *Loss) coverLostSeals(record *model.Record, decision *Decision) {
+	if first := min(decision.Floor+1, cmp.Or(record.ReportStart, l.First)); first < l.First {
+		l.First, l.FromTime = first, 0
 		for index := range decision.Survivors {
-			l.FromTime = max(l.FromTime, decision.Survivors[index].getTimeAtOrBefore(decision.Floor))
+			l.FromTime = max(l.FromTime, decision.Survivors[index].getTimeAtOrBefore(first-1))
 		}
 	}
 }

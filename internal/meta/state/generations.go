@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -76,7 +77,7 @@ func (s *State) applyRegistration(request *wire.Register) {
 	node.HighestGeneration = max(node.HighestGeneration, node.Generation, generation)
 	node.Address, node.Generation, node.Software, node.Index = request.Address, generation, request.Software, s.Applied.Index
 	node.UnchangedDisk = unchangedDisk
-	node.ForeignRevision = request.ForeignRevision
+	node.ForeignRevision = cmp.Or(request.ForeignRevision, node.ForeignRevision)
 	node.RecordRunEnd(request)
 	node.recordShortRun(request)
 }

@@ -77,6 +77,10 @@ func (s *State) applyCommand(revision model.Revision, command *Command, applyCha
 	s.TermOffset = max(s.TermOffset, command.TermOffset)
 	revision.Term += s.TermOffset
 	revision.Stamp = command.Stamp
+	if command.Lineage != nil {
+		s.Lineage = *command.Lineage
+		s.Lineage.ExtendTo(s.Applied)
+	}
 	revision = s.addRevision(revision, command.Start)
 	s.Applied, s.Rollback = revision, cmp.Or(s.Rollback, command.Rollback)
 	s.Time = max(s.Time, command.Time)

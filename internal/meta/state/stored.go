@@ -50,7 +50,7 @@ type NodeRecord struct {
 	// UnchangedDisk is nonzero while Address.Run is not known to be stored on its disk. Until then the run writes no log record,
 	// so a disk that names the previous run lacks nothing.
 	UnchangedDisk FormerDisk
-	// ForeignRevision is that of the wire.Register of Address.Run. It needs model.LineageVersion.
+	// ForeignRevision is the last that a wire.Register has had. It needs model.LineageVersion.
 	ForeignRevision *model.Revision
 }
 
@@ -173,4 +173,6 @@ type Command struct {
 	Roster *model.Roster
 	// Confirmed is a confirmed revision, or zero. The next leader sends the holders what follows it.
 	Confirmed model.Revision
+	// Lineage replaces State.Lineage before Start applies. A repeated rebuild inserts the leaderships that a forced one has missed.
+	Lineage *model.Lineage
 }

@@ -145,8 +145,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendString(o, z.Rollback)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Registrations)))
@@ -306,6 +306,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Confirmed")
 		return
+	}
+	if z.Lineage == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Lineage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
 	}
 	return
 }
@@ -783,6 +792,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Lineage = nil
+		} else {
+			if z.Lineage == nil {
+				z.Lineage = new(model.Lineage)
+			}
+			bts, err = z.Lineage.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -869,6 +897,11 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Roster.Msgsize()
 	}
 	s += z.Confirmed.Msgsize()
+	if z.Lineage == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Lineage.Msgsize()
+	}
 	return
 }
 

@@ -7,11 +7,10 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
-// RebuildMeta restores a lost or rolled-back metadata service from the records of every node except goneNodes. With
-// isDryRun it only returns the result.
-func (c *Client) RebuildMeta(ctx context.Context, goneNodes []string, isDryRun bool) (*api.MetaRebuild, error) {
-	path, request := api.PathRebuildMeta, api.Request{Nodes: goneNodes}
-	if isDryRun {
+// RebuildMeta restores a lost or rolled-back metadata service from the nodes. It ignores parameters.Listed and parameters.WasHalted.
+func (c *Client) RebuildMeta(ctx context.Context, parameters api.MetaRebuildRequest) (*api.MetaRebuild, error) {
+	path, request := api.PathRebuildMeta, api.Request{Nodes: parameters.Gone, Force: parameters.Force, Node: parameters.Keep}
+	if parameters.DryRun {
 		path = api.PathPreviewMetaRebuild
 	} else {
 		status, err := c.GetStatus(ctx)
@@ -23,5 +22,7 @@ func (c *Client) RebuildMeta(ctx context.Context, goneNodes []string, isDryRun b
 	for _, node := range c.cluster.Nodes {
 		request.ListedNodes = append(request.ListedNodes, node.Name)
 	}
-	return callLeader[api.MetaRebuild](ctx, c, path, request)
+	client := *c
+	client.RequestTimeout = max(c.RequestTimeout, api.MetaRebuildTimeout)
+	return callLeader[api.MetaRebuild](ctx, &client, path, request)
 }

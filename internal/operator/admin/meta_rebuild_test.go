@@ -23,7 +23,7 @@ func TestMetaRebuildTellsWhetherTheServiceWasHalted(t *testing.T) {
 			requests <- request
 			WriteJSON(writer, http.StatusOK, api.MetaRebuild{})
 		})
-		_, err := client.RebuildMeta(t.Context(), nil, false)
+		_, err := client.RebuildMeta(t.Context(), api.MetaRebuildRequest{})
 		require.NoError(t, err)
 		require.Equal(t, isHalted, (<-requests).WasHalted)
 	}

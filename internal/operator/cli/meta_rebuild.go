@@ -1,39 +1,62 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 func newMetaRebuildCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "rebuild [--gone NODE,...] [--dry-run]",
-		Short: "Restore a lost or rolled-back metadata service from the records that the nodes hold",
+		Use:   "rebuild [--dry-run] [--gone NODE,...] [--force [--keep NODE]]",
+		Short: "Restore a lost or rolled-back metadata service from the log that the nodes hold",
 	}
-	gone := command.Flags().StringSlice("gone", nil, "`NODES` that are lost permanently; partitions that they may hold then need an approval")
-	isDryRun := command.Flags().Bool("dry-run", false, "show what the rebuild would prove, and change nothing")
+	var request api.MetaRebuildRequest
+	command.Flags().StringSliceVar(&request.Gone, "gone", nil, "`NODES` for which the rebuild does not wait, and which count as unheard")
+	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "show what the rebuild would prove, and change nothing")
+	command.Flags().BoolVar(&request.Force, "force", false, "rebuild even without a proof; every partition then needs an approval")
+	command.Flags().StringVar(&request.Keep, "keep", "", "with --force, keep the branch of the metadata that `NODE` has followed (default: the newest)")
 	return newOperatorCommand(command, func(o operation) error {
-		result, err := o.client.RebuildMeta(o.Context(), *gone, *isDryRun)
+		if request.Keep != "" && !request.Force {
+			return errors.New("--keep needs --force")
+		}
+		result, err := o.client.RebuildMeta(o.Context(), request)
 		if err != nil {
 			return err
 		}
 		return printResult(o.Command, result, func(output io.Writer) {
-			heading, next := "Rebuilt the metadata", o.formatCommand("recover")
-			if *isDryRun {
-				heading, next = "Nothing was changed. After this rebuild", "repeat the command without --dry-run"
+			next := o.formatCommand("recover")
+			if request.DryRun {
+				next = "repeat the command without --dry-run"
+			} else if result.Incomplete > 0 {
+				next = o.formatCommand("diagnose")
 			}
-			fmt.Fprintf(output, "%s: %s can be proven, %d need an approval.\n", heading, formatCount(result.Complete, "partition"), result.Incomplete)
-			if len(result.Unheard) > 0 {
-				fmt.Fprintf(output, "Gone, empty or incomplete: %s.\n", strings.Join(result.Unheard, ", "))
-			}
-			if len(result.Unheard) > result.MaxUnheardCount {
-				fmt.Fprintf(output, "Together these nodes could hold a later history of any partition. A proof can do without %s at most.\n",
-					formatCount(result.MaxUnheardCount, "node"))
-			}
+			printMetaRebuild(output, result, request.DryRun)
 			fmt.Fprintf(output, "Next: %s\n", next)
 		})
 	})
+}
+
+func printMetaRebuild(output io.Writer, result *api.MetaRebuild, isDryRun bool) {
+	heading, proof := "Rebuilt the metadata", "with a proof"
+	if isDryRun {
+		heading = "Nothing was changed. The metadata would be rebuilt"
+	}
+	if !result.Proven {
+		proof = "WITHOUT a proof"
+	}
+	fmt.Fprintf(output, "%s %s: %s can be proven, %d need an approval.\n", heading, proof, formatCount(result.Complete, "partition"), result.Incomplete)
+	for _, clause := range result.ExplainProblems() {
+		fmt.Fprintf(output, "  - %s\n", clause)
+	}
+	if result.Unconfirmed {
+		fmt.Fprintln(output, "Too few nodes have stored the new metadata, so no write is accepted yet. Start more nodes.")
+	}
+	if !result.Proven && len(result.Unheard) > 0 {
+		fmt.Fprintln(output, "If unheard nodes return, repeat this command before any approval: it may then prove the partitions.")
+	}
 }

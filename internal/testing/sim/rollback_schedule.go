@@ -144,7 +144,7 @@ func (s *rollbackSchedule) checkUnheardNodes() {
 		if node.lastDump == nil || stored.Generation == node.lastDump.Generation && stored.Generation != 0 || truth.mayBeUnheard() {
 			continue
 		}
-		hasEntry := slices.ContainsFunc(node.lastDump.Evidence, func(evidence model.Evidence) bool { return evidence.GetPrepared().Decree > 0 })
+		hasEntry := len(node.lastDump.Records) > 0
 		if hasEntry && s.mayResembleImage(node) {
 			s.Coverage[falseImageSymptom]++
 		} else if hasEntry {

@@ -1,0 +1,124 @@
+// Package reconstruction is `salvor meta rebuild`: it reads the metadata log back from the nodes, proves that no confirmed entry
+// is missing, or else merges the replicas' records into a state in which every partition needs an approval.
+//
+// It has no goroutine, clock or I/O, and a decision depends only on the nodes' answers. docs/design/metadata.md has the argument.
+package reconstruction
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+const (
+	// connectTimeout is how long a survey waits for a node without a connection, and replyTimeout for each reply of any other.
+	connectTimeout = 3 * time.Second
+	replyTimeout   = 10 * time.Second
+)
+
+// ErrSuperseded ends a rebuild for whose epoch a node has accepted a higher one. The rebuild may be repeated.
+var ErrSuperseded = errors.New("a node has accepted the service epoch of another rebuild")
+
+// Network reaches the nodes, whether or not their runs are registered.
+type Network interface {
+	// GetConnections returns the ID of each node's newest connection, by name. It is 0 once that has closed.
+	GetConnections() map[string]uint64
+	SendNode(connection uint64, message wire.Message)
+	// NewReplyID returns an identifier that no other request has.
+	NewReplyID() uint64
+}
+
+type phase uint8
+
+const (
+	// phaseListing asks the nodes what they hold, and stores nothing. phaseDryRun fetches the logs, and decides on those answers.
+	phaseListing phase = iota
+	phaseDryRun
+	// phaseFencing has each node sync the new epoch, and list again. phaseDeciding fetches what is new, and decides.
+	phaseFencing
+	phaseDeciding
+)
+
+// Rebuild is one run of the command, up to its decision.
+type Rebuild struct {
+	network  Network
+	phase    phase
+	evidence evidence
+	survey   *survey
+	fetcher  *fetcher
+}
+
+// NewRebuild starts a rebuild at the monotonic time now.
+func NewRebuild(input *Input, network Network, now time.Duration) *Rebuild {
+	r := &Rebuild{network: network, evidence: evidence{Input: input, states: make(map[model.Revision]*metastate.State)}}
+	r.survey, r.fetcher = newSurvey(network, model.ServiceEpoch{}, now), newFetcher(network, &r.evidence)
+	return r
+}
+
+// HandleReply takes a message of the named node, and reports whether that answers a request of the rebuild.
+func (r *Rebuild) HandleReply(name string, message wire.Message) bool {
+	return r.survey.handleReply(name, message) || r.fetcher.handleReply(message)
+}
+
+// Advance sends the requests that are due. It returns the decision or the refusal once there is one, and until then neither.
+// Each later call decides again, on the present Input.State.
+func (r *Rebuild) Advance(now time.Duration) (*Decision, error) {
+	for {
+		switch r.phase {
+		case phaseListing, phaseFencing:
+			if !r.survey.advance(now) {
+				return nil, nil
+			}
+			if isComplete, err := r.collectDisks(now); !isComplete || err != nil {
+				return nil, err
+			}
+		case phaseDryRun, phaseDeciding:
+			if !r.fetcher.advance(now) {
+				return nil, nil
+			}
+			decision, err := r.evidence.decide(r.survey.epoch)
+			if err != nil || r.phase == phaseDeciding || r.evidence.Request.DryRun {
+				return decision, err
+			}
+			epoch := r.evidence.State.Applied.Epoch
+			if !r.evidence.isRepetition() {
+				epoch = model.NewServiceEpoch(r.evidence.getHighestEpoch(), r.evidence.Random)
+			}
+			r.survey = newSurvey(r.network, epoch, now)
+		}
+		r.phase++
+	}
+}
+
+// collectDisks replaces the evidence with the survey's answers, unless a node may still connect.
+func (r *Rebuild) collectDisks(now time.Duration) (isComplete bool, err error) {
+	disks := r.survey.listDisks()
+	hasFailed := func(name string) bool { return disks[name] == nil && !slices.Contains(r.evidence.Request.Gone, name) }
+	next := r.evidence
+	isAwaited := slices.ContainsFunc(r.evidence.disks, func(held *disk) bool { return hasFailed(held.name) })
+	for _, held := range r.evidence.disks {
+		if disks[held.name] == nil {
+			disks[held.name] = &disk{name: held.name, RecordDump: held.RecordDump, listing: held.listing, failure: unfencedFailure}
+		}
+	}
+	next.disks = nil
+	for _, name := range slices.Sorted(maps.Keys(disks)) {
+		next.disks = append(next.disks, disks[name])
+	}
+	if r.phase == phaseListing {
+		isAwaited = slices.ContainsFunc(next.listExpectedNames(), hasFailed)
+	}
+	if isAwaited && now < r.survey.startedAt+connectTimeout {
+		return false, nil
+	}
+	r.evidence = next
+	if err = r.evidence.checkOrigins(); err == nil && r.phase == phaseFencing && r.evidence.getHighestEpoch().IsAfter(r.survey.epoch) {
+		err = ErrSuperseded
+	}
+	return true, err
+}

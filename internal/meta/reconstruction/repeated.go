@@ -1,0 +1,199 @@
+package reconstruction
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// A forced rebuild removes nothing from a copy before its partition is approved, and the holders keep the earlier log until then.
+// A rebuild of the running service can therefore still prove that log, and continue the suspended partitions from its records.
+
+// repetition is the decision of a rebuild that follows a forced one.
+type repetition struct {
+	*evidence
+	// leaderships is the lineage of the running service, with the changes so far.
+	leaderships []model.Leadership
+	// pending lists the partitions that are suspended in the running service, and at the end of each log in provenStates.
+	pending []model.PartitionID
+	// provenStates holds the running service's state, and then that before each forced rebuild whose log is proven.
+	provenStates []*metastate.State
+	changes      []metastate.Change
+}
+
+// listLeaderships returns a new slice of the leaderships of lineage.
+func listLeaderships(lineage *model.Lineage) []model.Leadership {
+	return append(slices.Clone(lineage.Earlier), lineage.Last)
+}
+
+// listUnprovenEnds returns the first leadership of each forced rebuild, newest first, as far as the log before it can be proven.
+func listUnprovenEnds(lineage *model.Lineage) (rebuilds []model.Leadership) {
+	for _, leadership := range slices.Backward(listLeaderships(lineage)) {
+		if leadership.ReportsFrom != nil {
+			rebuilds = append(rebuilds, leadership)
+		} else if leadership.Kind == model.LeadershipForcedRebuild {
+			break
+		}
+	}
+	return rebuilds
+}
+
+// decideRepetition proves the suspended partitions. Failing that, Request.Force gives them the newest records that are heard now.
+func (e *evidence) decideRepetition() (*Decision, error) {
+	r := repetition{evidence: e, leaderships: listLeaderships(&e.State.Lineage), provenStates: []*metastate.State{e.State}}
+	for _, partition := range e.State.Partitions {
+		if partition.Record.IsSuspended() {
+			r.pending = append(r.pending, partition.Record.Partition)
+		}
+	}
+	result := proof{problem: api.ProblemUnprovableRebuild}
+	for _, rebuild := range listUnprovenEnds(&e.State.Lineage) {
+		if result = r.proveLogBefore(rebuild); result.problem != "" || len(r.pending) == 0 {
+			break
+		}
+	}
+	if len(r.changes) > 0 {
+		result.problem = ""
+	} else if result.problem == "" {
+		result.problem = api.ProblemUnprovableRebuild
+	}
+	if e.Request.Force {
+		r.replaceSources(result.state)
+	}
+	decision := &Decision{Command: metastate.Command{Changes: r.changes}, Result: e.describeProof(&result)}
+	if len(r.changes) > 0 {
+		decision.Command.Lineage = new(model.NewLineage(r.leaderships))
+	}
+	if len(r.changes) > 0 && len(r.leaderships) > e.State.Lineage.GetLength() {
+		// A new ballot base is above the ballots of the inserted leaderships.
+		decision.Command.Start = &model.LeadershipStart{Kind: model.LeadershipProvenRebuild, HeardBallot: e.getHighestBallot()}
+		for _, leadership := range r.leaderships {
+			decision.Command.Start.HeardBallot = max(decision.Command.Start.HeardBallot, leadership.LastBallot)
+		}
+	}
+	CountPartitions(&decision.Result, e.State, r.changes)
+	return decision, e.checkForce(&decision.Result)
+}
+
+// proveLogBefore proves the log that rebuild has continued, and the pending partitions that are not suspended at its end.
+func (r *repetition) proveLogBefore(rebuild model.Leadership) proof {
+	index := slices.IndexFunc(r.leaderships, func(leadership model.Leadership) bool { return leadership.Epoch == rebuild.Epoch })
+	kept := r.leaderships[index-1]
+	result := r.proveLog(kept.Epoch, func(held *disk, lineage *model.Lineage) bool {
+		confirmed := append([]model.Revision{held.Disk.Confirmed, held.listing.Confirmed}, held.listing.EarlierConfirmed...)
+		return slices.ContainsFunc(confirmed, func(revision model.Revision) bool {
+			return !kept.Epoch.IsAfter(revision.Epoch) && rebuild.Epoch.IsAfter(revision.Epoch) && !lineage.Contains(revision)
+		})
+	})
+	if result.state == nil {
+		return result
+	}
+	keptStart := model.Revision{Term: kept.Term, Index: kept.FirstIndex, Stamp: kept.Stamp, Epoch: kept.Epoch}
+	if !result.state.Contains(keptStart) || !result.state.Contains(*rebuild.ReportsFrom) || !hasSameNodeIDs(r.State.Definition, result.state.Definition) {
+		return proof{problem: api.ProblemUnprovableRebuild, unheard: result.unheard}
+	}
+	// An approval has reported the ballots outside the lineage, and may have issued lower ones since.
+	if len(r.pending) == len(r.State.Partitions) {
+		extended := result.state.Lineage
+		extended.OpenLastLeadership()
+		r.leaderships, index = append(listLeaderships(&extended), r.leaderships[index:]...), extended.GetLength()
+	}
+	if result.problem != "" {
+		return result
+	}
+	lineage, generations := model.NewLineage(r.leaderships), r.mapGenerations(result.state)
+	r.provenStates = append(r.provenStates, result.state)
+	r.pending = slices.DeleteFunc(r.pending, func(partition model.PartitionID) bool {
+		if int(partition) >= len(result.state.Partitions) {
+			return true
+		}
+		current, proven := r.State.Partitions[partition].Record, result.state.Partitions[partition].Record
+		if next := resumeRecord(current, proven, generations); next != nil && lineage.Contains(proven.Revision) {
+			r.changes = append(r.changes, metastate.Change{Record: next})
+		}
+		return !proven.IsSuspended()
+	})
+	// No report covers the proven partitions, so a disk of another branch must halt the service again.
+	for ; len(r.changes) > 0 && index < len(r.leaderships); index++ {
+		if leadership := &r.leaderships[index]; leadership.Kind == model.LeadershipForcedRebuild {
+			leadership.Kind = model.LeadershipProvenRebuild
+		}
+	}
+	return result
+}
+
+// mapGenerations returns the present generation of each registered disk of proven that has lost nothing since, and has followed no
+// other branch.
+func (r *repetition) mapGenerations(proven *metastate.State) map[model.Member]model.Generation {
+	generations := make(map[model.Member]model.Generation)
+	for _, held := range r.disks {
+		node, isKnown := proven.Definition.FindNode(held.name)
+		former, present := proven.GetNode(node), r.State.GetNode(node)
+		wasForeign := slices.ContainsFunc(r.provenStates, func(state *metastate.State) bool {
+			revision := state.GetNode(node).ForeignRevision
+			return revision != nil && !proven.Contains(*revision)
+		})
+		if isKnown && held.continuesRun(former.Address.Run) && held.continuesRun(present.Address.Run) && !wasForeign {
+			generations[model.Member{Node: node, Generation: former.Generation}] = present.Generation
+		}
+	}
+	return generations
+}
+
+// resumeRecord returns the successor of the suspended record current that continues proven, or nil if that needs an approval.
+// No run holds a role in it, and a disk that generations lacks is no witness.
+func resumeRecord(current, proven *model.Record, generations map[model.Member]model.Generation) *model.Record {
+	if proven.IsSuspended() || current.ReportStart != 0 {
+		return nil
+	}
+	next := metastate.NewEpoch(proven)
+	next.WriteSet, next.LeaseHolders = nil, current.LeaseHolders
+	witnessCount := 0
+	for _, member := range proven.WriteSet {
+		if next.WriteSet = append(next.WriteSet, model.Member{Node: member.Node, Generation: generations[member]}); generations[member] != 0 {
+			witnessCount++
+		}
+	}
+	if witnessCount < 2 && !proven.Sealed {
+		return nil // The running service lacks the marks and the saved committed point that could expose a lone witness.
+	}
+	for index := range next.Copies {
+		holder := &next.Copies[index]
+		holder.Run, holder.Generation = 0, generations[holder.GetMember()]
+	}
+	continueRecord(current, next)
+	return next
+}
+
+// continueRecord makes next, which has a later source than the suspended record current, its successor.
+func continueRecord(current, next *model.Record) {
+	next.Epoch = max(next.Epoch, current.Epoch+1)
+	for _, omitted := range current.OmittedBallots.Subtract(model.BallotRanges{{Last: next.Ballot}}) {
+		next.OmittedBallots = next.OmittedBallots.AddRange(omitted)
+	}
+}
+
+// replaceSources gives each partition that stays suspended the newest record that is heard now. logged may be nil.
+func (r *repetition) replaceSources(logged *metastate.State) {
+	if logged == nil {
+		logged = &metastate.State{}
+	}
+	kept := branch{opened: model.NewLineage(r.leaderships)}
+	sources := r.listRecordSources(r.State.Definition, logged)
+	for _, change := range r.changes {
+		sources[change.Record.Partition] = nil
+	}
+	for index, partition := range r.State.Partitions {
+		current := partition.Record
+		source := selectRecord(append(sources[index], current), &kept.opened)
+		if !current.IsSuspended() || source == nil || source.Ballot <= current.Ballot {
+			continue
+		}
+		next := kept.suspendRecord(source, sources[index])
+		next.ReportStart = getEarlierStart(next.ReportStart, current.ReportStart)
+		continueRecord(current, next)
+		r.changes = append(r.changes, metastate.Change{Record: next})
+	}
+}
