@@ -45,6 +45,7 @@ func (p *Planner) newSealedRecord(
 		next.FailoversSince = cmp.Or(record.FailoversSince, record.Ballot)
 	}
 	p.addDiskProof(record, next, decision)
+	next.ReportStart = 0
 	metastate.RevokeRoles(next)
 	event.Rule, event.Point, event.Evidence = string(decision.Rule), decision.Point, metastate.SummarizeSurvivors(decision.Survivors)
 	return next
