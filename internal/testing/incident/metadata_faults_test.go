@@ -74,7 +74,7 @@ func (s *scenario) haltMetadata(variant restoreVariant, absent ...*sim.Node) {
 			node.Start()
 		}
 	}
-	s.waitUntil("the service has halted", func() bool { return s.GetState().Rollback != "" })
+	s.waitUntil("the service has halted", s.IsHalted)
 	s.Run(time.Second)
 }
 
@@ -90,9 +90,10 @@ func (s *scenario) loseMetadata(absent ...*sim.Node) {
 	s.Run(time.Second)
 }
 
+// rebuildMetadata runs `meta rebuild --force`, which is proven if it can be.
 func (s *scenario) rebuildMetadata(gone ...*sim.Node) api.MetaRebuild {
 	s.t.Helper()
-	result, err := s.RebuildMeta(getNames(gone...)...)
+	result, err := s.RunMetaRebuild(api.MetaRebuildRequest{Gone: getNames(gone...), Force: true})
 	require.NoError(s.t, err)
 	return result
 }
