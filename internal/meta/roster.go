@@ -9,8 +9,12 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-// rosterCheckInterval is the period at which a roster that needs no change is compared with the nodes.
-const rosterCheckInterval = 100 * time.Millisecond
+const (
+	// rosterCheckInterval is the period at which a roster that needs no change is compared with the nodes.
+	rosterCheckInterval = 100 * time.Millisecond
+	// After a mass recovery, a snapshot leaves the disks to the third copies for snapshotDeferralPerPartition.
+	snapshotDeferralPerPartition = 300 * time.Microsecond
+)
 
 // newQuorumSet returns the set of the nodes of definition that are not decommissioned.
 func (l *Leader) newQuorumSet(definition *model.Definition) model.QuorumSet {
@@ -85,6 +89,7 @@ func (l *Leader) maintainRoster() {
 		l.command.Roster = next
 	} else {
 		l.commits.nextRosterCheckAt = l.now + rosterCheckInterval
-		l.commits.tracker.StartSnapshotIfDue(l.now, l.state.HolderRevision)
+		isBusy := l.massRecovery.busyAt != 0 && l.now < l.massRecovery.busyAt+time.Duration(len(l.partitions))*snapshotDeferralPerPartition
+		l.commits.tracker.StartSnapshotIfDue(l.now, l.state.HolderRevision, isBusy)
 	}
 }

@@ -11,9 +11,12 @@ import (
 )
 
 const (
-	// slowTimeout is the wait for an answer after which a holder is replaced. At most half a quorum is replaced in that
-	// time, because in an overload every holder is slow and further copies add to it.
-	slowTimeout = 100 * time.Millisecond
+	// A holder is replaced after slowTimeout plus slowLatencyFactor times the mean wait for an answer, and at most half a
+	// quorum in each slowTimeout. In an overload every holder is slow, and further copies would add to it.
+	slowTimeout       = 100 * time.Millisecond
+	slowLatencyFactor = 8
+	// latencySampleCount is the number of answers over which that mean decays.
+	latencySampleCount = 32
 	// stallTimeout is the wait after which a holder is unusable. A shorter one would stop writes on disks that are all slow.
 	stallTimeout = 6 * time.Second
 	// retryInterval is the wait after which a request is repeated.
@@ -126,7 +129,7 @@ func (t *Tracker) checkHolders() {
 		case h.state == holderFailed:
 		case wait >= stallTimeout || wait >= retryInterval && t.host.IsDiskUnusable(h.name):
 			h.state, h.failure = holderFailed, fmt.Sprintf("no answer for %v", wait.Truncate(time.Second))
-		case h.state == holderAwaited && wait >= slowTimeout && replaceableCount > 0:
+		case h.state == holderAwaited && wait >= slowTimeout+slowLatencyFactor*t.meanLatency && replaceableCount > 0:
 			h.state, replaceableCount = holderSlow, replaceableCount-1
 		}
 		if t.now >= h.retryAt {

@@ -14,6 +14,8 @@ const (
 	chunkWindow = 2 * chunkSize
 	// snapshotInterval is the least time between the starts of two snapshots that no entry awaits.
 	snapshotInterval = time.Second
+	// maxSnapshotDelay bounds how long a busy leader defers such a snapshot.
+	maxSnapshotDelay = 30 * time.Second
 )
 
 type snapshotPhase uint8
@@ -34,17 +36,20 @@ type snapshotTransfer struct {
 	base model.Revision
 	// isRequested is set if a holder has asked for a later base.
 	isRequested bool
-	nextStartAt time.Duration
+	// currentAt is the last time at which no snapshot was due.
+	currentAt, nextStartAt time.Duration
 }
 
 func (s *snapshotTransfer) isHeldBy(h *holder) bool {
 	return s.phase == snapshotSending && h.syncedOffset == s.id.Size
 }
 
+func (s *snapshotTransfer) isHeldByQuorum() bool { return !s.id.Revision.IsAfter(s.base) }
+
 // takeChunk returns the next chunk to send to h, or nil.
 func (s *snapshotTransfer) takeChunk(h *holder) *model.SnapshotChunk {
 	offset := max(h.sentOffset, h.syncedOffset)
-	if s.phase != snapshotSending || offset >= min(s.id.Size, h.syncedOffset+chunkWindow) {
+	if s.phase != snapshotSending || offset == 0 && s.isHeldByQuorum() || offset >= min(s.id.Size, h.syncedOffset+chunkWindow) {
 		return nil
 	}
 	h.sentOffset = min(offset+chunkSize, s.id.Size)
@@ -68,10 +73,14 @@ func (s *snapshotTransfer) raiseBase(base model.Revision) {
 }
 
 // StartSnapshotIfDue starts a snapshot if a holder has asked for one, or if the last one precedes minRevision.
-func (t *Tracker) StartSnapshotIfDue(now time.Duration, minRevision model.Revision) {
+func (t *Tracker) StartSnapshotIfDue(now time.Duration, minRevision model.Revision, isBusy bool) {
 	transfer := &t.snapshot
 	isDue := transfer.isRequested && t.tail.confirmed.IsAfter(transfer.base) || minRevision.IsAfter(transfer.base)
-	if t.now = now; isDue && t.roster != nil && transfer.phase == snapshotIdle && now >= transfer.nextStartAt && t.selectHolders() {
+	if !isDue {
+		transfer.currentAt = now
+	}
+	isDeferred := isBusy && now < transfer.currentAt+maxSnapshotDelay
+	if t.now = now; isDue && !isDeferred && transfer.phase == snapshotIdle && now >= transfer.nextStartAt && t.selectHolders() {
 		t.startSnapshot(minRevision)
 	}
 }
@@ -95,8 +104,8 @@ func (t *Tracker) startSnapshot(minRevision model.Revision) {
 func (t *Tracker) advanceSnapshot() {
 	transfer := &t.snapshot
 	if transfer.phase == snapshotSending {
-		isAwaited := func(h *holder) bool { return h.state != holderSlow && !transfer.isHeldBy(h) }
-		isComplete := !transfer.id.Revision.IsAfter(transfer.base) && !slices.ContainsFunc(t.selected, isAwaited)
+		isAwaited := func(h *holder) bool { return h.state != holderSlow && h.sentOffset > 0 && !transfer.isHeldBy(h) }
+		isComplete := transfer.isHeldByQuorum() && !slices.ContainsFunc(t.selected, isAwaited)
 		if isComplete || t.tail.hasGap() && t.tail.getStart().IsAfter(transfer.id.Revision) {
 			transfer.phase, transfer.id, transfer.data = snapshotIdle, model.HeldSnapshot{}, nil
 			for _, h := range t.holders {
@@ -110,7 +119,7 @@ func (t *Tracker) advanceSnapshot() {
 }
 
 func (t *Tracker) confirmSnapshot() {
-	if transfer := &t.snapshot; transfer.id.Revision.IsAfter(transfer.base) && t.roster.IsConfirmedBy(listNames(t.holders, transfer.isHeldBy)) {
+	if transfer := &t.snapshot; !transfer.isHeldByQuorum() && t.roster.IsConfirmedBy(listNames(t.holders, transfer.isHeldBy)) {
 		t.tail.MarkConfirmed(transfer.id.Revision)
 		transfer.raiseBase(transfer.id.Revision)
 	}

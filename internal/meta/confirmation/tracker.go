@@ -46,8 +46,8 @@ type Tracker struct {
 	holders []*holder
 	byName  map[string]*holder
 	// selected lists the holders that are sent new data.
-	selected    []*holder
-	nextCheckAt time.Duration
+	selected                 []*holder
+	nextCheckAt, meanLatency time.Duration
 
 	// released is the last entry that was released without a quorum.
 	released model.Revision
@@ -137,6 +137,9 @@ func (t *Tracker) HandleReply(now time.Duration, name string, reply *wire.HoldRe
 	isConsecutive := !reply.After.IsAfter(model.GetLaterRevision(sender.synced, t.tail.getStart()))
 	if isConsecutive && slices.ContainsFunc(t.tail.listEntriesAfter(sender.synced), func(entry model.HeldEntry) bool { return entry.Revision == reply.Through }) {
 		sender.synced = reply.Through
+	}
+	if sender.state != holderIdle { // The limit keeps one stalled disk from raising the mean much.
+		t.meanLatency += (min(now-sender.awaitedSince, slowTimeout+2*t.meanLatency) - t.meanLatency) / latencySampleCount
 	}
 	sender.noteAnswer(now, t.tail)
 	t.confirmSnapshot()

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // commitWithoutLateMember commits commands until the leader has awaited every member for one, and returns that leader.
@@ -97,9 +95,15 @@ func TestBarrierAwaitsAMemberUnlessItIsLateOrUnreachable(t *testing.T) {
 	})
 }
 
-func TestLeaderActsBeforeASlowMemberHasSavedTheCommit(t *testing.T) {
-	barrier := newCommitBarrier(t.Context(), 1, func() position { return position{} })
-	knownbug.ExpectSymptom(t, 98, barrier.awaitSaves(position{Index: 1}), "a late member that loses power cannot reveal the loss of this commit")
+func TestSkippedBarrierRequestsTheSaveWithoutAwaitingIt(t *testing.T) {
+	runInSerialBubble(t, func(t *testing.T) {
+		member, start := &Member{machine: &machineAdapter{}}, time.Now()
+		leading := &leadership{barrier: newCommitBarrier(t.Context(), 1, func() position { return position{} })}
+		member.SetCommitBarrier(false)
+		require.True(t, member.machine.passBarrier(leading, position{Index: 1}))
+		require.Zero(t, time.Since(start))
+		require.Equal(t, position{Index: 1}, leading.barrier.required)
+	})
 }
 
 // A barrier without a timeout would let one member's disk stop every failover.

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // repeatStart starts and kills the member name until it has run more often than memberState.Runs can hold.
@@ -44,6 +42,7 @@ func TestRestoredDiskIsDetectedAfterACrashLoop(t *testing.T) {
 		g := restoreKnownToAllPeers(t)
 		g.repeatStart("m0")
 		require.Equal(t, diskStale, g.checkDiskWithPeer("m0", "m2"))
+		require.Less(t, len(g.getProcess("m0").state.getSaved().Runs), maxRunCount, "a run that met no peer is not kept")
 		g.requireNoLeader(needsAllPeers)
 		g.start("m1")
 		g.commit("after the recovery")
@@ -71,7 +70,7 @@ func TestIntactDiskStaysValidAfterACrashLoop(t *testing.T) {
 	}
 }
 
-func TestCrashLoopWithAnOutdatedPeerHidesARestore(t *testing.T) {
+func TestRestoredDiskIsDetectedAfterACrashLoopWithAnOutdatedPeer(t *testing.T) {
 	runInSerialBubble(t, func(t *testing.T) {
 		g := startSimulatedGroup(t, 5)
 		g.waitForRecordedRuns()
@@ -85,6 +84,7 @@ func TestCrashLoopWithAnOutdatedPeerHidesARestore(t *testing.T) {
 		g.disks["m0"].Restore(image)
 		g.start("m1")
 		g.repeatStart("m0")
-		knownbug.ExpectSymptom(t, 501, g.checkDiskWithPeer("m0", "m2") == diskValid, "m2 has recorded a run that the disk of m0 lacks")
+		require.Equal(t, diskStale, g.checkDiskWithPeer("m0", "m2"), "m2 has recorded a run that the disk of m0 lacks")
+		require.LessOrEqual(t, len(g.getProcess("m0").state.getSaved().Runs), maxRunCount+1)
 	})
 }

@@ -201,6 +201,9 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 	}
 	// The runs are compared before the members, because a cluster file is restored together with its disk.
 	recorded := received.RecordedRun
+	if hasSameMembers {
+		m.state.shownRuns.Store(received.Name, recorded)
+	}
 	var isContradicted, isOtherGroup bool
 	err := m.state.update(func(state *memberState) {
 		state.IsRunUnannounced = false
@@ -210,7 +213,7 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 			isOtherGroup = true
 		case isKnown && state.Disk == diskEmpty && hasSameMembers:
 			state.Disk, state.GroupID = diskValid, received.GroupID // the peer created the group, and saw this disk empty at that time
-		case !isKnown && recorded.Sequence >= state.Runs[0].Sequence && state.Disk != diskStale:
+		case state.lacksRun(received.Name, recorded) && state.Disk != diskStale:
 			state.Disk, isContradicted = diskStale, true
 		}
 	})

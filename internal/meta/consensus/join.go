@@ -234,6 +234,7 @@ func boundLostState(state *memberState, current poll) {
 	state.Floor, state.LogEnd = getLaterPosition(state.Floor, current.getLatestLog()), position{}
 	state.Committed, state.Rebuild = position{}, position{}
 	state.Disk, state.IsCatchingUp, state.Runs = diskValid, true, []run{newRun(sequence)}
+	clear(state.AnnouncedRuns)
 }
 
 func (m *Member) describePoll(current poll) string {

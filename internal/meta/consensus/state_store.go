@@ -19,7 +19,6 @@ import (
 
 const (
 	stateFileName  = "raft/state"
-	maxRunCount    = 64
 	currentTermKey = "CurrentTerm" // the library's only other integer key is the term of its vote
 	// versionOneGroupID is the GroupID of a group that was created with format version 1.
 	versionOneGroupID = 1
@@ -40,12 +39,6 @@ const (
 	diskValid diskStatus = "valid"
 )
 
-// run identifies one start of a member. Sequence increases with each run that a peer may have recorded.
-type run struct {
-	Sequence uint64
-	ID       uint64
-}
-
 // memberState is the content of the state file.
 type memberState struct {
 	Version   int
@@ -62,8 +55,10 @@ type memberState struct {
 	Vote string
 
 	Disk diskStatus
-	// Runs holds this disk's latest runs in order. The last is the current one.
+	// Runs holds this disk's latest runs, and those of AnnouncedRuns, in order. The last is the current one.
 	Runs []run
+	// AnnouncedRuns holds, for each peer, the sequence of the last record that it has shown, and of each run that it has met since.
+	AnnouncedRuns map[string][]uint64 `json:",omitempty"`
 	// IsRunUnannounced is set until the current run's first handshake. No peer can have recorded such a run, so the next
 	// start replaces it, and a crash loop evicts nothing from Runs.
 	IsRunUnannounced bool `json:",omitempty"`
@@ -89,8 +84,6 @@ type memberState struct {
 	IsForked bool
 }
 
-func (s memberState) getRun() run { return s.Runs[len(s.Runs)-1] }
-
 // upgrade converts a state of format version 1.
 func (s *memberState) upgrade() {
 	s.Version = formatVersion
@@ -99,10 +92,6 @@ func (s *memberState) upgrade() {
 	} else {
 		s.GroupID = versionOneGroupID
 	}
-}
-
-func newRun(previousSequence uint64) run {
-	return run{Sequence: previousSequence + 1, ID: rand.Uint64()}
 }
 
 // stateStore implements raft.StableStore, and holds the member's identity.
@@ -119,6 +108,10 @@ type stateStore struct {
 	// rebuild is the next value of memberState.Rebuild.
 	rebuild atomic.Pointer[position]
 
+	// shownRuns maps each peer that this run has met to its greeting.RecordedRun. The next write adds that to AnnouncedRuns. A write
+	// of its own would, on a slow disk, delay the second peer's answer beyond contradictionTimeout.
+	shownRuns sync.Map
+
 	// isProbing is set during probeDisk.
 	isProbing atomic.Bool
 
@@ -132,6 +125,7 @@ func openStateStore(config Config, fail func(error)) (*stateStore, error) {
 	state := memberState{
 		Version: formatVersion, ClusterID: config.ClusterID, Name: config.Name, Members: slices.Clone(config.Members),
 		Term: initialPosition.Term, Disk: diskEmpty, PeerRuns: map[string]run{}, DiskID: rand.Uint64() | 1,
+		AnnouncedRuns: map[string][]uint64{},
 	}
 	data, _, err := vfs.ReadMirrored(config.FS, stateFileName)
 	switch {
@@ -198,7 +192,7 @@ func (s *stateStore) update(change func(*memberState)) error {
 func (s *stateStore) previewChange(change func(*memberState)) (state memberState, hasEffect bool) {
 	saved := s.getSaved()
 	state = saved
-	state.Runs, state.PeerRuns = slices.Clone(state.Runs), maps.Clone(state.PeerRuns)
+	state.Runs, state.PeerRuns, state.AnnouncedRuns = slices.Clone(state.Runs), maps.Clone(state.PeerRuns), maps.Clone(state.AnnouncedRuns)
 	change(&state)
 	return state, !reflect.DeepEqual(state, saved)
 }
@@ -220,6 +214,10 @@ func (s *stateStore) probeDisk() error {
 }
 
 func (s *stateStore) writeState(state memberState) error {
+	state.AnnouncedRuns = maps.Clone(state.AnnouncedRuns)
+	for peer, recorded := range s.shownRuns.Range {
+		state.announceRun(peer.(string), recorded.(run))
+	}
 	data, err := json.Marshal(state)
 	if err == nil {
 		err = vfs.WriteMirrored(s.fileSystem, stateFileName, data)

@@ -70,7 +70,7 @@ func (s storage) load(config Config) (snapshot, error) {
 	if lost.unbounded != nil {
 		config.Logger.Warn("Raft files are incomplete; recovering from the other members unless the files are put back", "error", lost.unbounded)
 	}
-	if err := s.state.update(func(state *memberState) { s.startRun(state, lost, config.Restored) }); err != nil {
+	if err := s.state.update(func(state *memberState) { s.startRun(state, lost, config) }); err != nil {
 		return snapshot{}, err
 	}
 	return value, s.log.raiseOlderEnd(getLaterPosition(s.state.getSaved().LogEnd, lost.floor))
@@ -133,27 +133,19 @@ func (s storage) compareWithState(floor position) error {
 }
 
 // startRun records in state what load has found, and a new run.
-func (s storage) startRun(state *memberState, lost loss, isRestored bool) {
+func (s storage) startRun(state *memberState, lost loss, config Config) {
 	state.Floor = getLaterPosition(state.Floor, lost.floor)
 	state.LogEnd = getLaterPosition(state.LogEnd, s.log.getLast())
 	hasLostStateFile := state.Disk == diskEmpty && (lost.unbounded != nil || getLaterPosition(state.LogEnd, lost.floor) != initialPosition)
 	switch {
-	case isRestored && state.Disk != diskEmpty || hasLostStateFile:
+	case config.Restored && state.Disk != diskEmpty || hasLostStateFile:
 		state.Disk = diskStale
 	case state.Disk == diskValid && lost.unbounded != nil:
 		state.Disk = diskIncomplete
 	case state.Disk == diskIncomplete && lost.unbounded == nil:
 		state.Disk = diskValid
 	}
-	if state.IsRunUnannounced {
-		state.Runs = state.Runs[:len(state.Runs)-1]
-	}
-	state.IsRunUnannounced = true
-	var previous run
-	if len(state.Runs) > 0 {
-		previous = state.getRun()
-	}
-	state.Runs = append(state.Runs[max(0, len(state.Runs)+1-maxRunCount):], newRun(previous.Sequence))
+	state.appendRun(config.Members)
 }
 
 // isBelowFloor reports whether the log may lack an entry that this member has acknowledged.
