@@ -69,11 +69,15 @@ func (l *Leader) handleCommitted(position model.Revision, data []byte) error {
 	for index := range command.Registrations {
 		// No other registration of the node is pending, so the applied state decides its effect.
 		request := &command.Registrations[index]
-		if _, takesEffect := l.state.GetNode(request.Address.Node).GetGeneration(request); takesEffect && request.Stored {
-			l.commits.runs[request.Address.Name] = registeredRun{}
-		} else if takesEffect {
-			l.commits.runs[request.Address.Name] = registeredRun{request.Address.Run, l.getSession(request.Address.Node).registering}
+		if _, takesEffect := l.state.GetNode(request.Address.Node).GetGeneration(request); !takesEffect {
+			continue
 		}
+		var started registeredRun
+		if !request.Stored {
+			started = registeredRun{request.Address.Run, l.getSession(request.Address.Node).registering}
+		}
+		l.commits.runs[request.Address.Name] = started
+		l.commits.tracker.ForgetRun(request.Address.Name)
 	}
 	return nil
 }

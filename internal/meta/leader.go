@@ -18,7 +18,9 @@ const (
 	settleTimeout = 300 * time.Millisecond
 	// maxProposalCount bounds the Raft entries in flight. Work that arrives meanwhile shares the next one.
 	maxProposalCount = 2
-	// maxBacklogProposalCount replaces it while there is work for a full entry, which gains nothing by waiting.
+	// maxAwaitedEntryCount is the number of further entries that may await their holders.
+	maxAwaitedEntryCount = 2
+	// maxBacklogProposalCount replaces both while there is work for a full entry, which gains nothing by waiting.
 	maxBacklogProposalCount = 16
 	// maxPlanCount bounds the partitions that one flush plans, so that heartbeats never wait long.
 	maxPlanCount = 4096
@@ -230,7 +232,8 @@ func (l *Leader) flush() {
 		}
 	}
 	l.advanceClusterTime()
-	if len(l.proposals) < maxProposalCount || len(l.command.Changes) >= maxChangeCount && len(l.proposals) < maxBacklogProposalCount {
+	hasCapacity := len(l.proposals) < maxProposalCount+min(len(l.commits.pending), maxAwaitedEntryCount)
+	if hasCapacity || len(l.command.Changes) >= maxChangeCount && len(l.proposals) < maxBacklogProposalCount {
 		l.proposeCommand()
 	}
 	l.advanceOperations()

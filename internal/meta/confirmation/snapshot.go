@@ -56,14 +56,18 @@ func (s *snapshotTransfer) takeChunk(h *holder) *model.SnapshotChunk {
 	return &model.SnapshotChunk{Snapshot: s.id, Offset: offset, Data: s.data[offset:h.sentOffset]}
 }
 
-func (s *snapshotTransfer) handleReply(h *holder, reply *wire.HoldReply, tail *Tail) {
-	if s.phase == snapshotSending && reply.Snapshot == s.id && reply.ChunkOffset <= h.syncedOffset {
-		h.syncedOffset = max(h.syncedOffset, min(reply.ChunkEnd, s.id.Size))
+// handleReply reports whether an earlier chunk, or its answer, was lost.
+func (s *snapshotTransfer) handleReply(h *holder, reply *wire.HoldReply, tail *Tail) (followsLoss bool) {
+	if s.phase == snapshotSending && reply.Snapshot == s.id {
+		if followsLoss = reply.ChunkOffset > h.syncedOffset; !followsLoss {
+			h.syncedOffset = max(h.syncedOffset, min(reply.ChunkEnd, s.id.Size))
+		}
 	}
 	if reply.Base.Epoch == tail.committed.Epoch && tail.IsConfirmed(reply.Base) {
 		s.raiseBase(reply.Base)
 	}
 	s.isRequested = s.isRequested || reply.NeedsSnapshot && reply.Base == s.base
+	return followsLoss
 }
 
 func (s *snapshotTransfer) raiseBase(base model.Revision) {

@@ -125,21 +125,26 @@ func (t *Tracker) holdsThrough(h *holder, revision model.Revision) bool {
 // HandleReply takes the answer of the named node.
 func (t *Tracker) HandleReply(now time.Duration, name string, reply *wire.HoldReply) {
 	sender := t.byName[name]
-	if t.now = now; sender == nil || reply.Run != sender.run || reply.Run != t.host.GetRun(name) {
+	if t.now = now; sender == nil || reply.Run != sender.run {
 		return
 	}
 	if reply.Failure != "" {
 		sender.state, sender.failure, sender.retryAt = holderFailed, reply.Failure, now+retryInterval
 		return
 	}
-	t.snapshot.handleReply(sender, reply, t.tail)
-	// The node sends its reply to the present leader, so the request may be another leader's.
-	isConsecutive := !reply.After.IsAfter(model.GetLaterRevision(sender.synced, t.tail.getStart()))
-	if isConsecutive && slices.ContainsFunc(t.tail.listEntriesAfter(sender.synced), func(entry model.HeldEntry) bool { return entry.Revision == reply.Through }) {
-		sender.synced = reply.Through
-	}
 	if sender.state != holderIdle { // The limit keeps one stalled disk from raising the mean much.
 		t.meanLatency += (min(now-sender.awaitedSince, slowTimeout+2*t.meanLatency) - t.meanLatency) / latencySampleCount
+	}
+	followsLoss := t.snapshot.handleReply(sender, reply, t.tail)
+	// The node sends its reply to the present leader, so the request may be another leader's.
+	if slices.ContainsFunc(t.tail.listEntriesAfter(sender.synced), func(entry model.HeldEntry) bool { return entry.Revision == reply.Through }) {
+		if followsLoss = reply.After.IsAfter(model.GetLaterRevision(sender.synced, t.tail.getStart())); !followsLoss {
+			sender.synced = reply.Through
+		}
+	}
+	if followsLoss {
+		sender.retryAt = now
+		return
 	}
 	sender.noteAnswer(now, t.tail)
 	t.confirmSnapshot()
@@ -152,8 +157,15 @@ func (t *Tracker) HandleReply(now time.Duration, name string, reply *wire.HoldRe
 	}
 }
 
-// ListUsableNodes returns the names of the roster's nodes that are alive, and whose disks answer.
-func (t *Tracker) ListUsableNodes() []string { return listNames(t.holders, t.isUsable) }
+// ForgetRun follows the commit of an entry that replaces the named node's run. A rebuild would not hear the disk of that run.
+func (t *Tracker) ForgetRun(name string) {
+	if found := t.byName[name]; found != nil {
+		*found = holder{name: name}
+	}
+}
+
+// listUsableNodes returns the names of the roster's nodes that are alive, and whose disks answer.
+func (t *Tracker) listUsableNodes() []string { return listNames(t.holders, t.isUsable) }
 
 // GetFailure returns why the named node, which is alive, is not usable, or "".
 func (t *Tracker) GetFailure(name string) string {
@@ -168,7 +180,7 @@ func (t *Tracker) ListRequiredNodes() (required []string) {
 	if t.roster == nil {
 		return nil
 	}
-	usable := t.ListUsableNodes()
+	usable := t.listUsableNodes()
 	for _, set := range t.roster.ListSets() {
 		weight := set.GetWeight(usable)
 		for _, candidate := range t.holders {

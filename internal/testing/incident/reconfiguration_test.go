@@ -92,8 +92,8 @@ func TestIncident20PrimaryAwaitsLearnerWhileAdditionMayCommit(t *testing.T) {
 		addition := interceptMessages(s, s.a.Address(), sim.Meta, sim.Deliver, selectChange(wire.ChangePromote))
 		s.b.Start()
 		s.waitUntil("the primary asks to add the learner", addition.hasMatched)
-		s.HoldCommits(true)
 		s.waitUntil("the addition is proposed", func() bool { return len(s.GetProposedRecord(0).WriteSet) == 3 })
+		s.HoldCommits(true)
 
 		// The learner stalls until the primary's timeout, which must not end the wait for it.
 		interceptMessages(s, s.a.Address(), s.b.Address(), sim.Drop, hasPreparedEntries)

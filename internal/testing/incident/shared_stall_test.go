@@ -49,10 +49,10 @@ func TestPartitionRecoversFromSyncsThatOutlastTheStallTimeout(t *testing.T) {
 	})
 }
 
-// With 4 s for each operation, a group commit outlasts the 6 s after which a disk counts as stalled.
+// With 4 s for each operation, a group commit outlasts the 6 s after which a disk counts as stalled. The failover itself takes two ballots.
 func TestPartitionReopensRepeatedlyWhileEveryDiskCountsAsStalled(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		knownbug.ExpectSymptom(s.t, 149, s.countBallotsWithSlowDisks(4*time.Second) > 4, "a partition whose disks are all very slow reopens repeatedly")
+		knownbug.ExpectSymptom(s.t, 149, s.countBallotsWithSlowDisks(4*time.Second) > 2, "a partition whose disks are all very slow reopens repeatedly")
 		s.verifyLosslessRecovery()
 	})
 }
