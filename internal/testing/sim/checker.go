@@ -30,14 +30,17 @@ type decision struct {
 	loss     *metastate.StoredLoss
 	sample   *LossSample
 	storedAt time.Duration
+	// report is that of loss, as `salvor history` shows it.
+	report *api.Loss
+	entry  *committedEntry
+	// isAbandoned is set while the partition's record does not follow the decision, which a rebuild of the metadata has lost.
+	isAbandoned bool
 }
 
 // partitionTruth is what the checker has observed of one partition.
 type partitionTruth struct {
 	epoch     model.Epoch
 	decisions []decision
-	// appliedBallot is the highest ballot of a record that a replica has applied.
-	appliedBallot model.Ballot
 	// acknowledged holds the acknowledged writes that no approval has given up.
 	acknowledged []*Call
 	// highestAcknowledged is the highest decree in acknowledged.
@@ -100,6 +103,15 @@ func (c *Cluster) checkError(err error) {
 func (c *Cluster) isLostBy(partition model.PartitionID, stored decision, write *Call) bool {
 	receipt := write.Response
 	isDamaged := stored.loss != nil && model.ContainsDecree(stored.loss.Entries, receipt.Decree)
+	if stored.isAbandoned {
+		return false
+	}
+	if stored.report != nil && c.isForeignBallot(partition, receipt.Ballot) {
+		if stored.sample.LostCount++; !stored.report.HasReceipt(receipt.Ballot, receipt.Decree) {
+			c.failf("P1: partition %d lost decree %d of the foreign ballot %d outside the report %+v", partition, receipt.Decree, receipt.Ballot, stored.report)
+		}
+		return true
+	}
 	if receipt.Ballot >= stored.fence || receipt.Decree <= stored.point && receipt.Ballot <= stored.pointBallot && !isDamaged {
 		return false
 	}
@@ -109,13 +121,35 @@ func (c *Cluster) isLostBy(partition model.PartitionID, stored decision, write *
 		return true
 	}
 	stored.sample.LostCount++
-	if receipt.Decree < stored.loss.First || receipt.Decree > stored.loss.Last {
+	if receipt.Decree < stored.loss.First || receipt.Decree > stored.loss.Last || !stored.report.HasReceipt(receipt.Ballot, receipt.Decree) {
 		c.failf("P1: partition %d lost acknowledged decree %d outside the reported range %d to %d",
 			partition, receipt.Decree, stored.loss.First, stored.loss.Last)
 	}
 	c.checkLossDetails(stored.loss, write)
 	c.checkLostWrite(stored.loss.Token, write)
 	return true
+}
+
+// isForeignBallot reports whether a rebuild of the metadata has lost the records of partition with ballot.
+func (c *Cluster) isForeignBallot(partition model.PartitionID, ballot model.Ballot) bool {
+	lineage := &c.GetState().Lineage
+	return !lineage.IsEmpty() && !lineage.ContainsBallot(ballot) || c.GetRecord(partition).OmittedBallots.Contains(ballot)
+}
+
+// markAbandonedDecisions follows a change of record. The clients' history shows whether an abandoned decision has taken effect.
+func (c *Cluster) markAbandonedDecisions(record *model.Record) {
+	truth := &c.checker.partitions[record.Partition]
+	for index := range truth.decisions {
+		stored := &truth.decisions[index]
+		isAbandoned := !c.GetState().Contains(stored.entry.revision) || c.isForeignBallot(record.Partition, stored.fence)
+		if isAbandoned && !stored.isAbandoned {
+			truth.committed = nil // An assembler has committed the seal, which may include unacknowledged entries.
+		}
+		stored.isAbandoned = isAbandoned
+	}
+	if record.IsSuspended() {
+		c.checker.approvedKeys.absences = nil // Only unheard disks may know the approval that made a key absent.
+	}
 }
 
 // checkLossDetails requires that the time window of loss has the lost write, and its key list too if that is complete.
@@ -152,15 +186,15 @@ func (c *Cluster) checkAcknowledgement(call *Call) {
 
 // checkRecords examines the changes of the entry that has just been committed.
 func (c *Cluster) checkRecords() {
-	if _, isRebuild := c.findRebuildKind(); isRebuild {
-		c.checker.isRolledBack = false
-	}
+	_, isRebuild := c.findRebuildKind()
+	c.checker.isRolledBack = c.checker.isRolledBack && !isRebuild
 	for index, partition := range c.GetState().Partitions {
 		record, truth := partition.Record, &c.checker.partitions[index]
-		if record.Epoch == truth.epoch {
+		isNew := record.Epoch != truth.epoch && record.Revision == c.GetState().Applied
+		if truth.epoch = record.Epoch; !isNew && !isRebuild {
 			continue
 		}
-		truth.epoch = record.Epoch
+		c.markAbandonedDecisions(record)
 		c.tracef("record p%d epoch %d ballot %d sealed=%v at %d, write set %v, copies %v, holders %d", index, record.Epoch, record.Ballot,
 			record.Sealed, record.LastSeal().Position.Decree, record.WriteSet, describeCopies(record), len(record.LeaseHolders))
 		if !record.Sealed && len(record.WriteSet) < 2 {
@@ -170,7 +204,7 @@ func (c *Cluster) checkRecords() {
 			c.failf("partition %d was stopped inside the fault model: %+v", index, record.Contradictions)
 		}
 		for _, event := range partition.GetEvents() {
-			if event.Epoch == record.Epoch {
+			if event.Epoch == record.Epoch && !isRebuild {
 				c.checkEvent(record, &event)
 			}
 		}
@@ -193,22 +227,20 @@ func (c *Cluster) checkEvent(record *model.Record, event *metastate.Event) {
 		c.Coverage[event.Kind.String()+" with the archive"]++
 	}
 	truth := &c.checker.partitions[record.Partition]
-	stored := decision{fence: event.Ballot, point: event.Point.Decree, pointBallot: event.Point.Ballot, loss: event.Loss, storedAt: c.now}
+	stored := decision{fence: event.Ballot, point: event.Point.Decree, pointBallot: event.Point.Ballot, loss: event.Loss, storedAt: c.now, entry: c.confirmations.tip}
 	switch event.Kind {
 	case metastate.EventSeal:
 		c.Coverage["rule "+event.Rule]++
 		truth.safeKeys.approved = nil
-		if event.Rule == "all_copies" {
-			// A seal that was lost with the metadata before any replica had learnt of it never took effect.
-			truth.decisions = slices.DeleteFunc(truth.decisions, func(earlier decision) bool { return earlier.fence > truth.appliedBallot })
-		}
 		if !record.Sealed {
 			c.Coverage["record that seals and opens"]++
 		}
 	case metastate.EventApproval:
 		c.Coverage["approval "+event.Loss.Source]++
 		truth.safeKeys.approved = truth.safeKeys.shownByToken[event.Loss.Token]
-		truth.reports = append(truth.reports, *report.DescribeLoss(event.Loss, event.Point))
+		approvals := report.NewReporter(c.meta.archive).GetHistory(record.Partition).Approvals
+		stored.report = approvals[len(approvals)-1].Loss
+		truth.reports = append(truth.reports, *stored.report)
 		for _, block := range event.Loss.Blocks {
 			truth.approvedRanges = append(truth.approvedRanges, block.Keys)
 		}
@@ -249,9 +281,6 @@ func (c *Cluster) checkReplicas() {
 				continue
 			}
 			truth.highestCommitted = max(truth.highestCommitted, r.GetProgress().Committed)
-			if applied := r.GetRecord(); applied != nil {
-				truth.appliedBallot = max(truth.appliedBallot, applied.Ballot)
-			}
 			role, grant := r.GetRole(), record.FindCopy(node.ID)
 			isServer, isGranted := role == model.RolePrimary || role == model.RoleReader, grant != nil && grant.Run == node.run.id
 			if isServer && server != nil && server.Run != 0 && server.Run != node.run.id && node.run.node.HasLease() {

@@ -17,7 +17,7 @@ func (s *schedule) isLossExplained(partition model.PartitionID, loss *api.Loss) 
 	if loss.LastDecreeSource == recovery.SourceBlock {
 		return !slices.ContainsFunc(loss.KeyRanges, func(block api.KeyRange) bool { return !s.isBlockLost(record, block) })
 	}
-	if record.Rebuilt && slices.ContainsFunc(s.machines, machineTruth.mayBeUnheard) || s.checker.isOutsideModel {
+	if record.IsSuspended() || s.checker.isOutsideModel {
 		return true
 	}
 	if record.Sealed {
@@ -95,7 +95,7 @@ func (m *monitor) recordMarkAnswers(answers []model.RemoteMark) {
 // hasMissedMark reports whether a holder has answered with a mark above the end of the run that holds member's role.
 func (s *schedule) hasMissedMark(record *model.Record, member model.Member) bool {
 	marked := s.GetState().GetNode(member.Node).FindMarkedRun(record.FindCopy(member.Node).Run)
-	return marked != nil && slices.ContainsFunc(marked.Holders, func(holder model.MarkHolder) bool {
+	return marked != nil && s.monitor != nil && slices.ContainsFunc(marked.Holders, func(holder model.MarkHolder) bool {
 		return s.monitor.answeredMarks[holder.Grant] > marked.End
 	})
 }
