@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -67,6 +66,20 @@ func TestValueThatALoneReaderHasShownIsKeptOrNeedsAnApproval(t *testing.T) {
 	})
 }
 
+// The spare and the reader confirm the seal, so it survives the reader's disk.
+func TestConfirmedSealOfALyingLoneReaderSurvivesARebuild(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4, Configure: disableMarks}, func(s *scenario) {
+		_, beforeWrite := s.readEntryOfOneDisk()
+		sealed := s.GetRecord(0).LastSeal().Position
+		s.loseWritesSince(s.c, beforeWrite)
+		s.loseMetadata()
+		s.requireProvenRebuild()
+		s.requireStaysDead()
+		require.True(s.t, s.diagnosePartition(0).Loss.HasReceipt(sealed.Ballot, sealed.Decree))
+	})
+}
+
+// U2. Only the reader holds its seal.
 func TestLyingLoneReaderAndLostMetadataUndoOnlyAnUnacknowledgedWrite(t *testing.T) {
 	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
 		acknowledged := s.writeKeys(2)
@@ -83,8 +96,7 @@ func TestLyingLoneReaderAndLostMetadataUndoOnlyAnUnacknowledgedWrite(t *testing.
 		s.rebuildMetadata()
 		s.waitUntilHealthy()
 		s.requireValues(acknowledged...)
-		read := s.Get(write.Key)
-		knownbug.ExpectSymptom(s.t, 220, read.IsOK() && read.Value == 0, "a value that was read is gone without an approval")
+		s.requireAbsent(write)
 	})
 }
 
@@ -111,7 +123,6 @@ func TestRestartedPrimaryAsALyingLoneReaderUndoesOnlyAnUnacknowledgedWrite(t *te
 		s.rebuildMetadata()
 		s.waitUntilHealthy()
 		s.requireValues(acknowledged...)
-		read := s.Get(write.Key)
-		knownbug.ExpectSymptom(s.t, 220, read.IsOK() && read.Value == 0, "a value that was read is gone without an approval")
+		s.requireAbsent(write)
 	})
 }

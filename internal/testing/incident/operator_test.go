@@ -59,6 +59,7 @@ func (s *scenario) approveLoss(partition model.PartitionID, loss *api.Loss) {
 	s.t.Helper()
 	_, err := s.Approve(partition, loss.Token)
 	require.NoError(s.t, err)
+	s.approvedLosses = append(s.approvedLosses, approvedLoss{partition, loss, len(s.ListCalls())})
 	approvals := s.GetLeader().GetHistory(partition).Approvals
 	require.NotEmpty(s.t, approvals)
 	require.Equal(s.t, loss.Token, approvals[len(approvals)-1].Loss.Token)

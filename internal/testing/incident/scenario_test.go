@@ -50,6 +50,10 @@ type scenario struct {
 	a, b, c *sim.Node
 	// keyCount is the number of key names that have been used.
 	keyCount int
+	// approvedLosses outlasts the metadata.
+	approvedLosses []approvedLoss
+	// isForkHidden suspends requireNoUnreportedLoss until a rebuild has heard of a second branch (U1).
+	isForkHidden bool
 }
 
 // runScript runs script once for each seed.

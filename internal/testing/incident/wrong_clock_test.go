@@ -137,6 +137,7 @@ func TestSlowClockOfTwoServesNoExpiredKey(t *testing.T) {
 	})
 }
 
+// U5. The key expires in the outage, and is served until correct clocks return.
 func TestOnlyMachineHasASlowClockAfterARestart(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		write, file := s.writeExpiringKey(time.Hour), *s.Config
@@ -150,7 +151,12 @@ func TestOnlyMachineHasASlowClockAfterARestart(t *testing.T) {
 		s.c.ShiftWallClock(-year)
 		s.waitForReader(s.c)
 		s.Run(agreementWaitDuration)
-		knownbug.ExpectSymptom(s.t, 171, s.Get(write.Key).Response.Found, "a key that has expired in an outage is read")
+		s.requireValues(write)
+
+		s.startNodes(s.a, s.b)
+		s.waitUntilHealthy()
+		s.Run(agreementWaitDuration)
+		s.requireAbsent(write)
 	})
 }
 

@@ -1,0 +1,72 @@
+package incident
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// runRandomSteps stops and starts random elements of nodes, and holds elections. With isWriting, it returns acknowledged writes.
+func (s *scenario) runRandomSteps(random *rand.Rand, nodes []*sim.Node, isWriting bool) (writes []*sim.Call) {
+	for range random.IntN(14) {
+		switch node := nodes[random.IntN(len(nodes))]; {
+		case !node.IsRunning():
+			node.Start()
+		case random.IntN(4) == 0:
+			s.ElectLeader()
+		default:
+			node.Kill()
+		}
+		s.Run(2500 * time.Millisecond)
+		for count := random.IntN(4); isWriting && count > 0 && s.getServer() != nil && s.getServer().HasLease(); count-- {
+			write := s.sendWrite(s.getServer())
+			if s.Run(quietPeriod); write.Answered && write.Response.Status == wire.StatusOK {
+				writes = append(writes, write)
+			}
+		}
+	}
+	return writes
+}
+
+func TestRebuildAfterARandomRestoreServesOrReportsEveryWrite(t *testing.T) {
+	t.Parallel()
+	options := sim.Options{Nodes: 5, Configure: func(settings *config.Settings) {
+		settings.ReplaceLoneAfter, settings.ReplaceAfter = time.Second, 4*time.Second
+	}}
+	for options.Seed = range 8 * *seedCount {
+		runScenario(t, options, runRandomRestore)
+	}
+}
+
+func runRandomRestore(s *scenario) {
+	s.LeaveFaultModel()
+	random := rand.New(rand.NewPCG(s.seed, 0))
+	writes := s.runRandomSteps(random, s.Nodes, true)
+	length := s.GetLogLength()
+	// The nodes in early see no lost entry, so they do not contradict the restored service.
+	var early []*sim.Node
+	for _, index := range random.Perm(len(s.Nodes))[:1+random.IntN(3)] {
+		early = append(early, s.Nodes[index])
+	}
+	s.killNodes(early...)
+	late := s.listNodesExcept(early...)
+	writes = append(writes, s.runRandomSteps(random, late, true)...)
+	s.killNodes(late[0])
+	s.startNodes(late[0]) // Its registration is a lost entry.
+	variant := restoreVariant{restoredElectionCount: random.IntN(3), isWiped: random.IntN(2) == 0}
+	s.restoreMetadata(variant, length)
+	restored := s.runRandomSteps(random, early, random.IntN(2) == 0)
+	s.haltMetadata(variant)
+
+	isProven := s.rebuildMetadata().Proven
+	require.True(s.t, isProven || len(early) > 1, "one node cannot have confirmed an entry of the restored service")
+	if s.restoreService() == 0 { // A disk that has followed the restored service is no witness.
+		s.requireValues(append(writes, restored...)...)
+	}
+}
