@@ -131,6 +131,13 @@ func NewCondition(kind ConditionKind, subject, cause string) Condition {
 	return Condition{kind, rule.Severity, subject, cause, strings.ReplaceAll(rule.next, "SUBJECT", subject)}
 }
 
+// NewExitCondition returns the condition of a node that exitError has ended. Another start may only repeat that.
+func NewExitCondition(name, exitError string) Condition {
+	condition := NewCondition(ConditionNodeDown, name, "the node is down after an error: "+exitError)
+	condition.Next = strings.ReplaceAll(showNodeLog, "SUBJECT", name)
+	return condition
+}
+
 // IsAlarm reports whether Status.Alarms lists the condition. It does for a kind that only a later program knows.
 func (c Condition) IsAlarm() bool {
 	rank := c.Kind.getRank()

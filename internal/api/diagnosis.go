@@ -64,6 +64,9 @@ type PartitionDiagnosis struct {
 	Loss          *Loss      `json:"loss"`
 	// MarkProofs lists sets of absent nodes. Each would complete a pair of a witness and a holder of its remote marks.
 	MarkProofs [][]string `json:"mark_proofs,omitempty"`
+	// Running lists the live nodes of WaitingFor, and ReplacedDisks those of them of which only a former disk can help.
+	Running       []string `json:"running,omitempty"`
+	ReplacedDisks []string `json:"replaced_disks,omitempty"`
 }
 
 // Survivor is one node's evidence, clipped by the recorded seals.

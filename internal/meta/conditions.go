@@ -124,6 +124,8 @@ func (l *Leader) listNodeConditions(session *session) []api.Condition {
 	switch {
 	case isDecommissioned:
 		return conditions
+	case !l.isReportedAlive(session) && session.exit.Error != "" && session.exit.Run == l.getRun(session.node):
+		conditions = append(conditions, api.NewExitCondition(name, session.exit.Error))
 	case !l.isReportedAlive(session):
 		addCondition(api.ConditionNodeDown, "the node is down")
 	case l.isDraining(session.node):

@@ -17,6 +17,8 @@ const (
 	surveyTimeout = 600 * time.Millisecond
 	// listedDropHistoryLength bounds each partition's drop history in a diagnosis of the whole cluster.
 	listedDropHistoryLength = 4
+
+	causeReplacedDisk = "runs on another disk than before"
 )
 
 // finding is the decision that unfenced evidence supports for record.
@@ -103,7 +105,7 @@ func (l *Leader) explainUnaskedCopy(server, node model.NodeID) string {
 	case l.isImpaired(node) || l.detector.HasReportedSilence(server, node):
 		return "runs, but the primary cannot rely on its answers"
 	case len(l.state.GetNode(node).FormerDisks) > 0:
-		return "runs on another disk than before"
+		return causeReplacedDisk
 	default:
 		return ""
 	}
@@ -239,13 +241,7 @@ func (l *Leader) describeFinding(found *finding) api.PartitionDiagnosis {
 			diagnosis.Reason += fmt.Sprintf("; %s has a local error: %s", l.GetNodeName(holder.Node), session.stats.LocalError)
 		}
 	}
-	if server := l.getActiveServer(record.Partition); server != nil {
-		for _, node := range decision.WaitingFor {
-			if cause := l.explainUnaskedCopy(server.Node, node); cause != "" && l.getSession(node).isLive() {
-				diagnosis.Reason += "; " + l.GetNodeName(node) + " " + cause
-			}
-		}
-	}
+	l.describeRunningNodes(found, &diagnosis)
 	diagnosis.Reason += l.explainArchive(found)
 	diagnosis.WaitingFor = l.GetNodeNames(waitingFor)
 	l.describeMarkProofs(record, decision, &diagnosis)
@@ -255,4 +251,24 @@ func (l *Leader) describeFinding(found *finding) api.PartitionDiagnosis {
 		diagnosis.Loss.Token += api.ArchiveWaiverSuffix
 	}
 	return diagnosis
+}
+
+// describeRunningNodes adds to diagnosis why found waits for nodes that are live.
+func (l *Leader) describeRunningNodes(found *finding, diagnosis *api.PartitionDiagnosis) {
+	server := l.getActiveServer(found.record.Partition)
+	for _, node := range found.decision.WaitingFor {
+		if !l.getSession(node).isLive() {
+			continue
+		}
+		name, cause := l.GetNodeName(node), ""
+		if diagnosis.Running = append(diagnosis.Running, name); server != nil {
+			cause = l.explainUnaskedCopy(server.Node, node)
+		}
+		if cause != "" {
+			diagnosis.Reason += "; " + name + " " + cause
+		}
+		if cause == causeReplacedDisk {
+			diagnosis.ReplacedDisks = append(diagnosis.ReplacedDisks, name)
+		}
+	}
 }

@@ -37,6 +37,8 @@ type session struct {
 	// renewedAt is at or after the start of the run's lease, and formerRenewedAt of every earlier run's.
 	renewedAt, formerRenewedAt time.Duration
 	stats                      wire.NodeStats
+	// exit is the last report of a failed run.
+	exit wire.ExitReport
 	// report is nil before the run's first.
 	report  *wire.RebuildReport
 	rebuild nodeRebuild
@@ -143,6 +145,10 @@ func (l *Leader) HandleNodeMessage(connection Connection, message wire.Message) 
 	case *wire.CommitReport:
 		if isRegistered {
 			l.handleCommitReport(message)
+		}
+	case *wire.ExitReport:
+		if isRegistered {
+			session.exit = *message
 		}
 	case *wire.FenceReply:
 		if isRegistered && message.Survey != 0 {

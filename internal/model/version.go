@@ -33,6 +33,8 @@ const (
 	TableVerificationVersion ClusterVersion = 4
 	// MarkEvidenceVersion permits Record.DiskProofs, and keeps each remote mark while a record needs it.
 	MarkEvidenceVersion ClusterVersion = 4
+	// ExitReportVersion permits wire.ExitReport.
+	ExitReportVersion ClusterVersion = 4
 )
 
 // Gates of released versions, which remain because they decide how stored data is read.

@@ -280,6 +280,9 @@ func (n *Node) FlushExceptPeers() {
 func (n *Node) exitRun(err error) {
 	if !n.exited {
 		n.exited = true
+		if err != nil && n.GetDefinition().HasVersion(model.ExitReportVersion) {
+			n.driver.SendMeta(&wire.ExitReport{Run: n.identity.current.Run, Error: err.Error()})
+		}
 		n.driver.Exit(err)
 	}
 }

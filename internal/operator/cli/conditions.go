@@ -13,7 +13,9 @@ import (
 func printConditions(output io.Writer, conditions []api.Condition, suggest suggester) {
 	for len(conditions) > 0 {
 		first := conditions[0]
-		count := slices.IndexFunc(conditions, func(other api.Condition) bool { return other.Kind != first.Kind })
+		count := slices.IndexFunc(conditions, func(other api.Condition) bool {
+			return other.Kind != first.Kind || other.Kind == api.ConditionNodeDown && other.Cause != first.Cause
+		})
 		if count < 0 {
 			count = len(conditions)
 		}

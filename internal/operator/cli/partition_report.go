@@ -39,8 +39,8 @@ func printPartitionDiagnosis(output io.Writer, partition api.PartitionDiagnosis,
 	fmt.Fprintln(output, "\nLoss report:")
 	printLoss(output, partition.Loss)
 	fmt.Fprintln(output)
-	if len(partition.WaitingFor) > 0 {
-		fmt.Fprintf(output, "To avoid this loss, power on or repair %s, and run:\n  %s\n", formatFullList(partition.WaitingFor),
+	if remedy := triage.ExplainRemedy(&partition); remedy != "" {
+		fmt.Fprintf(output, "To avoid this loss, %s, and run:\n  %s\n", remedy,
 			suggest.formatCommand("recover --partition %d --wait 5m", partition.ID))
 	}
 	if partition.Loss.Token == "" {

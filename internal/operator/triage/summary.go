@@ -74,7 +74,7 @@ func Summarize(diagnosis *api.Diagnosis, nodes []api.NodeStatus, isRecoveryManua
 			continue
 		}
 		summary.BlockedCount++
-		if len(partition.WaitingFor) < requiredCount && len(partition.MarkProofs) == 0 {
+		if len(partition.WaitingFor)-len(partition.ReplacedDisks) < requiredCount && len(partition.MarkProofs) == 0 {
 			summary.UnprovableCount++
 			if summary.UnprovableCount == 1 {
 				summary.UnprovableExample = &partition.ID

@@ -16,6 +16,7 @@ type partitionDetail struct {
 	Provisional bool                    `json:"provisional"`
 	Facts       []triage.Fact           `json:"facts"`
 	Timeline    []triage.WriteSetRow    `json:"timeline"`
+	Remedy      string                  `json:"remedy"`
 	// Losses lists the approved losses, and then the present report, if any.
 	Losses []lossReport `json:"losses"`
 }
@@ -43,7 +44,7 @@ func getPartitionDetail(ctx context.Context, watcher observer.Observer, id model
 	}
 	partition := &diagnosis.Partitions[0]
 	detail := &partitionDetail{
-		Partition: partition, Provisional: diagnosis.Provisional,
+		Partition: partition, Provisional: diagnosis.Provisional, Remedy: triage.ExplainRemedy(partition),
 		Facts: triage.ExplainVerdict(partition), Timeline: triage.ExplainWriteSet(history.DropHistory, partition.Survivors),
 	}
 	detail.Facts = append(detail.Facts, triage.ExplainDonations(history.Donations)...)

@@ -50,6 +50,10 @@ func (c *keyCheck) checkPlainOperations() keyResult {
 	}
 	operations := c.operations
 	if len(c.losses) > 0 {
+		if conflict := c.losses.findRepeatedLoss(c.key, operations); conflict != nil {
+			result.finding = newFinding(NotLinearizable, conflict...)
+			return result
+		}
 		operations = c.losses.removeLosses(c.key, operations)
 	}
 	if conflict := findNonLinearizable(operations); conflict != nil {

@@ -139,10 +139,13 @@ func TestUnansweredDeleteMayBeLostByTheSecondOfTwoReports(t *testing.T) {
 	require.NoError(t, Check(operations, Options{PartitionCount: 1, Losses: losses}).GetError())
 }
 
-func TestLossReportToleratesAnAlternatingValue(t *testing.T) {
+func TestOneLossReportLosesAValueOnlyOnce(t *testing.T) {
 	operations := []Operation{
 		setDecree(newPut(1, 10, 11), 9), setDecree(newPut(2, 20, 21), 10), newGet(1, 30, 31), newGet(2, 32, 33), newFinalGet(1, 50),
 	}
-	result := Check(operations, Options{PartitionCount: 1, Losses: []Loss{{Report: api.Loss{FirstDecree: 10, LastDecree: 20}}}})
-	knownbug.ExpectSymptom(t, 465, result.GetError() == nil, "the check passes a value that is lost twice under one report")
+	options := Options{PartitionCount: 1, Losses: []Loss{{Report: api.Loss{FirstDecree: 10, LastDecree: 20}}}}
+	require.ErrorContains(t, Check(operations, options).GetError(), NotLinearizable)
+	require.NoError(t, Check(append(operations[:4:4], newFinalGet(2, 50)), options).GetError(), "the value was replayed")
+	options.Losses = append(options.Losses, Loss{Report: api.Loss{FirstDecree: 21, LastDecree: 30}})
+	require.NoError(t, Check(operations, options).GetError(), "a second report has lost the replay")
 }

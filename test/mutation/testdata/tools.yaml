@@ -34,3 +34,9 @@
   replacement: 'false {'
   package: testing/incident
   test: TestIncident66CheckpointNamesPartitionsThatItCannotFlush
+- name: check_finds_a_value_that_is_lost_twice
+  file: tools/history/lost_values.go
+  text: 'len(chain)/2 > len(l)'
+  replacement: 'false'
+  package: tools/history
+  test: TestOneLossReportLosesAValueOnlyOnce

@@ -12,7 +12,7 @@ import { createCode, createElement, createParagraph, createTable, formatCount } 
  * @typedef {{node: string, ballot: number, committed: number, prepared: number, witness: boolean, tail_verified: boolean}} Survivor
  * @typedef {{id: number, state: string, verdict: string, waiting_for: string[], survivors: Survivor[], loss: object | null}} Diagnosis
  * @typedef {{partition: Diagnosis, provisional: boolean, facts: Fact[], timeline: (Fact & {ballot: number})[] | null,
- *   losses: LossReport[] | null}} PartitionDetail
+ *   remedy: string, losses: LossReport[] | null}} PartitionDetail
  */
 
 const maxListedSteps = 6;
@@ -56,7 +56,7 @@ function renderPlan(label, steps) {
 }
 
 /** @param {PartitionDetail} detail @returns {Node[]} */
-export function renderPartition({ partition, provisional, facts, timeline, losses }) {
+export function renderPartition({ partition, provisional, facts, timeline, remedy, losses }) {
   const changes = (timeline ?? []).toReversed().map((row) => [row.label, String(row.ballot), row.text]);
   const survivors = partition.survivors.map((survivor) => [
     survivor.node, ...[survivor.ballot, survivor.committed, survivor.prepared].map(String),
@@ -72,7 +72,7 @@ export function renderPartition({ partition, provisional, facts, timeline, losse
     ...(losses ?? []).flatMap(renderLoss),
   ];
   if (partition.loss) {
-    const advice = partition.waiting_for.length > 0 ? `To avoid this loss, power on or repair ${partition.waiting_for.join(", ")}. ` : "";
+    const advice = remedy ? `To avoid this loss, ${remedy}. ` : "";
     const approval = provisional ? [] : ["For the approval command, run ", createCode(`salvor diagnose --partition ${partition.id}`)];
     content.push(createParagraph(advice, ...approval));
   }

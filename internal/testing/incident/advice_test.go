@@ -1,0 +1,42 @@
+package incident
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+)
+
+func TestAdviceAwaitsNoRunningNodeWithAWipedDisk(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeTable(20)
+		s.b.Wipe()
+		s.startNodes(s.b)
+		s.waitUntilHealthy()
+		s.loseBlock(1)
+		partition := s.diagnosePartition(0)
+		require.Equal(s.t, "put back the former disk, if it still exists, of "+getName(s.b), triage.ExplainRemedy(&partition))
+		summary := triage.Summarize(&api.Diagnosis{Partitions: []api.PartitionDiagnosis{partition}}, s.GetLeader().GetStatus().Nodes, false)
+		require.Empty(s.t, summary.Nodes)
+		require.Equal(s.t, summary.BlockedCount, summary.UnprovableCount)
+	})
+}
+
+func TestStatusShowsTheErrorThatEndedANode(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.b.Disk.Fail()
+		s.writeKey()
+		s.waitUntil("b has exited", func() bool { return !s.b.IsRunning() })
+		condition := s.waitForCondition(api.ConditionNodeDown, getName(s.b))
+		require.Contains(s.t, condition.Cause, s.b.ExitErr.Error())
+		require.NotContains(s.t, condition.Next, "systemctl start")
+
+		s.b.Disk.Crash()
+		s.startNodes(s.b)
+		s.b.Kill()
+		require.Equal(s.t, "the node is down", s.waitForCondition(api.ConditionNodeDown, getName(s.b)).Cause)
+	})
+}

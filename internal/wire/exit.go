@@ -1,0 +1,11 @@
+package wire
+
+import "github.com/pinecrest-freight/salvor/internal/model"
+
+//msgp:vartuple ExitReport
+
+// ExitReport tells the metadata leader which error ends a run. It needs model.ExitReportVersion.
+type ExitReport struct {
+	Run   model.RunID
+	Error string
+}
