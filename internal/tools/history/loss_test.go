@@ -8,7 +8,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 func TestLossReportToleratesExactlyItsLosses(t *testing.T) {
