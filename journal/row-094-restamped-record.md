@@ -6,7 +6,7 @@ every disk intact, the rebuild chose that record, and 100 of 200 writes read nil
 **Cause.** The rebuild ordered records by revision. After a restore they form a tree, and no counter orders two branches: the restored one
 can reuse or pass every term, epoch and ballot of the lost one.
 
-**Fix.** Each node also describes its logs, and those decide. [The rules](../docs/recovery.md#which-record-is-the-newest) are in the manual.
+**Fix.** Each node also describes its logs, and those decide. The rules are in the manual.
 
 **Test.** `restore_branches_test.go` runs each case with lower, equal and higher terms, on halted and on emptied members.
 `TestRebuildAfterARandomRestoreServesOrReportsEveryWrite` draws both branches at random.

@@ -5,7 +5,7 @@ partition, although the third copy had a ballot that both lacked, and 100 writes
 
 **Cause.** Only the registrations tell an image from the current disk, and they were lost. The rebuild took each disk's word.
 
-**Fix.** A disk that lacks a run or a ballot that it is [known to have had](../docs/recovery.md#which-disks-are-images) is unheard, for all
+**Fix.** A disk that lacks a run or a ballot that it is known to have had is unheard, for all
 its partitions. It does not count as a returned disk afterwards, and the true disk still does. An image that returns after `--gone` had the
 same effect, and is refused too.
 

@@ -6,7 +6,7 @@ seen their later runs was in `--gone`. On real processes 20 of 40 acknowledged w
 **Cause.** The rebuild took the absence of a contradiction for a proof, even when it had heard no node that could supply one. It then kept what the heard disks knew
 only in the suspended records, which a proof (185) or an approval (186) replaces.
 
-**Fix.** [The rules](../docs/recovery.md#which-disks-are-images) have two new parts.
+**Fix.** The rules have two new parts.
 
 - A partition is unproven while a member's peers outside that partition are all unheard or images.
 - While a node is unheard, the state keeps each heard disk's runs, ballots and partitions. Every returning disk is compared with them, even one that is itself no

@@ -39,20 +39,14 @@ type Identity struct {
 	// LastRunEnd is the LSN at which the start of Run found the records of LastRun to end.
 	LastRunEnd uint64
 	// EarlierRuns lists, oldest first, the last runs that LastRun continues.
-	EarlierRuns []RunID
-	// StartRevisions lists, oldest first, the newest revision in the log at each of the last starts.
-	StartRevisions []Revision
-	// Leaderships lists, oldest first, the newest logged revision of each of the last leaderships. It may omit any.
-	Leaderships []Revision
+	EarlierRuns                 []RunID
+	StartRevisions, Leaderships RetiredList
 	// ServiceEpoch is the highest epoch that the node has accepted. It needs LineageVersion.
 	ServiceEpoch ServiceEpoch
 }
 
-// MaxEarlierRunCount bounds Identity.EarlierRuns and Identity.StartRevisions.
+// MaxEarlierRunCount bounds Identity.EarlierRuns.
 const MaxEarlierRunCount = 16
-
-// MaxLeadershipCount bounds Identity.Leaderships.
-const MaxLeadershipCount = 32
 
 // GetTail returns the tail state of a replica whose ReplicaState has tailEpoch.
 func (i *Identity) GetTail(tailEpoch uint64) Tail {

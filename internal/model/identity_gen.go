@@ -42,21 +42,15 @@ func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.EarlierRuns {
 		o = msgp.AppendUint64(o, uint64(z.EarlierRuns[za0001]))
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.StartRevisions)))
-	for za0002 := range z.StartRevisions {
-		o, err = z.StartRevisions[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "StartRevisions", za0002)
-			return
-		}
+	o, err = z.StartRevisions.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "StartRevisions")
+		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaderships)))
-	for za0003 := range z.Leaderships {
-		o, err = z.Leaderships[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Leaderships", za0003)
-			return
-		}
+	o, err = z.Leaderships.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Leaderships")
+		return
 	}
 	// array header, size 2
 	o = append(o, 0x92)
@@ -282,61 +276,35 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.StartRevisions.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "StartRevisions")
 			return
 		}
-		if cap(z.StartRevisions) >= int(zb0009) {
-			z.StartRevisions = (z.StartRevisions)[:zb0009]
-		} else {
-			z.StartRevisions = make([]Revision, zb0009)
-		}
-		for za0002 := range z.StartRevisions {
-			bts, err = z.StartRevisions[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "StartRevisions", za0002)
-				return
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Leaderships.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Leaderships")
 			return
 		}
-		if cap(z.Leaderships) >= int(zb0010) {
-			z.Leaderships = (z.Leaderships)[:zb0010]
-		} else {
-			z.Leaderships = make([]Revision, zb0010)
-		}
-		for za0003 := range z.Leaderships {
-			bts, err = z.Leaderships[za0003].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Leaderships", za0003)
-				return
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ServiceEpoch")
 			return
 		}
-		for zb0011 > 0 {
+		for zb0009 > 0 {
 			z.ServiceEpoch.Number, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ServiceEpoch", "Number")
 				return
 			}
-			if zb0011--; zb0011 == 0 {
+			if zb0009--; zb0009 == 0 {
 				break
 			}
 			z.ServiceEpoch.TieBreaker, bts, err = msgp.ReadUint32Bytes(bts)
@@ -344,10 +312,10 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ServiceEpoch", "TieBreaker")
 				return
 			}
-			if zb0011--; zb0011 == 0 {
+			if zb0009--; zb0009 == 0 {
 				break
 			}
-			for ; zb0011 > 0; zb0011-- {
+			for ; zb0009 > 0; zb0009-- {
 				bts, err = SkipZeroField(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -378,14 +346,6 @@ func (z *Identity) Msgsize() (s int) {
 	} else {
 		s += z.Definition.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0002 := range z.StartRevisions {
-		s += z.StartRevisions[za0002].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Leaderships {
-		s += z.Leaderships[za0003].Msgsize()
-	}
-	s += 1 + msgp.Uint32Size + msgp.Uint32Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size)) + z.StartRevisions.Msgsize() + z.Leaderships.Msgsize() + 1 + msgp.Uint32Size + msgp.Uint32Size
 	return
 }

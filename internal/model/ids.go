@@ -26,10 +26,7 @@ const (
 	MaxProjectedDecreeLead = 1024
 )
 
-// BallotsPerTerm is the number of ballots that one metadata leader can issue for one partition.
-const BallotsPerTerm = 1_000_000
-
-// UnknownTermLead is the least number of terms that a restore, or a metadata rebuild without a node, skips.
+// UnknownTermLead bounds by how much the terms of an unheard disk, before LineageVersion, lead the heard ones.
 const UnknownTermLead = 1 << 24
 
 type (

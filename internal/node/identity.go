@@ -172,13 +172,9 @@ func (n *Node) startIdentityWrite() {
 }
 
 // storeIdentity writes the identity file. If a full disk has no room for a definition that has grown, it sets
-// identity.Definition to storedDefinition and writes that. It gives up identity.Leaderships first.
+// identity.Definition to storedDefinition and writes that.
 func storeIdentity(fileSystem vfs.FS, identity *model.Identity, storedDefinition *model.Definition) error {
 	err := vfs.WriteMirrored(fileSystem, identityFile, model.Append(nil, identity))
-	if vfs.IsFull(err) && identity.Leaderships != nil {
-		identity.Leaderships = nil
-		return storeIdentity(fileSystem, identity, storedDefinition)
-	}
 	if vfs.IsFull(err) && identity.Definition != storedDefinition {
 		identity.Definition = storedDefinition
 		return vfs.WriteMirrored(fileSystem, identityFile, model.Append(nil, identity))

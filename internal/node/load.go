@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -83,11 +82,4 @@ func (n *Node) finishReplay(found *diskFindings) {
 	n.identity.stored, n.identity.unidentifiedLoss = *stored, replay.UnidentifiedLoss
 	n.identity.current = deriveIdentity(stored, &found.logged, &n.options, replay, found.highestTailEpoch)
 	n.identity.current.LastRunEnd = uint64(replay.LastLSN)
-	for _, revision := range slices.Concat(stored.Leaderships, stored.StartRevisions) {
-		n.identity.leaderships = addLeadership(n.identity.leaderships, revision)
-	}
-	if n.identity.newest.Term != 0 {
-		revisions := append(slices.Clip(stored.StartRevisions), n.identity.newest)
-		n.identity.current.StartRevisions = revisions[max(0, len(revisions)-model.MaxEarlierRunCount):]
-	}
 }

@@ -52,7 +52,6 @@ func (n *Node) startReadOnlyRun(found *diskFindings, protection *protectedFS) {
 // getIdentityToStore returns the current identity, in a read-only run with the intact log's state.
 func (n *Node) getIdentityToStore() model.Identity {
 	identity := n.identity.current
-	identity.Leaderships = n.identity.leaderships
 	if n.IsReadOnly() {
 		intact := &n.files.readOnly.intact
 		identity.TailEpoch, identity.UnboundedEpoch, identity.TrustFsync = intact.TailEpoch, intact.UnboundedEpoch, n.identity.stored.TrustFsync

@@ -27,8 +27,6 @@ type identityState struct {
 	stored, current model.Identity
 	// newest is the newest revision in the log.
 	newest model.Revision
-	// leaderships is Identity.Leaderships, which only the identity file stores.
-	leaderships []model.Revision
 	// replaces is the registered run that this one does not continue, once that is known.
 	replaces         model.RunID
 	startup          wire.Startup
@@ -43,7 +41,6 @@ type identityState struct {
 }
 
 func (s *identityState) noteRevision(revision model.Revision) {
-	s.leaderships = addLeadership(s.leaderships, revision)
 	if revision.IsAfter(s.newest) {
 		s.newest = revision
 	}

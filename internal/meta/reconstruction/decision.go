@@ -92,6 +92,7 @@ func (e *evidence) forceRebuild(command *metastate.Command) error {
 	if err != nil {
 		return err
 	}
+	kept = e.addArchivedLineages(kept)
 	if command.Start.Kind = model.LeadershipForcedRebuild; kept.getReportsFrom() != (model.Revision{}) {
 		command.Start.ReportsFrom = new(kept.getReportsFrom())
 	}

@@ -27,6 +27,8 @@ type evidence struct {
 	disks []*disk
 	// states holds the state at the end of each log that has been fetched.
 	states map[model.Revision]*metastate.State
+	// archivedLineages may repeat a lineage.
+	archivedLineages []model.Lineage
 }
 
 // findDisk returns the disk of the named node, or nil.
@@ -110,6 +112,9 @@ func (e *evidence) getHighestEpoch() model.ServiceEpoch {
 	for _, held := range e.disks {
 		epochs = append(epochs, held.Disk.Epoch, held.Disk.Held.Epoch)
 	}
+	for _, lineage := range e.archivedLineages {
+		epochs = append(epochs, lineage.GetEpoch())
+	}
 	return slices.MaxFunc(epochs, model.ServiceEpoch.Compare)
 }
 
@@ -118,6 +123,9 @@ func (e *evidence) getHighestBallot() model.Ballot {
 	highest := e.State.Lineage.Last.LastBallot
 	for _, held := range e.disks {
 		highest = max(highest, held.HighestBallot)
+	}
+	for _, lineage := range e.archivedLineages {
+		highest = max(highest, lineage.Last.BallotBase)
 	}
 	return highest
 }

@@ -51,6 +51,8 @@ type Rebuild struct {
 	evidence evidence
 	survey   *survey
 	fetcher  *fetcher
+	// archive is nil before phaseDryRun.
+	archive *archiveSurvey
 }
 
 // NewRebuild starts a rebuild at the monotonic time now.
@@ -62,7 +64,7 @@ func NewRebuild(input *Input, network Network, now time.Duration) *Rebuild {
 
 // HandleReply takes a message of the named node, and reports whether that answers a request of the rebuild.
 func (r *Rebuild) HandleReply(name string, message wire.Message) bool {
-	return r.survey.handleReply(name, message) || r.fetcher.handleReply(message)
+	return r.survey.handleReply(name, message) || r.fetcher.handleReply(message) || r.archive.handleReply(message)
 }
 
 // Advance sends the requests that are due. It returns the decision or the refusal once there is one, and until then neither.
@@ -78,7 +80,7 @@ func (r *Rebuild) Advance(now time.Duration) (*Decision, error) {
 				return nil, err
 			}
 		case phaseDryRun, phaseDeciding:
-			if !r.fetcher.advance(now) {
+			if !r.fetcher.advance(now) || r.phase == phaseDryRun && !r.collectArchivedLineages(now) {
 				return nil, nil
 			}
 			decision, err := r.evidence.decide(r.survey.epoch)
@@ -121,4 +123,13 @@ func (r *Rebuild) collectDisks(now time.Duration) (isComplete bool, err error) {
 		err = ErrSuperseded
 	}
 	return true, err
+}
+
+// collectArchivedLineages adds the archive's lineages to the evidence, and reports whether no further answer is awaited.
+func (r *Rebuild) collectArchivedLineages(now time.Duration) (isComplete bool) {
+	if r.archive == nil {
+		r.archive = r.evidence.startArchiveSurvey(r.network, now)
+	}
+	r.evidence.archivedLineages = r.archive.lineages
+	return r.archive.isComplete(now)
 }

@@ -58,11 +58,10 @@ func (r *lossReplay) queueWrite(ctx context.Context, write candidate) error {
 		write.since = min(write.since, write.loss.LastDecree)
 	}
 	// Ballots never fall within one history. So this write is of another than the best copy, whose writes below since may be newer.
-	if best := write.loss.BestCopy; write.order.Ballot < best.Ballot && write.since > best.Decree {
+	// After a fork, that can also hold within the decrees of the best copy.
+	if best := write.loss.BestCopy; write.order.Ballot < best.Ballot && (write.since > best.Decree || write.loss.IsOpen()) {
 		write.isUncertain = true
 	}
-	// After a fork, the best copy may have used the decree of this write, and lower ones, for newer writes.
-	write.isUncertain = write.isUncertain || write.loss.IsOpen() && write.order.Ballot < write.loss.BestCopy.Ballot
 	write.hasForeignVersion = write.isForeign() || slices.ContainsFunc(write.versions, (*candidate).isForeign)
 	if write.hasForeignVersion && write.Operation != api.OperationDamaged {
 		write.outcome = ""

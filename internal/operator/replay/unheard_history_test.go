@@ -39,3 +39,19 @@ func TestWriteOfAnotherBranchIsNeverReplayed(t *testing.T) {
 	expected["own"] = version{"lost12", 1000}
 	require.Equal(t, expected, f.keys)
 }
+
+func TestReplayOfAWriteAboveTheReportYieldsOnlyToLaterWrites(t *testing.T) {
+	f := newFixture(map[string]version{"later": {"kept", 101}, "earlier": {"kept", 5}})
+	f.loss.OwnBallots, f.loss.OmittedBallots = model.BallotRanges{{First: lastBallot, Last: lastBallot}}, model.BallotRanges{{First: 5, Last: 5}}
+	item := f.addItem(502, newWrite(5, 501, "set", "later"), newWrite(5, 502, "set", "earlier"))
+	item.FirstDecree, item.LastDecree = 501, 502
+	require.Equal(t, []string{"earlier@502 applied", "later@501 changed_since"}, f.runReplay(t, Options{}))
+}
+
+// Both branches have the lost writes' ballot. The kept one has sealed it, and reused its decrees.
+func TestWriteThatTheBestCopyHasSealedOffIsNotReplayed(t *testing.T) {
+	f := newFixture(map[string]version{"newer": {"kept", 12}})
+	f.loss.BestCopy, f.loss.OwnBallots = api.Point{Ballot: lastBallot, Decree: 20}, model.BallotRanges{{Last: lastBallot}}
+	f.addItem(15, newWrite(5, 15, "set", "newer"))
+	require.Equal(t, []string{"newer@15 undecidable"}, f.runReplay(t, Options{}))
+}

@@ -1,31 +1,51 @@
 package incident
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
+// raiseBallots holds elections until the ballot base is above that of any few leaderships of another branch.
+func (s *scenario) raiseBallots() {
+	for minBase := s.GetState().Lineage.Last.BallotBase + 1<<39; s.GetState().Lineage.Last.BallotBase < minBase; s.Run(quietPeriod) {
+		s.ElectLeader()
+	}
+	s.Run(time.Second)
+}
+
 // runBelowArchivedBallots calls script with a write of an archived history, and one of the cluster's, which has lower ballots.
-// The store has failed since before the approval that separates them.
+// The store has failed since before the rebuild that separates them. The seeds give either history the higher epoch.
 func runBelowArchivedBallots(t *testing.T, script func(s *scenario, archived, later *sim.Call)) {
-	options := sim.Options{Nodes: 6, Configure: configureDonor}
-	runVariants(t, options, higherBranchVariants, func(s *scenario, writeHigherBranch func(*scenario) *sim.Call) {
+	offsets := map[string]time.Duration{"correct clocks": 0, "slow clocks": -2 * time.Hour}
+	runVariants(t, sim.Options{Nodes: 6, Configure: configureDonor}, offsets, func(s *scenario, offset time.Duration) {
 		s.LeaveFaultModel()
-		archived := writeHigherBranch(s)
+		s.rebuildWithout(s.listNodesExcept(s.a, s.b)...)
+		s.raiseBallots()
+		archived := s.approveAndWrite(s.diagnosePartition(0).Loss)
 		require.NoError(s.t, s.SyncArchive())
 		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
-		script(s, archived, s.approveAndWrite(s.rebuildWithout(s.a, s.b)))
+		loss := s.rebuildWithout(s.a, s.b)
+		s.ShiftAllWallClocks(offset)
+		later := s.approveAndWrite(loss)
+		s.ShiftAllWallClocks(-offset)
+		require.Less(s.t, later.Response.Ballot, archived.Response.Ballot)
+		s.decommissionNode(s.a)
+		s.decommissionNode(s.b)
+		script(s, archived, later)
 	})
 }
 
-func TestApprovalWithoutTheArchiveContinuesBelowItsBallots(t *testing.T) {
+func TestArchiveRefusesASecondHistoryWithAnAlarm(t *testing.T) {
 	runBelowArchivedBallots(t, func(s *scenario, archived, later *sim.Call) {
 		s.Store.Filter = nil
 		s.Run(time.Minute)
@@ -41,9 +61,8 @@ func TestApprovalWithoutTheArchiveContinuesBelowItsBallots(t *testing.T) {
 		target.waitUntilHealthy()
 		target.requireValues(archived)
 
-		err = s.SyncArchive()
-		require.ErrorContains(s.t, err, archive.ErrForked.Error())
-		knownbug.ExpectSymptom(s.t, 347, err != nil, "the archive takes no writes until its URL changes")
+		require.ErrorContains(s.t, s.SyncArchive(), archive.ErrForked.Error())
+		require.Contains(s.t, fmt.Sprint(s.ListArchiveConditions()), archive.ErrForked.Error())
 	})
 }
 
@@ -86,11 +105,42 @@ func TestArchiveOfAnotherHistoryIsNoSurvivor(t *testing.T) {
 	}
 }
 
-func TestServerOfAnEarlierServiceMarksTheArchiveAsForked(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 5, Configure: configureDonor}, func(s *scenario) {
-		s.forkAfterApproval(true)
-		require.ErrorContains(s.t, s.SyncArchive(), archive.ErrForked.Error())
-		require.False(s.t, s.verifyArchive(false).IsIntact())
+func TestRestoreGivesTheKeptHistoryAndTheReportCoversTheWritesOfReplacedMembers(t *testing.T) {
+	forkWithNewBallot := func(hasCheckpoint bool, afterSwitch func(*scenario)) func(*scenario) (sim.MetaImage, []*sim.Call) {
+		return func(s *scenario) (sim.MetaImage, []*sim.Call) {
+			if hasCheckpoint {
+				s.runTask(wire.TaskCheckpoint)
+			}
+			original := s.rebuildWithoutTwoMembers()
+			s.approveAndWrite(s.diagnosePartition(0).Loss)
+			require.NoError(s.t, s.SyncArchive())
+			rebuilt := s.switchMetadata(original)
+			afterSwitch(s)
+			return rebuilt, s.writeWithTwoMembers()
+		}
+	}
+	slowClocks := func(s *scenario) { s.ShiftAllWallClocks(-time.Hour) }
+	variants := map[string]func(*scenario) (sim.MetaImage, []*sim.Call){
+		"the server keeps its role":  func(s *scenario) (sim.MetaImage, []*sim.Call) { return s.forkAfterApproval(true) },
+		"slow clocks":                forkWithNewBallot(false, slowClocks),
+		"slow clocks, checkpoint":    forkWithNewBallot(true, slowClocks),
+		"higher ballots":             forkWithNewBallot(false, (*scenario).raiseBallots),
+		"higher ballots, checkpoint": forkWithNewBallot(true, (*scenario).raiseBallots),
+	}
+	runVariants(t, sim.Options{Nodes: 5, Configure: configureDonor}, variants, func(s *scenario, forkHistory func(*scenario) (sim.MetaImage, []*sim.Call)) {
+		rebuilt, omitted := forkHistory(s)
+		s.requireNoForkMarker()
+		require.ErrorContains(s.t, s.SyncArchive(), archive.ErrHigherBallot.Error())
+		calls := s.ListCalls()
+		kept := calls[slices.IndexFunc(calls, func(call *sim.Call) bool { return call.Response.Decree > metastate.UnknownDecreeLead })]
+		target := s.restoreToTime(archive.Latest)
+		target.requireValues(kept)
+		s.switchMetadata(rebuilt, s.listNodesExcept(s.a, s.b)...)
+		for _, write := range omitted {
+			require.False(s.t, target.Get(write.Key).Response.Found)
+			require.Equal(s.t, triage.MatchReceipt, s.matchReceipt(write, time.Time{}))
+		}
+		require.NoError(s.t, s.SyncArchive())
 	})
 }
 
@@ -113,18 +163,15 @@ func TestRebuildAdoptsNoArchiveOfAnotherHistory(t *testing.T) {
 	runBelowArchivedBallots(t, func(s *scenario, _, later *sim.Call) {
 		s.waitUntilHealthy()
 		s.runTask(wire.TaskCheckpoint)
-		s.loseMetadata(s.a, s.b)
+		gone := s.listNodesExcept(s.getWriteSet()...)
+		s.loseMetadata(gone...)
 		s.Store.Filter = nil
-		s.rebuildMetadata(s.a, s.b)
+		require.False(s.t, s.rebuildMetadata(gone...).Proven)
 		s.Run(time.Second)
 		last := s.approveAndWrite(s.diagnosePartition(0).Loss)
 		s.requireValues(later, last)
-		// The outcome depends on whether the last rebuild has passed the archived terms.
-		if err := s.SyncArchive(); err != nil {
-			require.ErrorContains(s.t, err, archive.ErrForked.Error())
-		} else {
-			s.restoreToTime(archive.Latest).requireValues(later, last)
-		}
+		require.NoError(s.t, s.SyncArchive(), "the rebuild has passed the archived epoch and ballots")
+		s.restoreToTime(archive.Latest).requireValues(later, last)
 	})
 }
 
@@ -137,75 +184,24 @@ func (s *scenario) requireNoForkMarker() {
 	}
 }
 
-func TestReplacedServiceStoresAForkMarkerOnlyAfterAWrite(t *testing.T) {
-	variants := map[string]time.Duration{"correct clocks": 0, "slow clocks": -time.Hour}
-	runVariants(t, sim.Options{Nodes: 5, Configure: configureDonor}, variants, func(s *scenario, clockOffset time.Duration) {
-		s.writeKey()
-		s.runTask(wire.TaskCheckpoint)
-		original := s.rebuildWithoutTwoMembers()
-		s.approveAndWrite(s.diagnosePartition(0).Loss)
-		require.NoError(s.t, s.SyncArchive())
-		s.switchMetadata(original, s.a, s.b)
-		s.ShiftAllWallClocks(clockOffset)
-		s.requireNoForkMarker()
-		s.writeKey()
-		s.Run(time.Minute)
-		require.ErrorContains(s.t, s.SyncArchive(), archive.ErrForked.Error())
-	})
-}
-
 // writeAfterArchivedApproval returns writes that a and b acknowledge under the replaced members' disks. The partition has no checkpoint on them.
-func (s *scenario) writeAfterArchivedApproval(isStoreDown bool) []*sim.Call {
+func (s *scenario) writeAfterArchivedApproval() []*sim.Call {
 	original := s.rebuildWithoutTwoMembers()
 	s.approveAndWrite(s.diagnosePartition(0).Loss)
 	require.NoError(s.t, s.SyncArchive())
-	if isStoreDown {
-		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
-	}
+	s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
 	s.switchMetadata(original)
 	return s.writeWithTwoMembers()
 }
 
 func TestRebuildKeepsWritesThatFollowAnArchivedApproval(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 5, Configure: configureDonor}, func(s *scenario) {
-		writes, gone := s.writeAfterArchivedApproval(true), s.listNodesExcept(s.a, s.b)
+		writes, gone := s.writeAfterArchivedApproval(), s.listNodesExcept(s.a, s.b)
 		s.loseMetadata(gone...)
 		s.Store.Filter = nil
 		s.rebuildMetadata(gone...)
 		s.Run(time.Second)
 		s.requireValues(append(writes, s.approveAndWrite(s.diagnosePartition(0).Loss))...)
-	})
-}
-
-func TestServerWithoutACheckpointMarksTheArchiveLate(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 5, Configure: configureDonor}, func(s *scenario) {
-		s.writeAfterArchivedApproval(false)
-		s.Run(20 * time.Second)
-		isIntact := s.verifyArchive(false).IsIntact()
-		require.ErrorContains(s.t, s.SyncArchive(), archive.ErrForked.Error())
-		knownbug.ExpectSymptom(s.t, 522, isIntact, "the archive lacks acknowledged writes, and shows no gap before the next audit")
-	})
-}
-
-// The clocks cannot order the write and the archived approval.
-func TestRebuildWithSlowClocksAdoptsNoArchiveOfAnotherHistory(t *testing.T) {
-	options := sim.Options{Nodes: 6, Configure: configureDonor}
-	runVariants(t, options, higherBranchVariants, func(s *scenario, writeHigherBranch func(*scenario) *sim.Call) {
-		s.LeaveFaultModel()
-		writeHigherBranch(s)
-		require.NoError(s.t, s.SyncArchive())
-		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
-		loss := s.rebuildWithout(s.a, s.b)
-		s.ShiftAllWallClocks(-2 * time.Hour)
-		later := s.approveAndWrite(loss)
-		s.ShiftAllWallClocks(2 * time.Hour)
-		s.waitUntilHealthy()
-		s.runTask(wire.TaskCheckpoint)
-		s.loseMetadata(s.a, s.b)
-		s.Store.Filter = nil
-		s.rebuildMetadata(s.a, s.b)
-		s.Run(time.Second)
-		s.requireValues(later, s.approveAndWrite(s.diagnosePartition(0).Loss))
 	})
 }
 
@@ -239,8 +235,8 @@ func TestRestoreAfterARebuildRefusesNoHeartbeat(t *testing.T) {
 		require.NoError(s.t, s.SyncArchive())
 		target := s.newEmptyCluster()
 		target.LeaveFaultModel()
-		target.loseMetadata(target.Nodes[3])
-		target.rebuildMetadata(target.Nodes[3])
+		target.loseMetadata()
+		target.rebuildMetadata()
 		target.Run(time.Minute)
 		applied := target.GetState().Applied
 		require.NoError(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)))
@@ -264,7 +260,7 @@ func TestRestoreAfterARebuildRefusesNoHeartbeat(t *testing.T) {
 }
 
 // The unacknowledged entry of a precedes the approval, but has a later wall time.
-func TestEntryWithAFastClockHidesTheArchiveFromARebuild(t *testing.T) {
+func TestForcedRebuildUsesAnArchivedRecordOfItsLineageWhateverTheClocksRead(t *testing.T) {
 	offsets := map[string]time.Duration{"correct clocks": 0, "fast clocks": time.Hour}
 	runVariants(t, sim.Options{Nodes: 5, Configure: configureDonor}, offsets, func(s *scenario, offset time.Duration) {
 		s.writeKey()
@@ -277,6 +273,7 @@ func TestEntryWithAFastClockHidesTheArchiveFromARebuild(t *testing.T) {
 		s.cutPower(s.a, s.b, s.c)
 		s.ShiftAllWallClocks(-offset)
 		s.Heal()
+		s.ElectLeader() // Only the archive will know of this leadership.
 		s.b.Wipe()
 		s.c.Wipe()
 		s.startNodes(s.b, s.c)
@@ -288,12 +285,9 @@ func TestEntryWithAFastClockHidesTheArchiveFromARebuild(t *testing.T) {
 		s.loseMetadata(gone...)
 		s.rebuildMetadata(gone...)
 		s.Run(time.Second)
-		lacksWrite := s.diagnosePartition(0).Loss.BestCopy.Decree < archived.Response.Decree
-		if offset == 0 {
-			require.False(s.t, lacksWrite)
-		} else {
-			knownbug.AllowSymptom(s.t, 524, lacksWrite, "the loss report gives up an archived write")
-		}
+		loss := s.diagnosePartition(0).Loss
+		require.GreaterOrEqual(s.t, loss.BestCopy.Decree, archived.Response.Decree)
+		require.False(s.t, loss.HasReceipt(archived.Response.Ballot, archived.Response.Decree))
 	})
 }
 
@@ -306,8 +300,6 @@ func TestOutdatedLoneReaderStoresNoForkMarker(t *testing.T) {
 		s.LeaveFaultModel()
 		s.DeposeLeader(0)
 		backup := s.SnapshotMeta()
-		s.ElectLeader()
-		s.Run(time.Second)
 		if hasUnacknowledgedEntry {
 			s.CutFromNodes(s.a.Address(), true, true)
 			s.sendWrite(s.a)
@@ -315,6 +307,7 @@ func TestOutdatedLoneReaderStoresNoForkMarker(t *testing.T) {
 		}
 		s.cutPower(s.a)
 		s.Heal()
+		s.ElectLeader()
 		s.Run(2 * s.Config.Settings.IsolationTimeout)
 		s.putKey(s.newKey(0))
 		require.NoError(s.t, s.SyncArchive())

@@ -10,9 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/node"
+	"github.com/pinecrest-freight/salvor/internal/node/holder"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
@@ -54,7 +56,9 @@ func TestIncident60BootstrapDoesNotUseAnEarlierAnswer(t *testing.T) {
 }
 
 // lostFileVariants lists what is lost of a node whose tables are intact.
-var lostFileVariants = map[string][]string{"log": {"log"}, "log and identity": {"log", "identity"}}
+var lostFileVariants = map[string][]string{
+	"log": {"log"}, "log and identity": {"log", "identity"}, "all but the tables": {"log", "identity", holder.Directory},
+}
 
 // loseMetadataAndFiles empties the metadata service, and starts each node without the named files.
 func (s *scenario) loseMetadataAndFiles(names []string) {
@@ -79,7 +83,11 @@ func TestIncident61NodeWithAnyDataRefusesABootstrap(t *testing.T) {
 		s.writeTable(6)
 		s.loseMetadataAndFiles(names)
 		_, err := s.Bootstrap()
-		require.ErrorContains(s.t, err, "bytes of tables")
+		if slices.Contains(names, holder.Directory) {
+			require.ErrorContains(s.t, err, "bytes of tables")
+		} else {
+			require.ErrorIs(s.t, err, meta.ErrRolledBack, "the disk still has its service epoch")
+		}
 		s.requireNever(time.Minute, "a definition was stored", func() bool { return s.GetState().Definition != nil })
 	})
 }

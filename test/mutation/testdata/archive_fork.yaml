@@ -4,13 +4,13 @@
   text: 'index.IsForked()'
   replacement: 'false'
   package: testing/incident
-  test: TestApprovalWithoutTheArchiveContinuesBelowItsBallots
+  test: TestArchiveRefusesASecondHistoryWithAnAlarm
 - name: audit_fails_below_an_archived_ballot
   file: storage/archive/audit.go
   text: 'checkListedBallots(index.current.Load().objects, record.Partition, writer.Ballot)'
   replacement: 'nil'
   package: testing/incident
-  test: TestServerOfAnEarlierServiceMarksTheArchiveAsForked
+  test: TestRestoreGivesTheKeptHistoryAndTheReportCoversTheWritesOfReplacedMembers
 - name: fork_marker_needs_a_lease
   file: node/archiver/record.go
   text: 's.conflictAt+maxLease && a.env.HasLease()'

@@ -100,3 +100,57 @@
   replacement: ''
   package: meta/report
   test: TestOpenReportCoversEachBallotThatTheRebuildDidNotKeep
+- name: lineage_foreign_copy_is_quarantined
+  file: node/lineage.go
+  text: 'r.QuarantineForeignCopy()'
+  replacement: ''
+  package: testing/incident
+  test: TestForeignDiskStartsANewGenerationAndItsCopyGoesToQuarantine
+- name: lineage_foreign_disk_has_a_new_generation
+  file: meta/disk_check.go
+  text: '= 0, false, &disk.Newest'
+  replacement: '= request.LastRun, false, &disk.Newest'
+  package: testing/incident
+  test: TestRunThatHasFollowedAnotherBranchIsRefused
+- name: lineage_foreign_run_is_refused
+  file: meta/session.go
+  text: 'l.hasForeignRun(session.node, disk)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRunThatHasFollowedAnotherBranchIsRefused
+- name: lineage_foreign_promise_is_void
+  file: node/replica/foreign.go
+  text: 'r.promised = base'
+  replacement: ''
+  package: testing/incident
+  test: TestPromiseOfALostLeadershipIsVoid
+- name: lineage_covered_writes_keep_their_alarm
+  file: node/replica/clip.go
+  text: 'r.precedesForcedRebuild(last.Ballot)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestWritesUnderReplacedMembersMatchTheReportWhateverTheClocksRead
+- name: lineage_replaced_service_stores_no_marker
+  file: storage/archive/fork.go
+  text: 'other.HasReportedFrom(fork)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRestoreGivesTheKeptHistoryAndTheReportCoversTheWritesOfReplacedMembers
+- name: lineage_record_needs_its_archived_lineage
+  file: node/archiver/record.go
+  text: 'err = a.archive.PutLineage(lineage)'
+  replacement: ''
+  package: testing/incident
+  test: TestRestoreGivesTheKeptHistoryAndTheReportCoversTheWritesOfReplacedMembers
+- name: lineage_archive_extends_the_kept_lineage
+  file: meta/reconstruction/decision.go
+  text: 'kept = e.addArchivedLineages(kept)'
+  replacement: ''
+  package: testing/incident
+  test: TestForcedRebuildUsesAnArchivedRecordOfItsLineageWhateverTheClocksRead
+- name: lineage_second_history_marks_the_archive
+  file: storage/archive/fork.go
+  text: '!other.ContainsBallot(committed.Ballot)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestArchiveRefusesASecondHistoryWithAnAlarm

@@ -2,11 +2,11 @@
   file: operator/replay/entries.go
   text: ' || loss.IsOpen()'
   replacement: ' || false'
-  package: testing/incident
+  package: operator/replay
   test: TestReplayOfAWriteAboveTheReportYieldsOnlyToLaterWrites
 - name: replay_above_the_report_yields_to_later_writes
   file: operator/replay/send.go
   text: 'if write.loss.IsOpen() {'
   replacement: 'if false {'
-  package: testing/incident
+  package: operator/replay
   test: TestReplayOfAWriteAboveTheReportYieldsOnlyToLaterWrites

@@ -2,8 +2,8 @@
   file: operator/replay/send.go
   text: 'write.order.Ballot < best.Ballot'
   replacement: 'false'
-  package: testing/incident
-  test: TestReplayWithholdsAWriteThatDoesNotContinueTheBestCopy
+  package: operator/replay
+  test: TestWriteThatTheBestCopyHasSealedOffIsNotReplayed
 - name: replay_withholds_writes_of_conflicting_order
   file: operator/replay/order.go
   text: 'if hasConflictingOrder(writes) {'
