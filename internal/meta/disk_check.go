@@ -65,6 +65,9 @@ func (l *Leader) finishDiskCheck(connection Connection, reply *wire.TaskReply) {
 	if l.halted || check == nil || check.taskID != reply.ID || check.repeatMessage == nil {
 		return
 	}
+	if reply.Lineage.GetEpoch() != check.disk.LineageEnd.Epoch {
+		return // The message is outdated: the node has since replaced the lineage that showed its fork.
+	}
 	if found := l.state.Lineage.FindContradiction(check.disk, reply.Lineage); found != nil {
 		l.haltService(connection.Name, found)
 		return

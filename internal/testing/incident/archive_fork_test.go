@@ -159,6 +159,27 @@ func TestDeposedPrimaryStoresNoForkMarker(t *testing.T) {
 	})
 }
 
+func TestDeposedPrimaryThatCommitsAfterAConflictStoresNoForkMarker(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureShortRetention}, func(s *scenario) {
+		s.Run(time.Second)
+		committed := s.a.GetReplica(0).GetCommitted().Decree
+		s.Filter = func(_, to sim.Address, _ wire.Message) sim.Fate {
+			if to == s.a.Address() {
+				return sim.Hold
+			}
+			return sim.Deliver
+		}
+		s.Block(s.a.Address(), sim.Meta)
+		s.Block(sim.Meta, s.a.Address())
+		s.sendWrite(s.a)
+		s.Run(time.Minute)
+		s.Filter = nil
+		s.Release()
+		s.waitUntil("the deposed primary commits", func() bool { return s.a.GetReplica(0).GetCommitted().Decree > committed })
+		s.requireNoForkMarker()
+	})
+}
+
 func TestRebuildAdoptsNoArchiveOfAnotherHistory(t *testing.T) {
 	runBelowArchivedBallots(t, func(s *scenario, _, later *sim.Call) {
 		s.waitUntilHealthy()

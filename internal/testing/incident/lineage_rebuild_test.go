@@ -46,6 +46,16 @@ func TestWritesUnderReplacedMembersMatchTheReportWhateverTheClocksRead(t *testin
 	})
 }
 
+func TestGoneNodeThatReturnsAfterTheApprovalKeepsItsAlarm(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 5}, func(s *scenario) {
+		s.dropReplica(s.c)
+		lost := s.writeKeys(3)
+		s.approveAndWrite(s.rebuildWithout(s.a, s.b))
+		s.requireReturnWithoutAStop(lost, s.a, s.b)
+		require.Nil(s.t, s.GetState().GetNode(s.a.ID).ForeignRevision)
+	})
+}
+
 func TestForeignDiskStartsANewGenerationAndItsCopyGoesToQuarantine(t *testing.T) {
 	variants := map[string]func(*scenario){"one election": func(*scenario) {}, "higher ballots": (*scenario).raiseBallots}
 	runVariants(t, sim.Options{Nodes: 5}, variants, func(s *scenario, holdElections func(*scenario)) {

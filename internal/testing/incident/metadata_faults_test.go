@@ -192,25 +192,3 @@ func (s *scenario) forkAfterApproval(hasApprovedWrite bool) (rebuilt sim.MetaIma
 	require.Equal(s.t, first.Response.Ballot, laterWrites[0].Response.Ballot)
 	return rebuilt, laterWrites
 }
-
-// writeAfterRebuildWithClockOffset returns a write that follows a rebuild from a and b, whose leader's clock is wrong by offset.
-func (s *scenario) writeAfterRebuildWithClockOffset(offset time.Duration) *sim.Call {
-	gone := s.listNodesExcept(s.a, s.b)
-	s.loseMetadata(gone...)
-	s.ShiftLeaderWallClock(offset)
-	s.rebuildMetadata(gone...)
-	s.ElectLeader()
-	s.Run(2 * time.Second)
-	return s.approveAndWrite(s.diagnosePartition(0).Loss)
-}
-
-// higherBranchVariants has ways in which a history without c and the spares gets terms above those of a later rebuild. Each
-// returns a write of that history.
-var higherBranchVariants = map[string]func(*scenario) *sim.Call{
-	"clock an hour ahead": func(s *scenario) *sim.Call { return s.writeAfterRebuildWithClockOffset(time.Hour) },
-	"clock a year ahead":  func(s *scenario) *sim.Call { return s.writeAfterRebuildWithClockOffset(365 * 24 * time.Hour) },
-	"two unseen rebuilds": func(s *scenario) *sim.Call {
-		s.approveAndWrite(s.rebuildWithout(s.listNodesExcept(s.a, s.b)...))
-		return s.approveAndWrite(s.rebuildWithout(s.listNodesExcept(s.a, s.b)...))
-	},
-}

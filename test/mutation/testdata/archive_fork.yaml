@@ -16,7 +16,7 @@
   text: 's.conflictAt+maxLease && a.env.HasLease()'
   replacement: 's.conflictAt+maxLease'
   package: testing/incident
-  test: TestDeposedPrimaryWithAFastClockStoresNoForkMarker
+  test: TestDeposedPrimaryThatCommitsAfterAConflictStoresNoForkMarker
 - name: archive_with_a_higher_term_is_no_survivor
   file: meta/archive_evidence.go
   text: '!l.state.Contains(archived.Revision)'

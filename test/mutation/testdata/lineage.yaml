@@ -129,7 +129,7 @@
   text: 'r.precedesForcedRebuild(last.Ballot)'
   replacement: 'false'
   package: testing/incident
-  test: TestWritesUnderReplacedMembersMatchTheReportWhateverTheClocksRead
+  test: TestGoneNodeThatReturnsAfterTheApprovalKeepsItsAlarm
 - name: lineage_replaced_service_stores_no_marker
   file: storage/archive/fork.go
   text: 'other.HasReportedFrom(fork)'
@@ -154,3 +154,9 @@
   replacement: 'false'
   package: testing/incident
   test: TestArchiveRefusesASecondHistoryWithAnAlarm
+- name: lineage_check_needs_the_lineage_of_its_message
+  file: meta/disk_check.go
+  text: 'reply.Lineage.GetEpoch() != check.disk.LineageEnd.Epoch'
+  replacement: 'false'
+  package: testing/incident
+  test: TestBranchThatReturnsAfterAForcedRebuildHidesNoLoss
