@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	metaDialTimeout = time.Second
+	mismatchInterval = time.Second
 	// A node redials an unreachable member after searchInterval while it knows no leader, and otherwise after
 	// standbyInterval.
 	searchInterval  = 25 * time.Millisecond
@@ -72,9 +72,7 @@ func (m *metaLinks) start(ctx context.Context) {
 
 func (m *metaLinks) maintainLink(ctx context.Context, link *metaLink) {
 	for ctx.Err() == nil {
-		dialContext, cancel := context.WithTimeout(ctx, metaDialTimeout)
-		raw, err := m.server.endpoint.Dial(dialContext, link.member.Name, link.member.Address, transport.ChannelMeta)
-		cancel()
+		raw, err := m.server.endpoint.Dial(ctx, link.member.Name, link.member.Address, transport.ChannelMeta)
 		interval := searchInterval
 		if err == nil {
 			start := time.Now()
@@ -82,7 +80,7 @@ func (m *metaLinks) maintainLink(ctx context.Context, link *metaLink) {
 			interval -= time.Since(start) // The leader waits only briefly for a node whose connection has closed.
 		} else if errors.Is(err, transport.ErrMismatch) {
 			m.server.endpoint.Logger.Error("cannot join the metadata member", "member", link.member.Name, "error", err)
-			interval = metaDialTimeout
+			interval = mismatchInterval
 		} else if m.hasLeader.Load() {
 			interval = standbyInterval
 		}

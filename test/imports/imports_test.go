@@ -22,7 +22,7 @@ const (
 
 // layers lists the packages from the bottom up. A package imports only from earlier layers. Test files are exempt.
 var layers = [][]string{
-	{"model", "storage/vfs", "platform/sleep", "platform/bufferpool", "platform/clock"},
+	{"model", "storage/vfs", "platform/sleep", "network/resolver", "platform/bufferpool", "platform/clock"},
 	{"wire"},
 	{"model/config", "meta/detector", "meta/clustertime", "meta/recovery", "meta/placement", "storage/wal", "storage/table", "storage/quarantine", "meta/consensus"},
 	{"storage/archive", "api"},

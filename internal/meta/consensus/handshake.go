@@ -271,9 +271,7 @@ func (m *Member) recordRun(peer string, checked run, status peerStatus) error {
 
 // dialPeer returns a stream to peer after its handshake. The stream is closed when ctx ends.
 func (m *Member) dialPeer(ctx context.Context, peer string, isCallback bool) (net.Conn, handshake, error) {
-	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	connection, err := m.config.Dial(dialContext, peer)
+	connection, err := m.config.Dial(ctx, peer)
 	if err != nil {
 		return nil, handshake{}, err
 	}

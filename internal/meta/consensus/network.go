@@ -15,8 +15,7 @@ import (
 )
 
 const (
-	dialTimeout = time.Second
-	rpcTimeout  = 5 * time.Second
+	rpcTimeout = 5 * time.Second
 	// snapshotBytesPerTimeout extends the timeout of a snapshot transfer by rpcTimeout for each such amount.
 	snapshotBytesPerTimeout = 8 << 20
 	// progressUnitSize is the amount that a stream must send within rpcTimeout.

@@ -135,8 +135,6 @@ func (s *subscription) runStream(member config.Meta, leaderOnly bool) *wire.Redi
 	stream := &routeStream{memberName: member.Name, leaderOnly: leaderOnly}
 	stream.ctx, stream.cancel = context.WithCancel(s.router.ctx)
 	defer s.endStream(stream)
-	watchdog := time.AfterFunc(silenceTimeout, stream.cancel)
-	defer watchdog.Stop()
 	socket, err := s.router.endpoint.Dial(stream.ctx, member.Name, member.Address, transport.ChannelRouting)
 	if err != nil {
 		s.router.mutex.Lock()
@@ -144,6 +142,8 @@ func (s *subscription) runStream(member config.Meta, leaderOnly bool) *wire.Redi
 		s.router.noRoutesErr = fmt.Errorf("%w: %s: %s", errNoRoutes, member.Name, err.Error())
 		return nil
 	}
+	watchdog := time.AfterFunc(silenceTimeout, stream.cancel)
+	defer watchdog.Stop()
 	conn := transport.NewConn(socket)
 	context.AfterFunc(stream.ctx, conn.Close)
 	conn.Send(&wire.RoutingRequest{LeaderOnly: leaderOnly})

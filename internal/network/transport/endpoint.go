@@ -17,8 +17,12 @@ import (
 )
 
 const (
-	// handshakeTimeout bounds a dial with its handshake, and the listener's side of a handshake.
+	// handshakeTimeout bounds the wait for a hello, and each side of a first attempt at a handshake.
 	handshakeTimeout = 4 * time.Second
+	// connectTimeout ends an attempt before the kernel's repetitions of a SYN become rare. It excludes the lookup.
+	connectTimeout = 2 * time.Second
+	// lookupTimeout bounds one dial's wait for a lookup, which continues.
+	lookupTimeout = 2 * time.Second
 	// userTimeout is how long sent bytes may stay unacknowledged before the kernel ends the connection.
 	userTimeout = 4 * time.Second
 	// acceptBackoff is the delay after a failed accept, such as for lack of file descriptors.
@@ -53,13 +57,34 @@ func (e *Endpoint) Dial(ctx context.Context, peerName, address string, channel C
 }
 
 func (e *Endpoint) dialPeer(ctx context.Context, peerName, address string, channel Channel, isBackground bool) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	conn, err := dialSocket(ctx, address, e.DialQuotas[channel], isBackground)
+	conn, err := e.openConn(ctx, peerName, address, channel, isBackground)
+	if err == nil {
+		dialWarningTimes.Remove(address)
+	} else if ctx.Err() == nil && !errors.Is(err, ErrMismatch) {
+		e.logFailedDial(address, err)
+	}
+	return conn, err
+}
+
+// logFailedDial writes a line a minute for each address. An external client gets the error from its requests instead.
+func (e *Endpoint) logFailedDial(address string, err error) {
+	if last, _ := dialWarningTimes.Get(address); e.Name != "" && time.Since(last) > time.Minute {
+		dialWarningTimes.Add(address, time.Now())
+		cmp.Or(e.Logger, slog.Default()).Warn("dial failed", "address", address, "error", err)
+	}
+}
+
+func (e *Endpoint) openConn(ctx context.Context, peerName, address string, channel Channel, isBackground bool) (net.Conn, error) {
+	connectContext, cancelConnect := context.WithTimeout(ctx, lookupTimeout+connectTimeout)
+	defer cancelConnect()
+	conn, err := dialSocket(connectContext, address, e.DialQuotas[channel], isBackground)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", peerName, err)
 	}
 	plain, local := e.wrapConn(conn, peerName, channel), e.newHello(peerName, channel)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer startHandshakeTimer(address, func() { cancel(context.DeadlineExceeded) })()
 	stop := context.AfterFunc(ctx, func() { _ = plain.Close() })
 	conn = plain
 	remote, err := exchangeHellos(plain, local)
@@ -67,7 +92,7 @@ func (e *Endpoint) dialPeer(ctx context.Context, peerName, address string, chann
 		conn, err = e.authenticateListener(plain, local)
 	}
 	if !stop() {
-		err = ctx.Err()
+		err = context.Cause(ctx)
 	}
 	if err != nil {
 		_ = conn.Close()
@@ -147,7 +172,7 @@ func (e *Endpoint) answerHandshake(accepted net.Conn) (net.Conn, hello, error) {
 		e.Poller.adoptConn(accepted)
 	}
 	conn := e.wrapConn(accepted, remote.sender, remote.channel)
-	defer time.AfterFunc(handshakeTimeout, func() { _ = conn.Close() }).Stop()
+	defer startHandshakeTimer(remote.sender, func() { _ = conn.Close() })()
 	local := e.newHello(remote.sender, remote.channel)
 	if err = cmp.Or(compareHellos(remote, local), writeHello(conn, local)); err != nil || !local.usesTLS {
 		return conn, remote, err

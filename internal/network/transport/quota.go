@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/network/resolver"
 )
 
 // admissionRetryInterval separates a listener's attempts to admit a connection while its quota is full.
@@ -141,20 +143,20 @@ func (l *quotaListener) Close() error {
 
 // dialSocket opens a TCP connection, which counts against quota unless that is nil.
 func dialSocket(ctx context.Context, address string, quota *Quota, isBackground bool) (net.Conn, error) {
-	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+	dialer := net.Dialer{Timeout: connectTimeout, Control: func(_, _ string, socket syscall.RawConn) error {
 		if isBackground {
 			lowerPriority(socket)
 		}
 		return configureSocket(socket)
 	}}
 	if quota == nil {
-		return dialer.DialContext(ctx, "tcp", address)
+		return resolver.System.DialTCP(ctx, &dialer, address)
 	}
 	conn := quota.Admit(nil)
 	if conn == nil {
 		return nil, fmt.Errorf("%w: %d outbound connections of this kind are open; raise RLIMIT_NOFILE and restart", ErrBudget, quota.limit)
 	}
-	socket, err := dialer.DialContext(ctx, "tcp", address)
+	socket, err := resolver.System.DialTCP(ctx, &dialer, address)
 	if err != nil {
 		_ = conn.Close()
 		return nil, err

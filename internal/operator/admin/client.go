@@ -18,6 +18,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/resolver"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
 
@@ -94,13 +95,30 @@ func OpenClient(cluster *config.Cluster, credentialFile string) (*Client, error)
 	return client, nil
 }
 
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// newDial returns a dial whose timeout excludes the lookup.
+func newDial(timeout time.Duration) dialFunc {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		return resolver.System.DialTCP(ctx, &net.Dialer{Timeout: timeout}, address)
+	}
+}
+
 // newTLSDial returns a dial that uses the current files of credential, and accepts a process with role.
-func newTLSDial(
-	credential *credentials.Credential, role credentials.Role, timeout time.Duration,
-) func(ctx context.Context, network, address string) (net.Conn, error) {
+func newTLSDial(credential *credentials.Credential, role credentials.Role, timeout time.Duration) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: timeout}, Config: credential.NewClientConfig(credentials.Identity{Role: role})}
-		return dialer.DialContext(ctx, network, address)
+		plain, err := newDial(timeout)(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		secured := tls.Client(plain, credential.NewClientConfig(credentials.Identity{Role: role}))
+		if err := secured.HandshakeContext(ctx); err != nil {
+			_ = plain.Close()
+			return nil, err
+		}
+		return secured, nil
 	}
 }
 
@@ -112,9 +130,9 @@ func NewClient(cluster *config.Cluster) *Client {
 		StallTimeout:    30 * time.Second,
 		ReadOnlyTimeout: 10 * time.Second,
 		cluster:         cluster,
-		transport:       &http.Transport{IdleConnTimeout: 5 * time.Second},
+		transport:       &http.Transport{IdleConnTimeout: 5 * time.Second, DialContext: newDial(0)},
 		nodeTransport: &http.Transport{
-			DisableKeepAlives: true, DialContext: (&net.Dialer{Timeout: nodeDialTimeout}).DialContext, TLSHandshakeTimeout: nodeDialTimeout,
+			DisableKeepAlives: true, DialContext: newDial(nodeDialTimeout), TLSHandshakeTimeout: nodeDialTimeout,
 		},
 	}
 }

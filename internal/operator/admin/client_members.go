@@ -10,6 +10,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/resolver"
 )
 
 // GetMemberReport asks one member, once.
@@ -40,6 +41,9 @@ func (c *Client) askProcess(
 	body, _ := json.Marshal(parameters) // It has no value that can fail.
 	request, err := c.newRequest(ctx, address, path, body)
 	if err != nil {
+		return nil, err
+	}
+	if _, err := resolver.System.ResolveAddress(ctx, address); err != nil { // A slow name server is not a silent process.
 		return nil, err
 	}
 	timer := time.AfterFunc(headerTimeout, cancel)

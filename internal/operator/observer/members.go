@@ -10,6 +10,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/consensus"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/resolver"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
 
@@ -27,14 +28,15 @@ type memberProbe struct {
 	reports []*api.MemberReport
 }
 
-// probeMembers asks every member until it answers, for at most silenceTimeout.
+// probeMembers asks every member until it answers, for at most silenceTimeout after the lookup of its host.
 func (o Observer) probeMembers(ctx context.Context) memberProbe {
-	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
-	defer cancel()
 	probe := memberProbe{o.Cluster, make([]*api.MemberReport, len(o.Cluster.Metas))}
 	var group sync.WaitGroup
 	for index, member := range o.Cluster.Metas {
 		group.Go(func() {
+			_, _ = resolver.System.ResolveAddress(ctx, member.AdminAddress) // The requests fail with the same error.
+			ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+			defer cancel()
 			for probe.reports[index] == nil {
 				switch report, err := o.Client.GetMemberReport(ctx, member, silenceTimeout); {
 				case err == nil:
