@@ -71,7 +71,9 @@ func (p *pipeline) addKeyCommand(command *command) error {
 	if command.spec.reply == replyReceipt {
 		command.partition = model.PartitionForKey(command.arguments[0], p.server.cluster.Partitions)
 	}
-	command.pendingKeyCount = keyCount
+	if command.pendingKeyCount = keyCount; isGet && command.spec.operation.IsWrite() {
+		command.err = p.reserveReply(command)
+	}
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -177,6 +179,9 @@ func (q *keyQueue) HandleUnavailable() {
 	for current := q.first; current != q.lastSubmitted.next; current = current.next {
 		current.command.releaseValue(&p.memory)
 	}
+	if q.first.command.hasReservation && q.writeCall != nil && p.server.areReservationsScarce() {
+		go p.server.router.Stop(q.writeCall, router.ErrUnavailable) // Its outcome needs the mutex.
+	}
 	q.refuseWaitingOperations()
 	p.progress.Signal()
 }
@@ -229,6 +234,7 @@ func (p *pipeline) computeDeadline(command *command, now time.Duration, followsF
 func (p *pipeline) finishOperations(first *operation, response *wire.Response, err error) {
 	for current := first; current != nil; current = current.next {
 		current.command.recordOutcome(current.index, response, err, &p.memory)
+		p.releaseReservation(current.command)
 		p.operationCount--
 		if current.command.values != nil {
 			p.getCount--

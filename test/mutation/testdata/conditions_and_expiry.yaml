@@ -40,7 +40,7 @@
   test: TestCongestionDoesNotReportAnAppliedWriteAsRefused
 - name: resp_memory_refuses_no_applied_write
   file: network/resp/command.go
-  text: 'case c.decree != 0:'
+  text: 'case c.decree != 0 || c.hasReservation:'
   replacement: 'case false:'
   package: network/resp
   test: TestAppliedWriteReturnsItsPreviousValueWithoutFreeMemory
