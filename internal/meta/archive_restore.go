@@ -18,12 +18,13 @@ const errReconfiguring = WaitError("partitions are being reconfigured")
 // from which the partition is then assembled like any other. Repeating a request changes nothing.
 func (l *Leader) RestoreArchive(request *api.RestoreRequest, done func(error)) {
 	if stored := l.state.Definition.RestoreSource; stored != nil {
-		if stored.URL != request.Source.URL || stored.Cluster != request.Source.Cluster || stored.Time != request.Source.Time {
-			done(fmt.Errorf("the cluster was already restored from %s with other options; a restore needs a new cluster", stored.URL))
-		} else {
+		if stored.URL == request.Source.URL && stored.Cluster == request.Source.Cluster && stored.Time == request.Source.Time {
 			done(l.checkRestoredPositions(request))
+			return
+		} else if err := l.checkRedirection(request); err != nil {
+			done(err)
+			return
 		}
-		return
 	}
 	archived, err := l.decodeRestoredRecords(request)
 	if err = cmp.Or(err, l.checkRecordsEmpty()); err != nil {
@@ -51,15 +52,36 @@ func (l *Leader) RestoreArchive(request *api.RestoreRequest, done func(error)) {
 	})
 }
 
+// getRestoredPosition returns the zero position unless a restore has sealed partition at another.
+func (l *Leader) getRestoredPosition(partition model.PartitionID) model.Position {
+	if record := l.state.Definition.RestoreSource.GetSourceRecord(l.getRecord(partition)); record != nil {
+		return record.LastSeal().Position
+	}
+	return model.Position{}
+}
+
+// checkRedirection lets an unfinished restore move to a later point of the same history, of which its copies hold a prefix.
+func (l *Leader) checkRedirection(request *api.RestoreRequest) error {
+	stored, isUnfinished := l.state.Definition.RestoreSource, false
+	for partition := range model.PartitionID(len(l.partitions)) {
+		isUnfinished = isUnfinished || stored.HoldsHistory(l.getRecord(partition)) && l.getActiveServer(partition) == nil
+	}
+	if !isUnfinished || stored.Cluster != request.Source.Cluster {
+		return fmt.Errorf("the cluster was already restored from %s with other options; a restore needs a new cluster", stored.URL)
+	}
+	for index, requested := range request.Partitions[:min(len(request.Partitions), len(l.partitions))] {
+		if restored := l.getRestoredPosition(model.PartitionID(index)); requested.Position.Decree < restored.Decree {
+			return fmt.Errorf("nothing was changed: partition %d is being restored to decree %d. Choose a later --time; a restore to decree %d needs a new cluster",
+				index, restored.Decree, requested.Position.Decree)
+		}
+	}
+	return nil
+}
+
 // checkRestoredPositions refuses a repeated request that selects other positions than the restore has sealed.
 func (l *Leader) checkRestoredPositions(request *api.RestoreRequest) error {
-	source := l.state.Definition.RestoreSource
 	for index, requested := range request.Partitions[:min(len(request.Partitions), len(l.partitions))] {
-		var restored model.Position
-		if record := source.GetSourceRecord(l.getRecord(model.PartitionID(index))); record != nil {
-			restored = record.LastSeal().Position
-		}
-		if restored != requested.Position {
+		if restored := l.getRestoredPosition(model.PartitionID(index)); restored != requested.Position {
 			return fmt.Errorf("nothing was changed: partition %d was already restored to decree %d, and the archive has changed, so that it now leads "+
 				"to decree %d. `salvor status` shows the progress of the first restore; another restore needs a new cluster",
 				index, restored.Decree, requested.Position.Decree)
@@ -86,11 +108,12 @@ func (l *Leader) decodeRestoredRecords(request *api.RestoreRequest) ([]model.Rec
 	return records, nil
 }
 
-// checkRecordsEmpty refuses a partition whose empty copies do not prove that it has had no write.
+// checkRecordsEmpty refuses a partition whose empty copies do not prove that it has had no write, other than restored ones.
 func (l *Leader) checkRecordsEmpty() error {
 	for _, partition := range l.state.Partitions {
 		record := partition.Record
-		if max(partition.Committed, record.LastSeal().Position.Decree) > 0 || !record.Sealed && !slices.ContainsFunc(record.WriteSet, l.state.HasGeneration) {
+		hasWrites := max(partition.Committed, record.LastSeal().Position.Decree) > l.getRestoredPosition(record.Partition).Decree
+		if hasWrites || !record.Sealed && !slices.ContainsFunc(record.WriteSet, l.state.HasGeneration) {
 			return fmt.Errorf("partition %d has had writes or has lost its copies, so nothing was changed; a restore needs a new cluster", record.Partition)
 		}
 	}
@@ -105,7 +128,7 @@ func (l *Leader) setAllProposed(isProposed bool) {
 	}
 }
 
-// checkCopiesEmpty calls done with nil if every copy answers, and has no entry. A ballotLead above 0 fences the copies.
+// checkCopiesEmpty calls done with nil if every copy answers, and has only restored entries. A ballotLead above 0 fences the copies.
 func (l *Leader) checkCopiesEmpty(ballotLead model.Ballot, done func(error)) {
 	items := make([][]wire.FenceItem, len(l.sessions))
 	var nodes []model.NodeID
@@ -128,7 +151,11 @@ func (l *Leader) checkCopiesEmpty(ballotLead model.Ballot, done func(error)) {
 	}, taskTimeout, func(_ model.NodeID, message wire.Message) {
 		if reply, isEvidence := message.(*wire.FenceReply); isEvidence {
 			for _, evidence := range reply.Evidence {
-				if evidence.Checkpoint.Decree > 0 || len(evidence.Spans) > 0 {
+				end := evidence.Checkpoint.Decree
+				for _, span := range evidence.Spans {
+					end = max(end, span.Last.Decree)
+				}
+				if end > l.getRestoredPosition(evidence.Partition).Decree {
 					refusal = fmt.Errorf("partition %d has had writes, so nothing was changed; a restore needs a new cluster", evidence.Partition)
 				}
 			}

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -140,5 +141,38 @@ func TestWaitingRestoreReportsTheErrorOfTheStore(t *testing.T) {
 		target.requireValues(writes...)
 		target.Run(observationPeriod)
 		require.Empty(s.t, target.GetLeader().GetStatus().Alarms)
+	})
+}
+
+func TestRestoreOfAnExpiredPointMovesToALaterOneUnlessItHasAWrite(t *testing.T) {
+	variants := map[string]bool{"without a write": false, "with a write": true}
+	runVariants(t, sim.Options{Partitions: 2, Configure: configureShortRetention}, variants, func(s *scenario, hasWrite bool) {
+		first := s.putKey(s.newKey(1))
+		writes := append(s.writeTable(20), first)
+		require.NoError(s.t, s.SyncArchive())
+		earlier, expiring := s.planRestore(s.getArchivedTime(first)), s.planRestore(s.getArchivedTime(writes[19]))
+		target := s.newEmptyCluster()
+		target.setStoreFate(sim.StoreFails, 0, func(request sim.StoreRequest) bool { return strings.Contains(request.Name, "/partitions/0") })
+		require.NoError(s.t, target.RestoreArchive(s.Cluster, expiring))
+		target.waitUntil("the other partition is restored", func() bool { return target.GetPartitionState(1) == wire.StateHealthy })
+		require.ErrorContains(s.t, target.RestoreArchive(s.Cluster, earlier), "a later --time")
+		for round := 0; s.isRestorable(writes[19]); round++ {
+			require.Less(s.t, round, 30, "the point does not expire")
+			writes = append(append(writes, s.writeTable(20)...), s.putKey(s.newKey(1)))
+			s.Run(shortRetention / 2)
+		}
+		require.NoError(s.t, s.SyncArchive())
+		target.deleteArchive(s)
+		target.Store.Filter, target.keyCount = nil, s.keyCount
+		target.Run(observationPeriod)
+		if hasWrite {
+			write := target.putKey(target.newKey(1))
+			require.ErrorContains(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)), "has had writes")
+			require.Equal(s.t, write.Value, target.Get(write.Key).Value)
+			return
+		}
+		require.NoError(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)))
+		target.waitUntilHealthy()
+		target.requireValues(writes...)
 	})
 }

@@ -33,7 +33,7 @@ func (c *Cluster) RestoreArchive(source *Cluster, request *api.RestoreRequest) e
 	for _, name := range source.Store.ListNames() {
 		c.Store.SetContent(name, source.Store.GetContent(name))
 	}
-	if len(c.clients.calls) == 0 {
+	if own := c.clients.calls; len(own) == 0 || slices.Contains(source.clients.calls, own[len(own)-1]) {
 		c.clients.calls = slices.Clip(source.clients.calls) // Entries and values refer to them.
 	}
 	_, err := RunCommand(c, func(leader *meta.Leader, done func(struct{}, error)) {

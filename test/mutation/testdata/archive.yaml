@@ -72,8 +72,8 @@
   test: TestErrorsOmitCredentials
 - name: restore_checks_fenced_copies
   file: meta/archive_restore.go
-  text: 'if evidence.Checkpoint.Decree > 0 || len(evidence.Spans) > 0 {'
-  replacement: 'if ballotLead == 0 && len(evidence.Spans) > 0 {'
+  text: 'if end > l.getRestoredPosition(evidence.Partition).Decree {'
+  replacement: 'if ballotLead == 0 && end > 0 {'
   package: testing/incident
   test: TestRestoreRefusesAClusterWithAWrite
 - name: restore_keeps_the_cluster_time

@@ -28,3 +28,9 @@
   replacement: '= batchTime{clusterTime: header.ClusterTime, wallTime: batch.StoredAt}'
   package: testing/incident
   test: TestModificationTimesChangeNoAnswerOfTheArchive
+- name: restore_moves_only_forward
+  file: meta/archive_restore.go
+  text: 'requested.Position.Decree < restored.Decree'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRestoreOfAnExpiredPointMovesToALaterOneUnlessItHasAWrite
