@@ -24,13 +24,25 @@ type sweepState struct {
 	// pause is one second for each listing of the last sweep, so a short retention leaves requests to the other jobs.
 	pause   time.Duration
 	failure failure
-	// storeTime is a past reading of the store's clock, or 0.
-	storeTime int64
+	// storeTime is a reading of the store's clock from before storeTimeSeenAt, or 0.
+	storeTime       int64
+	storeTimeSeenAt time.Duration
+}
+
+// estimateStoreTime returns a lower bound that also advances while the store is full, and gives no new reading.
+func (s *sweepState) estimateStoreTime(now time.Duration) int64 {
+	return s.storeTime + int64(now-s.storeTimeSeenAt)/100*(100-model.MaxClockDriftPercent)
+}
+
+func (s *sweepState) setStoreTime(storeTime int64, now time.Duration) {
+	if storeTime != s.storeTime {
+		s.storeTime, s.storeTimeSeenAt = storeTime, now
+	}
 }
 
 // getCutoff takes the earlier of two clocks, so that a jump of either deletes nothing early.
 func (a *Archiver) getCutoff() int64 {
-	return min(a.env.GetWallTime(), a.sweeps.storeTime) - int64(a.getRetention())
+	return min(a.env.GetWallTime(), a.sweeps.estimateStoreTime(a.env.Now())) - int64(a.getRetention())
 }
 
 func (a *Archiver) isCollectionDue(s *stream) bool {
@@ -39,7 +51,7 @@ func (a *Archiver) isCollectionDue(s *stream) bool {
 	if !s.hasCollected {
 		interval = min(interval, time.Hour)
 	}
-	return a.env.Now() >= s.collectedAt+interval && s.base == baseArchived && a.sweeps.storeTime != 0 && a.env.HasLease()
+	return a.env.Now() >= s.collectedAt+interval && s.conflictAt == 0 && a.sweeps.storeTime != 0 && a.env.HasLease()
 }
 
 func (a *Archiver) startCollection(s *stream, finish func(error)) {
@@ -78,7 +90,7 @@ func (a *Archiver) maybeStartSweep() bool {
 			}
 		}
 		return err
-	}, func() { state.storeTime = sweep.StoreTime }, func(err error) {
+	}, func() { state.setStoreTime(sweep.StoreTime, a.env.Now()) }, func(err error) {
 		state.isRunning = false
 		state.failure.setResult(err, a.env.Now())
 	})

@@ -116,7 +116,7 @@ func (a *Archiver) mayStartJob(s *stream, kind jobKind) bool {
 	default:
 		isBusy = isBusy || s.isRunning[jobCheckpoint] || s.isRunning[jobCollection]
 	}
-	return !isBusy && s.isCurrent() && a.jobs.runningCounts[kind] < maxJobCount && (s.record != nil || kind == jobRecord)
+	return !isBusy && s.isCurrent() && a.jobs.runningCounts[kind] < maxJobCount && (s.record != nil || kind == jobRecord || kind == jobCollection)
 }
 
 func (a *Archiver) getUrgency(s *stream, kind jobKind) urgency {

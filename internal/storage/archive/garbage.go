@@ -26,9 +26,13 @@ func (l *listing) readExpiredManifest(checkpoint keyedObject[checkpointKey], cut
 	return manifest, nil
 }
 
-// isRecordStored reports whether a restore would find the seals of l.record. Until then, it returns the entries that they void.
+// isRecordStored reports whether a restore would find the approved seals of l.record. Until then, it returns the entries that they
+// void. Other seals void no committed entry, so a full store need not take the record of each new server.
 func (l *listing) isRecordStored() bool {
-	return len(l.records) > 0 && l.records[len(l.records)-1].key.Ballot == l.record.Ballot
+	return len(l.records) > 0 &&
+		!slices.ContainsFunc(l.record.Seals, func(seal model.Seal) bool {
+			return seal.Approved && seal.Fence > l.records[len(l.records)-1].key.Ballot
+		})
 }
 
 // HasLostKeys reports whether manifest has a gap that is neither approved nor salvaged. An older checkpoint may fill it.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -76,5 +77,26 @@ func TestCheckpointExpiresOnlyWithItsNewestTable(t *testing.T) {
 		s.Store.SetContent(table, content)
 		s.Run(3 * longRetention / 4)
 		require.True(s.t, s.isRestorable(writes[0]))
+	})
+}
+
+func TestFullStoreFreesItsExpiredObjects(t *testing.T) {
+	variants := map[string]func(*scenario){
+		"same server": func(*scenario) {},
+		"new server":  (*scenario).restartAllNodesAfterAKill,
+	}
+	runVariants(t, sim.Options{Configure: configureLongRetention}, variants, func(s *scenario, changeServer func(*scenario)) {
+		var writes []*sim.Call
+		for range 2 {
+			writes = append(writes, s.writeTable(5)...)
+			require.NoError(s.t, s.SyncArchive())
+		}
+		s.setStoreFate(sim.StoreFails, 0, isUpload)
+		changeServer(s)
+		s.Run(longRetention / 2)
+		require.True(s.t, s.isRestorable(writes[0]))
+		s.Run(2 * longRetention)
+		require.Len(s.t, s.listObjects(".checkpoint"), 1)
+		s.restoreToTime(archive.Latest).requireValues(writes...)
 	})
 }

@@ -48,7 +48,7 @@
   test: TestCorruptCheckpointReplacesNoOlderObject
 - name: archive_cutoff_needs_both_clocks
   file: node/archiver/garbage.go
-  text: 'min(a.env.GetWallTime(), a.sweeps.storeTime)'
+  text: 'min(a.env.GetWallTime(), a.sweeps.estimateStoreTime(a.env.Now()))'
   replacement: 'a.env.GetWallTime()'
   package: testing/incident
   test: TestWallClockJumpExpiresNothingInTheArchive
