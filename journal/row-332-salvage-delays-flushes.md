@@ -12,4 +12,4 @@ lost blocks from its own disk again, and still repairs a block that fails after 
 **Tests.** `TestFlushesContinueDuringASalvageFromASlowStore` counts 13 and 15 overdue flushes in its two variants without the fix, and none with it.
 `TestSalvageMakesNoGapOfABlockThatAHolderSupplies` shows that the last repair still runs, and kills two mutants.
 
-**Cost.** A salvage reads each table that it rewrites once more. That was not timed. The flush of a deletion [has the same wait](row-430-deletion-delays-flushes.md).
+**Cost.** A salvage reads each table that it rewrites once more. That was not timed. The flush of a deletion [had the same wait](row-430-deletion-delays-flushes.md).

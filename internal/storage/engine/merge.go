@@ -57,11 +57,14 @@ func (e *Engine) runMerge(job *mergeJob) {
 func (e *Engine) skipLostBlocks(job *mergeJob, cause error) {
 	corruption := table.AsCorruption(cause)
 	partition, file := corruption.Partition, &corruption.File
-	verifyBlocks := e.VerifySpans
+	verifyBlocks, repairBlocks := e.VerifySpans, e.VerifyAndRepair
+	if job.pool == &e.buildPool {
+		repairBlocks = e.VerifyAndRepairForFlush
+	}
 	if slices.ContainsFunc(e.GetLostBlocks(partition, &model.Manifest{Files: []model.TableFile{*file}}), func(block model.LostBlock) bool {
 		return !block.IsIn(job.unrepairable)
 	}) {
-		verifyBlocks = e.VerifyAndRepair
+		verifyBlocks = repairBlocks
 	}
 	verifyBlocks(job.pool, partition, *file, e.FindLostFile(partition, file).GetSpans(), func(_ transfer.Verification, err error) {
 		lost := e.FindLostFile(partition, file)

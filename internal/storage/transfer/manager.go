@@ -79,6 +79,8 @@ type Manager struct {
 	FindArchive func(model.PartitionID) *archive.Archive
 	// FindRestoreSource returns the archive of another cluster from which a table was restored, or nil.
 	FindRestoreSource func(model.FileID) *archive.Archive
+	// flushRepairCounts counts the running calls of VerifyAndRepairForFlush.
+	flushRepairCounts map[table.FileKey]int
 }
 
 // NewManager returns the Manager of store.
@@ -86,6 +88,7 @@ func NewManager(host Host, store *table.Store, scrubFiles ScrubFunc) *Manager {
 	m := &Manager{
 		Host: host, Store: store, scrubFiles: scrubFiles,
 		FindArchive:       func(model.PartitionID) *archive.Archive { return nil },
+		flushRepairCounts: map[table.FileKey]int{},
 		FindRestoreSource: func(model.FileID) *archive.Archive { return nil },
 		partitions:        map[model.PartitionID]*partitionState{},
 		pullsByID:         map[uint64]*pull{},

@@ -271,11 +271,15 @@ func (m *Manager) endRequest(p *pull, r *request) {
 
 func (m *Manager) expireRequests(p *pull, now time.Duration) {
 	p.requests = slices.DeleteFunc(p.requests, func(r *request) bool {
-		if now-r.sendTime < r.timeout {
-			return false
-		}
 		h := r.holder
-		h.peer.recordTimeout(r.timeout)
+		switch {
+		case m.delaysFlush(p, r, now):
+			h.timeoutCount = maxRepairTimeoutCount
+		case now-r.sendTime < r.timeout:
+			return false
+		default:
+			h.peer.recordTimeout(r.timeout)
+		}
 		// One outage expires every request that it met, some of them after the holder has returned.
 		if r.timeoutCount == h.timeoutCount {
 			*h = holder{node: h.node, peer: h.peer, timeoutCount: h.timeoutCount + 1}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -86,7 +85,7 @@ func TestFlushesContinueDuringASalvageFromASlowStore(t *testing.T) {
 }
 
 // The flush that applies a deletion turns the other lost blocks of its table into gaps, after a last repair.
-func TestLastRepairOfADeletionDelaysFlushes(t *testing.T) {
+func TestLastRepairOfADeletionAwaitsNoSlowArchive(t *testing.T) {
 	runScript(t, donorOptions, func(s *scenario) {
 		s.writeArchivedHistory()
 		s.Store.Filter = func(request sim.StoreRequest) (sim.StoreFate, time.Duration) {
@@ -104,7 +103,7 @@ func TestLastRepairOfADeletionDelaysFlushes(t *testing.T) {
 		for ; !s.flushNewKey(); overdueCount++ {
 			require.Less(s.t, overdueCount, 60, "the flush outlasts two repairs")
 		}
-		knownbug.ExpectSymptom(s.t, 430, overdueCount > 5, "no flush finishes while the flush of a deletion awaits the store")
+		require.LessOrEqual(s.t, overdueCount, 5, "no flush finishes while the flush of a deletion awaits the store")
 	})
 }
 

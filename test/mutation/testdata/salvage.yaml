@@ -258,7 +258,7 @@
   test: TestSalvageMakesNoGapOfABlockThatAHolderSupplies
 - name: repair_precedes_gap
   file: storage/engine/merge.go
-  text: 'verifyBlocks = e.VerifyAndRepair'
-  replacement: 'verifyBlocks = e.VerifySpans'
+  text: 'verifyBlocks = repairBlocks'
+  replacement: '_ = repairBlocks'
   package: storage/engine
   test: TestSalvageMakesNoGapOfABlockThatAHolderSupplies
