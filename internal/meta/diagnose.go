@@ -246,7 +246,7 @@ func (l *Leader) describeFinding(found *finding) api.PartitionDiagnosis {
 	diagnosis.WaitingFor = l.GetNodeNames(waitingFor)
 	l.describeMarkProofs(record, decision, &diagnosis)
 	diagnosis.Loss = l.AddOwnBallots(report.DescribeLoss(l.completeLoss(record, decision), decision.Point))
-	report.AddTableVerification(diagnosis.Loss, decision)
+	report.AddUnreadableKeys(diagnosis.Loss, record, decision)
 	if l.needsArchiveWaiver(found) {
 		diagnosis.Loss.Token += api.ArchiveWaiverSuffix
 	}

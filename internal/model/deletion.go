@@ -31,6 +31,9 @@ type Deletion struct {
 	AppliesByFile bool
 	// KeySets tells any other checkpoint which keys are deleted. It lacks the files whose set was unreadable or too large.
 	KeySets []DeletedKeySet
+	// Parts lists the newest deletions that a summary replaces, without their Keys and KeySets. A copy that has their tables finds
+	// the keys in its own indexes. It needs DeletionPartsVersion.
+	Parts []Deletion
 }
 
 // DeletedKeySet describes the keys that a deletion makes absent within the ranges of its blocks of File: those that Filter may
@@ -73,6 +76,14 @@ func (r *Record) ListApprovalsWithoutDeletion() []LostBlock {
 
 // IsSummary reports whether the deletion replaces several others.
 func (d Deletion) IsSummary() bool { return d.Checkpoint == Digest{} && !d.IsRetroactive }
+
+// ListPartsAfter returns the Parts of a summary that follow sequence, or nil if it lacks one of them.
+func (d Deletion) ListPartsAfter(sequence uint64) []Deletion {
+	if index := slices.IndexFunc(d.Parts, func(part Deletion) bool { return part.Sequence == sequence+1 }); index >= 0 {
+		return d.Parts[index:]
+	}
+	return nil
+}
 
 // AddUpperBound returns the same keys as a range that has an End.
 func (r KeyRange) AddUpperBound() KeyRange {

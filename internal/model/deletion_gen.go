@@ -91,8 +91,8 @@ func (z *DeletedKeySet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
 	for za0001 := range z.Blocks {
@@ -124,6 +124,14 @@ func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.KeySets[za0004].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "KeySets", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
+	for za0005 := range z.Parts {
+		o, err = z.Parts[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts", za0005)
 			return
 		}
 	}
@@ -288,6 +296,27 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts")
+			return
+		}
+		if cap(z.Parts) >= int(zb0007) {
+			z.Parts = (z.Parts)[:zb0007]
+		} else {
+			z.Parts = make([]Deletion, zb0007)
+		}
+		for za0005 := range z.Parts {
+			bts, err = z.Parts[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -313,6 +342,10 @@ func (z *Deletion) Msgsize() (s int) {
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0004 := range z.KeySets {
 		s += z.KeySets[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Parts {
+		s += z.Parts[za0005].Msgsize()
 	}
 	return
 }

@@ -35,6 +35,8 @@ const (
 	MarkEvidenceVersion ClusterVersion = 4
 	// ExitReportVersion permits wire.ExitReport.
 	ExitReportVersion ClusterVersion = 4
+	// DeletionPartsVersion permits Deletion.Parts.
+	DeletionPartsVersion ClusterVersion = 4
 )
 
 // Gates of released versions, which remain because they decide how stored data is read.

@@ -1,18 +1,34 @@
 package report
 
 import (
+	"slices"
+
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-// AddTableVerification completes loss, the report of decision or nil. The approval of a contradiction changes no data.
-func AddTableVerification(loss *api.Loss, decision *recovery.Decision) {
-	if loss != nil && !decision.Loss.IsContradiction() {
-		loss.Tables = &api.TableVerification{
-			State: string(decision.TableState), TotalBytes: decision.Tables.TotalBytes, VerifiedBytes: decision.Tables.VerifiedBytes,
+// AddUnreadableKeys adds to loss, the report of decision or nil, what else its approval may leave unreadable: unverified tables, and
+// the range of a summary of deletions. The approval of a contradiction changes no data.
+func AddUnreadableKeys(loss *api.Loss, record *model.Record, decision *recovery.Decision) {
+	if loss == nil || decision.Loss.IsContradiction() {
+		return
+	}
+	loss.Tables = &api.TableVerification{
+		State: string(decision.TableState), TotalBytes: decision.Tables.TotalBytes, VerifiedBytes: decision.Tables.VerifiedBytes,
+	}
+	for _, deletion := range record.Deletions {
+		if deletion.IsSummary() && decision.Problem != recovery.ProblemNone && mayLackDeletions(record, decision) {
+			loss.KeyRanges = append(loss.KeyRanges, describeBlock(deletion.Blocks[0]))
 		}
 	}
+}
+
+// mayLackDeletions reports whether no survivor's checkpoint is known to include every approved block.
+func mayLackDeletions(record *model.Record, decision *recovery.Decision) bool {
+	return !slices.ContainsFunc(decision.Survivors, func(survivor recovery.Survivor) bool {
+		return survivor.Checkpoint.Decree <= decision.Point.Decree && survivor.AcceptedBlockCount >= len(record.AcceptedBlocks)
+	})
 }
 
 // AddDamage adds the lost blocks and the damaged entries of survivors to the result of a scrub.

@@ -19,7 +19,7 @@ func DescribeDecision(record *model.Record, decision *recovery.Decision, getNode
 		Survivors: describeSurvivors(metastate.SummarizeSurvivors(decision.Survivors), getNodeName),
 		Loss:      DescribeLoss((*metastate.StoredLoss)(decision.Loss), decision.Point),
 	}
-	AddTableVerification(diagnosis.Loss, decision)
+	AddUnreadableKeys(diagnosis.Loss, record, decision)
 	if decision.Problem == recovery.ProblemNone && !decision.Loss.IsContradiction() {
 		diagnosis.RecoveryPoint = new(ToPoint(decision.Point))
 	}
@@ -95,18 +95,16 @@ func (r Reporter) ExplainDecision(record *model.Record, decision *recovery.Decis
 		return fmt.Sprintf("at most one of the witnesses %s can have lost writes, and their longest history ends at decree %d",
 			join(witnesses), point)
 	}
-	hasEveryApproval := func(survivor recovery.Survivor) bool {
-		return survivor.Checkpoint.Decree <= decision.Point.Decree && survivor.AcceptedBlockCount >= len(record.AcceptedBlocks)
-	}
+	mayLackDeletion := mayLackDeletions(record, decision)
 	if decision.Point.Decree == 0 {
 		reason += "; an approval restarts the partition EMPTY"
-	} else if slices.ContainsFunc(record.Deletions, model.Deletion.IsSummary) && !slices.ContainsFunc(decision.Survivors, hasEveryApproval) {
+	} else if slices.ContainsFunc(record.Deletions, model.Deletion.IsSummary) && mayLackDeletion {
 		reason += "; the best copy may have missed more deletions of approved blocks than the record lists, " +
-			"and the keys between those blocks would answer DAMAGED, with their values in quarantine"
-	} else if record.HasApprovalWithoutDeletion() && !slices.ContainsFunc(decision.Survivors, hasEveryApproval) {
+			"and unless it has their tables, the keys between those blocks would answer DAMAGED, with their values in quarantine"
+	} else if record.HasApprovalWithoutDeletion() && mayLackDeletion {
 		reason += "; the decrees at risk may include the deletion of approved lost blocks, " +
 			"whose keys would then RETURN with their values in the best copy"
-	} else if len(record.Deletions) > 0 && !slices.ContainsFunc(decision.Survivors, hasEveryApproval) {
+	} else if len(record.Deletions) > 0 && mayLackDeletion {
 		reason += "; the best copy may have missed the deletion of approved blocks; if it cannot tell their keys, " +
 			"all keys in their reported ranges would answer DAMAGED, with their values in quarantine"
 	}

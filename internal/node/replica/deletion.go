@@ -69,12 +69,24 @@ func (r *Replica) appendDeletion(deletions []deletion, stored *model.Deletion) [
 	if stored.IsRetroactive {
 		return r.appendUnrecordedDeletions(deletions, stored.Blocks, stored.Through)
 	}
-	isApplicable := stored.Checkpoint == r.log.manifest.GetDigest() ||
+	missed, bounds := []model.Deletion{*stored}, model.KeyRange{}
+	if parts := stored.ListPartsAfter(r.log.manifest.DeletionSequence); parts != nil &&
+		!slices.ContainsFunc(parts, func(part model.Deletion) bool { return !r.isApplicable(&part) }) {
+		missed, bounds = parts, stored.Blocks[0].Keys
+	}
+	for _, part := range missed {
+		deletions = append(deletions, deletion{
+			blocks: part.Blocks, through: part.Through, isApplicable: r.isApplicable(&part), kind: getGapKind(&part), bounds: bounds,
+			segments: part.FilterSegments, keySets: part.KeySets,
+		})
+	}
+	return deletions
+}
+
+// isApplicable reports whether the checkpoint shows which keys stored deletes.
+func (r *Replica) isApplicable(stored *model.Deletion) bool {
+	return stored.Checkpoint == r.log.manifest.GetDigest() ||
 		stored.AppliesByFile && !slices.ContainsFunc(stored.Blocks, func(block model.LostBlock) bool { return !r.holdsOnlyInFile(block) })
-	return append(deletions, deletion{
-		blocks: stored.Blocks, through: stored.Through, isApplicable: isApplicable, kind: getGapKind(stored), segments: stored.FilterSegments,
-		keySets: stored.KeySets,
-	})
 }
 
 // holdsOnlyInFile reports whether the checkpoint has the file of block, and no newer file that may have the same records. The

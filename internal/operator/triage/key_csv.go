@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 )
@@ -63,8 +64,8 @@ func (f KeyFile) parseRow(header, row []string) (KeyQuery, error) {
 	numbers := map[string]**uint64{"partition": &record.Partition, "ballot": &record.Ballot, "decree": &record.Decree}
 	for index, name := range header {
 		switch cell := strings.TrimSpace(row[index]); {
-		case name == "key" && (cell != row[index] || roundedNumber.MatchString(cell)):
-			return KeyQuery{}, fmt.Errorf(`the key "%s" has outer spaces, or is a number that a spreadsheet has rounded; `+
+		case name == "key" && (cell != row[index] || strings.ContainsFunc(cell, unicode.IsControl) || roundedNumber.MatchString(cell)):
+			return KeyQuery{}, fmt.Errorf(`the key "%s" has outer spaces or a control character, or is a number that a spreadsheet has rounded; `+
 				"if it is right, pass --escaped and use a Go escape", api.Text(row[index]))
 		case name == "key":
 			record.Key = cell

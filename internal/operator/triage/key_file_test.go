@@ -47,7 +47,8 @@ func TestKeyFileReadsCSVAndJSON(t *testing.T) {
 func TestCSVAndJSONErrorsNameTheLine(t *testing.T) {
 	for format, contents := range map[KeyFormat][]string{
 		FormatCSV: {
-			"\na,delivered", "\nkey;status", "\nkey,status\ra,b\r", "key\nZ\xfcrich", "key\na,b", "key\n a", "key\n1.2E+11", "key\n\"a", "key\na\\x00",
+			"\na,delivered", "\nkey;status", "\nkey,status\ra,b\r", "key\nZ\xfcrich", "key\na,b", "key\n a", "key\na\x00",
+			"key\n1.2E+11", "key\n\"a", "key\na\\x00",
 			"key,ballot,decree\na,\"2,000,001\",5", "key,ballot,decree\na,2000001.0,5", "key,ballot\na,2000001", "key,partition\na,64", "key,status\n,lost",
 		},
 		FormatJSON: {"[\n17]", "[\nnull]", "[\n\"Z\xfcrich\"]", "[\n{\"id\": \"a\"}]", "\"a\"\nb", "[\"a\",\n\"b\"", "{\"keys\": [\n{\"key\": \"a\", \"partition\": 64}]}"},

@@ -14,26 +14,37 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// C misses more deletions than a record keeps exactly, and is then the only copy.
+// missSummarizedDeletions has C miss more deletions than a record keeps exactly, and then be the only copy.
+func (s *scenario) missSummarizedDeletions(hasTables bool) (damagedCount int) {
+	s.SetValueSize(4096)
+	var writes []*sim.Call
+	for index := range 800 {
+		writes = append(writes, s.putKey(fmt.Sprintf("%-*d", model.MaxKeySize, 1000+index)))
+	}
+	if hasTables {
+		s.flushAllEntries()
+	}
+	s.dropReplica(s.c)
+	s.flushAllEntries()
+	for block := range int64(190) {
+		s.zeroBlockOfNewestTable(4 * block)
+	}
+	require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
+	s.approveLostBlocks()
+	s.Run(20 * time.Second)
+	require.True(s.t, s.GetRecord(0).Deletions[0].IsSummary())
+	return s.requireNoWrongAnswerFromC(writes)
+}
+
+func TestCopyBehindASummaryOfDeletionsServesEveryIntactKey(t *testing.T) {
+	t.Parallel()
+	runScenario(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) { require.Zero(s.t, s.missSummarizedDeletions(true)) })
+}
+
 func TestCopyBehindASummaryOfDeletionsAnswersNothingWrong(t *testing.T) {
 	t.Parallel()
 	runScenario(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
-		s.SetValueSize(4096)
-		var writes []*sim.Call
-		for index := range 800 {
-			writes = append(writes, s.putKey(fmt.Sprintf("%-*d", model.MaxKeySize, 1000+index)))
-		}
-		s.flushAllEntries()
-		s.dropReplica(s.c)
-		for block := range int64(190) {
-			s.zeroBlockOfNewestTable(4 * block)
-		}
-		require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
-		s.approveLostBlocks()
-		s.Run(20 * time.Second)
-		require.True(s.t, s.GetRecord(0).Deletions[0].IsSummary())
-		damagedCount := s.requireNoWrongAnswerFromC(writes)
-		knownbug.ExpectSymptom(s.t, 154, damagedCount > 0, "intact keys in the range of a summary of deletions answer DAMAGED")
+		knownbug.ExpectSymptom(s.t, 154, s.missSummarizedDeletions(false) > 0, "intact keys in the range of a summary of deletions answer DAMAGED")
 	})
 }
 
@@ -43,6 +54,7 @@ func (s *scenario) requireNoWrongAnswerFromC(writes []*sim.Call) (damagedCount i
 	s.t.Helper()
 	present, absent := s.splitByPresence(writes)
 
+	s.RequireReadableSafeKeys()
 	s.a.Wipe()
 	s.b.Wipe()
 	s.startNodes(s.a, s.b, s.c)

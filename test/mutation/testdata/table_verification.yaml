@@ -46,3 +46,15 @@
   replacement: 'false'
   package: operator/triage
   test: TestKeyFileWithoutAFormatRefusesOtherFormats
+- name: copy_applies_the_parts_of_a_summary
+  file: meta/planner/serving_deletion.go
+  text: 'summary.Parts = listSummaryParts(record.Deletions, summary.Sequence)'
+  replacement: ''
+  package: testing/incident
+  test: TestCopyBehindASummaryOfDeletionsServesEveryIntactKey
+- name: report_covers_a_summary_of_deletions
+  file: meta/report/damage.go
+  text: 'deletion.IsSummary() && decision.Problem'
+  replacement: 'false && decision.Problem'
+  package: testing/incident
+  test: TestCopyBehindASummaryOfDeletionsAnswersNothingWrong
