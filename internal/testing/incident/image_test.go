@@ -135,3 +135,17 @@ func TestIncident40LoneImageWaitsForItsMarkHolder(t *testing.T) {
 		s.requireNever(3*time.Second, "a seal below the acknowledged write", s.watchForSeal())
 	})
 }
+
+func TestLoneImageWaitsForAMarkHolderThatIsStarting(t *testing.T) {
+	runMarkScript(t, func(s *scenario, outsider *sim.Node) {
+		s.restoreImageWithMark()
+		s.cutPower(outsider)
+		s.b.Wipe()
+		s.c.Wipe()
+		s.startNodes(s.b, s.c)
+		s.Run(observationPeriod)
+		s.a.Start()
+		s.After(time.Second, outsider.Start)
+		s.requireNever(3*time.Second, "a seal below the acknowledged write", s.watchForSeal())
+	})
+}

@@ -104,3 +104,12 @@ func TestProvisionalDiagnosisNamesTheNodesWithUnreadFiles(t *testing.T) {
 		require.NotEmpty(s.t, s.observeWithoutQuorum(true).Diagnose(nil).Unresponsive)
 	})
 }
+
+func TestServingPartitionWithoutAnyEvidenceHasNoLossReport(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		interceptMessages[*wire.FenceReply](s, anyAddress, sim.Meta, sim.Drop, nil)
+		diagnosis := s.diagnosePartition(0)
+		require.Nil(s.t, diagnosis.Loss)
+		require.Contains(s.t, diagnosis.Reason, "sent no evidence in time")
+	})
+}

@@ -63,4 +63,4 @@
   text: 'l.findSilentServer(found); server != nil'
   replacement: 'l.findSilentServer(found); false'
   package: testing/incident
-  test: TestServingPartitionWithASilentPrimaryHasNoReportOfDecrees
+  test: TestServingPartitionWithoutAnyEvidenceHasNoLossReport

@@ -21,7 +21,7 @@
   text: 'return len(unheard) > 0'
   replacement: 'return false'
   package: testing/incident
-  test: TestIncident40LoneImageWaitsForItsMarkHolder
+  test: TestLoneImageWaitsForAMarkHolderThatIsStarting
 - name: approval_records_unfenced_primary
   file: meta/planner/3_seal.go
   text: 'len(members) < 2'
