@@ -86,6 +86,16 @@ func TestServingPartitionWithASilentPrimaryHasNoReportOfDecrees(t *testing.T) {
 			s.Run(10 * time.Millisecond)
 		}
 		require.Positive(s.t, servingCount)
+
+		s.Filter = func(_, _ sim.Address, message wire.Message) sim.Fate {
+			if reply, isEvidence := message.(*wire.FenceReply); isEvidence && reply.Survey != 0 {
+				return sim.Drop
+			}
+			return sim.Deliver
+		}
+		diagnosis := s.diagnosePartition(0)
+		require.Nil(s.t, diagnosis.Loss)
+		require.Contains(s.t, diagnosis.Reason, "sent no evidence in time")
 	})
 }
 
