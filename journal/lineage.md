@@ -27,7 +27,8 @@ less than 100, and an election less than 200 (`TestLongLineageIsStoredOnceAndThe
 - **Random gaps are not monotonic over lost entries.** A leader that fenced before its first entry was committed could be above its successor for ever. A leader now waits for that
   entry. A promise above the newest leadership of a new epoch is void.
 - **A record can be on the lineage and still be lost.** A forced rebuild keeps the newest *heard* record. Unheard nodes may have sealed and reopened the partition since, under ballots
-  of the same lineage. `spec/reports.pml` has the counterexample. `Record.OmittedBallots` removes those ballots from `own_ballots`.
+  of the same lineage. `spec/reports.pml` has the counterexample. `Record.OmittedBallots` removes those ballots from `own_ballots`. At first such a copy still gave evidence, so an
+  approval sealed at its position and then sent it to quarantine. The ballot of its last entry now decides both.
 - **The replaced members can overtake the rebuilt ones.** With skipped terms their ballots stayed lower. With random gaps, a few elections put them above, and the archive follows the
   highest ballot. So the archive compares lineages before it takes a record.
 - **A checked revision must not be checked again.** A node that adopts the kept lineage still has a confirmed revision of the omitted one, and no longer shows its fork. It would halt

@@ -102,3 +102,17 @@ func (l *Leader) markForeignDisk(request *wire.Register, disk model.DiskRevision
 		request.LastRun, request.FollowsStop, request.ForeignRevision = 0, false, &disk.Newest
 	}
 }
+
+// emptyOmittedEvidence empties the evidence of each copy with entries that a forced rebuild has omitted. The suspended record
+// lacks the seals that would clip them, and an approval sends the copy to quarantine.
+func (l *Leader) emptyOmittedEvidence(evidence []model.Evidence) {
+	for index := range evidence {
+		held := &evidence[index]
+		if int(held.Partition) >= len(l.state.Partitions) {
+			continue
+		}
+		if record := l.getRecord(held.Partition); record.Rebuilt && len(record.OmittedBallots) > 0 && held.GetPrepared().Ballot > record.Ballot {
+			*held = model.Evidence{Partition: held.Partition, Epoch: held.Epoch, Member: held.Member, Promised: held.Promised, Run: held.Run, Tail: model.TailUnbounded}
+		}
+	}
+}

@@ -148,6 +148,7 @@ func (l *Leader) HandleNodeMessage(connection Connection, message wire.Message) 
 			session.exit = *message
 		}
 	case *wire.FenceReply:
+		l.emptyOmittedEvidence(message.Evidence)
 		if isRegistered && message.Survey != 0 {
 			l.collectReply(message.Survey, session.node, message)
 		} else if isRegistered {

@@ -138,6 +138,9 @@ func (n *Node) admitRecord(r *replica.Replica, record *model.Record) bool {
 		r.Resign()
 		return false
 	}
+	if !n.isOutsideLineage(r) && !record.OmittedBallots.Contains(r.GetLastBallot()) {
+		return true // The kept record has all its ballots, so the approval may rest on its evidence.
+	}
 	if last := r.GetLastDecree(); last > 0 {
 		replicaHost{n}.RaiseLastingAlarm(record.Partition, fmt.Sprintf(
 			"this copy reached decree %d under ballot %d, on a branch that `salvor meta rebuild` did not keep; the copy is in quarantine", last, held.Ballot))

@@ -23,3 +23,6 @@ func (r *Replica) precedesForcedRebuild(ballot model.Ballot) bool {
 	omitted := r.record.OmittedBallots
 	return len(omitted) > 0 && ballot <= omitted[len(omitted)-1].Last
 }
+
+// GetLastBallot returns the ballot of the last entry, committed or not.
+func (r *Replica) GetLastBallot() model.Ballot { return r.log.getLast().Ballot }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/replay"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -133,4 +134,32 @@ func (s *scenario) rebuildKeeping(kept *sim.Node) {
 	_, err := s.RunMetaRebuild(api.MetaRebuildRequest{Force: true, Keep: getName(kept)})
 	require.NoError(s.t, err)
 	s.Run(time.Second)
+}
+
+// a and b reopen the partition under the kept leadership, so their record is on the lineage, and the rebuild lacks it.
+func TestApprovalDoesNotRestOnACopyThatItSendsToQuarantine(t *testing.T) {
+	laterWriteCounts := map[string]int{"with writes of the omitted ballot": 3, "without such writes": 0}
+	runVariants(t, sim.Options{Nodes: 5}, laterWriteCounts, func(s *scenario, laterWriteCount int) {
+		s.waitForIdleDisks()
+		s.cutPower(s.listNodesExcept(s.a, s.b)...)
+		s.waitForWriteSet(s.a, s.b)
+		earlier := s.writeKey()
+		s.a.Kill()
+		s.startNodes(s.a)
+		s.waitUntil("the partition has reopened", func() bool { return !s.GetRecord(0).Sealed && s.GetRecord(0).Ballot > earlier.Response.Ballot })
+		s.Run(time.Second)
+		later := s.writeKeys(laterWriteCount)
+		s.rebuildWithout(s.a, s.b)
+		s.startNodes(s.a, s.b)
+		s.Run(time.Second)
+		s.requireValues(s.approveAndWrite(s.diagnosePartition(0).Loss))
+		if laterWriteCount == 0 {
+			s.requireValues(earlier)
+			return
+		}
+		for _, write := range append(later, earlier) {
+			require.Equal(s.t, triage.MatchReceipt, s.matchReceipt(write, time.Time{}))
+		}
+		require.Equal(s.t, replay.OutcomeApplied, s.findReplayOutcome(later[0].Key, 0))
+	})
 }

@@ -160,3 +160,15 @@
   replacement: 'false'
   package: testing/incident
   test: TestBranchThatReturnsAfterAForcedRebuildHidesNoLoss
+- name: lineage_omitted_entries_are_no_evidence
+  file: meta/session.go
+  text: 'l.emptyOmittedEvidence(message.Evidence)'
+  replacement: ''
+  package: testing/incident
+  test: TestApprovalDoesNotRestOnACopyThatItSendsToQuarantine
+- name: lineage_kept_entries_stay
+  file: node/lineage.go
+  text: '!record.OmittedBallots.Contains(r.GetLastBallot())'
+  replacement: 'false'
+  package: testing/incident
+  test: TestApprovalDoesNotRestOnACopyThatItSendsToQuarantine
