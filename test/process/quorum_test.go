@@ -65,6 +65,7 @@ func TestStatusAndStopCheckCoverTheMembers(t *testing.T) {
 }
 
 func TestDiagnosisWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	c := startZonedCluster(t, 2)
 	require.Regexp(t, `zone z0 holds a metadata quorum \(m0, m2\)`, c.waitForStatus(func(*api.Status) bool { return true }).Alarms)
 	requireDiagnosis := func(waitingFor ...string) (dead []model.PartitionID) {
@@ -117,6 +118,7 @@ func TestDiagnosisWithoutAQuorum(t *testing.T) {
 }
 
 func TestMemberThatCannotAppendDoesNotCountTowardTheQuorum(t *testing.T) {
+	t.Parallel()
 	t.Run("follower is killed", func(t *testing.T) { verifyQuorumWithFullMember(t, false) })
 	t.Run("leader is killed", func(t *testing.T) { verifyQuorumWithFullMember(t, true) })
 }

@@ -12,6 +12,7 @@ import (
 )
 
 func TestNodeWritesNothingIntoTheMountPointOfItsUnmountedDisk(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	mountPoint := c.GetDataDirectory("n0")
 	disk := mountPoint + ".unmounted"

@@ -71,6 +71,7 @@ func (c *cluster) findDisagreement(page *webtest.Page) string {
 var advancingTimePattern = regexp.MustCompile(`\.\d{3}Z|silent by \d`)
 
 func TestPageAgreesWithTheCommandsThroughAPowerEvent(t *testing.T) {
+	t.Parallel()
 	c := startZonedCluster(t, 3)
 	_, port, _ := strings.Cut(porttest.ReserveAddress(t), ":")
 	server, address := c.startWebServer(port)
