@@ -1,8 +1,8 @@
 # shellcheck shell=bash
 # Defines the lanes. A lane is a function run_NAME_lane, which has core_count cores to itself.
 
-# NAME:CORE_COUNT, in the order in which the lanes start as cores become free.
-readonly lanes=(promises:12 mutants:8 tests:12 race:8 overload:4 simulations:12 static:4 upgrade:4)
+# NAME:CORE_COUNT, in the order in which the lanes start as cores become free: the longest first.
+readonly lanes=(race:10 mutants:10 tests:12 promises:12 simulations:10 upgrade:6 overload:4 static:4)
 
 readonly last_release=56ceeca
 # Packages that have no goroutines or only drive other processes, in which the race detector can find nothing.

@@ -17,7 +17,7 @@ const (
 )
 
 // ballast raises the heap size at which a collection starts. It is never touched, so it takes no physical memory.
-var ballast []byte
+var ballast []byte //nolint:unused // It only has to stay reachable.
 
 // ConfigureProcess discards logs, tunes the garbage collector, and yields the CPU to tests that have real timeouts.
 func ConfigureProcess() {
