@@ -1,4 +1,4 @@
-# A fully archived dead partition shows a gap (row 257, open)
+# A fully archived dead partition shows a gap (row 257)
 
 **Found by** a review, which noted that this documented behaviour had no known issue.
 
@@ -16,7 +16,8 @@ for the store or the metadata service would separate the runs, and neither is on
 That also refutes the earlier plan, in which the leader states in the archive that the partition has had no later server. The statement is true in both runs, and so
 is "the archive reaches the leader's committed point".
 
-**Not covered by that argument:** a dead partition whose end is proven, because it is sealed or awaits `salvor recover`. The leader could state that end in the
-archive. That needs a new message and a new field of the format, and was not built. Such a gap ends with the recovery.
+**Fix for a sealed partition.** Every 3 s the leader sends the dead, sealed partitions with their positions and its time to two nodes, whose batches carry them. A reader
+counts that as an upload of the partition if the archive ends at that position. Archiving the sealed record once lost: the partition can open again under a server that misses the store.
 
-**Tests.** `TestFullyArchivedDeadPartitionShowsAnArchiveGap`, an expected failure, is the first run. `TestDeadPartitionWithAnUnreportedWriteShowsAnArchiveGap` is the second.
+**Tests.** `TestUnsealedDeadPartitionShowsAnArchiveGap` is the first run, and `TestDeadPartitionWithAnUnreportedWriteShowsAnArchiveGap` the second.
+`TestSealedDeadPartitionShowsAGapOnlyIfTheArchiveMayLackAWrite` covers the fix.

@@ -39,6 +39,8 @@ type archiveReadState struct {
 	// hasLastReadFailed is the outcome of each node's last read, of any partition.
 	hasLastReadFailed    map[model.NodeID]bool
 	lastSuccessfulReader *model.NodeID
+	// nextSealedEndsAt is when the leader repeats its wire.SealedEnds.
+	nextSealedEndsAt time.Duration
 }
 
 func (s *archiveReadState) recordOutcome(reader model.NodeID, reply *wire.TaskReply) {

@@ -207,6 +207,7 @@ func (l *Leader) tick() {
 	}
 	l.tickHandoffs()
 	l.tickTableVerification()
+	l.tickSealedEnds()
 	l.stopRefutedPartitions()
 	if l.now >= l.nextProgressAt && !l.halted {
 		l.command.Progress, l.progress = append(l.command.Progress, l.progress...), nil

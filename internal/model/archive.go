@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-//msgp:vartuple BacklogHeader RestoreSource TermRange
+//msgp:vartuple SealedEnd BacklogHeader RestoreSource TermRange
 //msgp:ignore ArchiveLocation
 
 const (
@@ -104,6 +104,12 @@ func (r *Retention) UnmarshalText(text []byte) error {
 		*r = 0
 	}
 	return nil
+}
+
+// SealedEnd is the last position of a sealed partition.
+type SealedEnd struct {
+	Partition PartitionID
+	Position  Position
 }
 
 // BacklogHeader is a log record about the unarchived entries that a checkpoint at Last has replaced.

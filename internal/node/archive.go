@@ -117,6 +117,12 @@ func (n *Node) handleArchiveProgress(from model.NodeID, message *wire.ArchivePro
 	}
 }
 
+func (n *Node) handleSealedEnds(message *wire.SealedEnds) {
+	if n.archive.archiver != nil {
+		n.archive.archiver.SetSealedEnds(message)
+	}
+}
+
 func (n *Node) getArchiveStats() (stats *wire.ArchiveStats) {
 	if n.archive.archiver != nil {
 		stats = n.archive.archiver.GetStats()

@@ -93,6 +93,8 @@ func (n *Node) HandleMetaMessage(message wire.Message) {
 		}
 	case *wire.Task:
 		n.handleTask(message)
+	case *wire.SealedEnds:
+		n.handleSealedEnds(message)
 	case *wire.VerifyTables:
 		n.getTableVerifier().RequestPartitions(message.Partitions, message.IsUrgent)
 	}

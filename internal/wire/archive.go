@@ -2,7 +2,7 @@ package wire
 
 import "github.com/pinecrest-freight/salvor/internal/model"
 
-//msgp:vartuple ArchiveStats ArchiveProgress ArchiveCursor
+//msgp:vartuple SealedEnds ArchiveStats ArchiveProgress ArchiveCursor
 
 // ArchiveStats describes the uploads of a node's current run.
 type ArchiveStats struct {
@@ -26,4 +26,10 @@ type ArchiveProgress struct {
 type ArchiveCursor struct {
 	Partition     model.PartitionID
 	Start, Stored model.Position
+}
+
+// SealedEnds asks a node to archive that partitions had no later entry at the wall time Time. It needs model.SealedEndsVersion.
+type SealedEnds struct {
+	Time int64
+	Ends []model.SealedEnd
 }

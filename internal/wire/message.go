@@ -34,7 +34,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[PeerProbe](),
 	reflect.TypeFor[Revocations](),
 	reflect.TypeFor[CommitReport](),
-	reflect.TypeFor[VerifyTables](), reflect.TypeFor[ExitReport](),
+	reflect.TypeFor[VerifyTables](), reflect.TypeFor[ExitReport](), reflect.TypeFor[SealedEnds](),
 	reflect.TypeFor[ArchiveProgress](),
 	reflect.TypeFor[HoldRequest](), reflect.TypeFor[HoldReply](), reflect.TypeFor[HeldLogRequest](), reflect.TypeFor[HeldLogReply](),
 }

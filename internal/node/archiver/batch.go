@@ -7,14 +7,16 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
 	// batchInterval is one second, less half a tick.
 	batchInterval = 950 * time.Millisecond
 	// idleBatchInterval spaces the empty batches, which find a failed store and carry the cluster time.
-	idleBatchInterval = 10 * time.Second
-	maxBatchSize      = 16 << 20
+	idleBatchInterval  = 10 * time.Second
+	sealedEndsLifetime = 15 * time.Second
+	maxBatchSize       = 16 << 20
 	// entryOverhead approximates the encoded size of an entry without its key and values.
 	entryOverhead = 64
 	// A node may have one thread, which the encoding of a batch would otherwise take from the writes for 6 ms (journal/archive.md).
@@ -36,6 +38,9 @@ type batchState struct {
 	announcedNodeCount             int
 	clusterTime, storedClusterTime model.ClusterTime
 	revision                       model.Revision
+	// sealed is repeated by each batch until sealedEndsLifetime after sealedReceivedAt, since a reader takes only the newest.
+	sealed           wire.SealedEnds
+	sealedReceivedAt time.Duration
 	// storedGeneration is the newest sync that a stored batch has followed.
 	storedGeneration uint64
 	writtenBytes     int64
@@ -50,6 +55,11 @@ type batchPart struct {
 	committed model.Decree
 }
 
+// SetSealedEnds has the next batches store message.
+func (a *Archiver) SetSealedEnds(message *wire.SealedEnds) {
+	a.batches.sealed, a.batches.sealedReceivedAt = *message, a.env.Now()
+}
+
 func (a *Archiver) maybeStartBatch() {
 	state, now := &a.batches, a.env.Now()
 	isRequested := state.storedGeneration != a.sync.generation || a.isSyncAwaitingBatch() || a.isBacklogLarge()
@@ -58,7 +68,7 @@ func (a *Archiver) maybeStartBatch() {
 	}
 	parts, isFull := a.collectParts()
 	hasNews := isRequested || state.announcedNodeCount == 0 || len(parts) > 0 || state.clusterTime > state.storedClusterTime || state.failure.err != nil
-	if hasNews || a.hasUnlistedStream() || now >= state.startedAt+min(idleBatchInterval, a.getAuditInterval()) {
+	if hasNews || state.sealedReceivedAt > state.startedAt || a.hasUnlistedStream() || now >= state.startedAt+min(idleBatchInterval, a.getAuditInterval()) {
 		a.startBatch(parts, isFull)
 	}
 }
@@ -113,6 +123,9 @@ func countWrittenBytes(entries []model.Entry) (size int64) {
 // newBatchHeader describes the streams as they are once parts are stored. It also returns those that it lists.
 func (a *Archiver) newBatchHeader(parts []batchPart, isFull bool) (header *archive.LogHeader, served []*stream) {
 	header = &archive.LogHeader{ClusterTime: a.batches.clusterTime, Revision: a.batches.revision}
+	if state := &a.batches; a.env.Now() < state.sealedReceivedAt+sealedEndsLifetime {
+		header.SealedEnds, header.SealedAt = state.sealed.Ends, state.sealed.Time
+	}
 	if !isFull {
 		header.CompleteAt = a.env.GetWallTime()
 	}

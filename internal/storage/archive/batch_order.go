@@ -14,6 +14,9 @@ type batchTime struct {
 	revision    model.Revision
 	clusterTime model.ClusterTime
 	wallTime    int64
+	// sealedEnds and sealedAt are as in LogHeader.
+	sealedEnds []model.SealedEnd
+	sealedAt   int64
 }
 
 func compareBatchTimes(a, b batchTime) int {
@@ -26,7 +29,7 @@ func (h *LogHeader) getTime() batchTime {
 	for index := range h.Chunks {
 		entryTime = max(entryTime, h.Chunks[index].Time)
 	}
-	return batchTime{h.Revision, h.ClusterTime, cmp.Or(h.CompleteAt, entryTime)}
+	return batchTime{h.Revision, h.ClusterTime, cmp.Or(h.CompleteAt, entryTime), h.SealedEnds, h.SealedAt}
 }
 
 // readRunEnds takes a result of listBatches.
@@ -86,13 +89,22 @@ func (u LastUploads) GetClusterTime() (highest model.ClusterTime) {
 	return highest
 }
 
-// GetLead returns for how long nodes went on uploading after the last server of the partition. A batch with an older revision
+// GetLead returns for how long nodes went on uploading after the last statement about the end of the partition. A batch with an older revision
 // shows no later upload, whatever its wall time is.
 func (u LastUploads) GetLead(index *Index) (lead time.Duration) {
 	served := index.current.Load().lastServed
+	statedAt := cmp.Or(served.wallTime, index.GetEnd().Time)
+	for _, last := range u.times {
+		sealed, isSealed := slices.BinarySearchFunc(last.sealedEnds, index.current.Load().partition, func(end model.SealedEnd, partition model.PartitionID) int {
+			return cmp.Compare(end.Partition, partition)
+		})
+		if isSealed && last.sealedEnds[sealed].Position == index.GetEnd().Position && !served.revision.IsAfter(last.revision) {
+			statedAt = max(statedAt, last.sealedAt)
+		}
+	}
 	for _, last := range u.times {
 		if !served.revision.IsAfter(last.revision) {
-			lead = max(lead, time.Duration(last.wallTime-cmp.Or(served.wallTime, index.GetEnd().Time)))
+			lead = max(lead, time.Duration(last.wallTime-statedAt))
 		}
 	}
 	return lead

@@ -31,6 +31,9 @@ type LogHeader struct {
 	CompleteAt int64
 	// Revision is that of the last assignment of the writer of a batch. It needs model.ArchiveBacklogVersion.
 	Revision model.Revision
+	// SealedEnds, in the order of partitions, and SealedAt are a wire.SealedEnds.
+	SealedEnds []model.SealedEnd
+	SealedAt   int64
 }
 
 // Cursor is the last entry that a server has passed to this batch or an earlier object. It reveals the loss of that object.

@@ -185,8 +185,8 @@ func (z *Cursor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
 	for za0001 := range z.Chunks {
 		o, err = z.Chunks[za0001].MarshalMsg(o)
@@ -229,6 +229,15 @@ func (z *LogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Revision")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SealedEnds)))
+	for za0004 := range z.SealedEnds {
+		o, err = z.SealedEnds[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SealedEnds", za0004)
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, z.SealedAt)
 	return
 }
 
@@ -354,6 +363,35 @@ func (z *LogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SealedEnds")
+			return
+		}
+		if cap(z.SealedEnds) >= int(zb0006) {
+			z.SealedEnds = (z.SealedEnds)[:zb0006]
+		} else {
+			z.SealedEnds = make([]model.SealedEnd, zb0006)
+		}
+		for za0004 := range z.SealedEnds {
+			bts, err = z.SealedEnds[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SealedEnds", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SealedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SealedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -380,6 +418,10 @@ func (z *LogHeader) Msgsize() (s int) {
 	for za0003 := range z.Cursors {
 		s += 1 + z.Cursors[za0003].Ballot.Msgsize() + z.Cursors[za0003].Decree.Msgsize()
 	}
-	s += msgp.Int64Size + z.Revision.Msgsize()
+	s += msgp.Int64Size + z.Revision.Msgsize() + msgp.ArrayHeaderSize
+	for za0004 := range z.SealedEnds {
+		s += z.SealedEnds[za0004].Msgsize()
+	}
+	s += msgp.Int64Size
 	return
 }

@@ -40,3 +40,9 @@
   replacement: '&syscall.Statfs_t{}) == nil && false'
   package: storage/archive/objectstore
   test: TestRepeatedEIOOfAReachableDirectoryIsDamage
+- name: sealed_end_needs_the_archived_position
+  file: storage/archive/batch_order.go
+  text: 'last.sealedEnds[sealed].Position == index.GetEnd().Position'
+  replacement: 'sealed >= 0'
+  package: testing/incident
+  test: TestSealedDeadPartitionShowsAGapOnlyIfTheArchiveMayLackAWrite
