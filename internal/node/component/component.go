@@ -34,3 +34,24 @@ type Shared struct {
 	// RestoreFlushSize is the size of entries from the archive at which an assembler writes a table.
 	RestoreFlushSize int64
 }
+
+// RetryInterval is how long a replica waits for an answer before it repeats a message.
+const RetryInterval = 300 * time.Millisecond
+
+// View is a component's read access to its replica.
+type View interface {
+	GetPartition() model.PartitionID
+	// GetRecord returns the newest known record, or nil.
+	GetRecord() *model.Record
+	// GetGrant returns the role that the replica holds now, under GetBallot.
+	GetGrant() model.Copy
+	GetBallot() model.Ballot
+	// GetManifest returns the current checkpoint.
+	GetManifest() *model.Manifest
+	GetCommittedDecree() model.Decree
+	GetLastDecree() model.Decree
+	// GetEntriesThrough returns the entries after the checkpoint, up to decree.
+	GetEntriesThrough(decree model.Decree) []model.Entry
+	// HasDataThrough reports whether a checkpoint at decree replaces tables or writes of the replica.
+	HasDataThrough(decree model.Decree) bool
+}

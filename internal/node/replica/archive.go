@@ -18,8 +18,6 @@ import (
 const (
 	// archiveDelay is how long an assembler gives the other copies before it asks the archive, and the pause after a failure.
 	archiveDelay = time.Second
-	// maxArchiveDonationSize bounds how long one donation occupies the event loop.
-	maxArchiveDonationSize = 256 << 10
 	// The archive's log can exceed the memory. An assembler logs up to 1/loggedSizeDivisor of Environment.RestoreFlushSize, and
 	// stages the rest.
 	loggedSizeDivisor = 8
@@ -66,8 +64,8 @@ func (r *Replica) getRestoredReplica() *Replica {
 func (r *Replica) FindSourceRecord() *model.Record {
 	source := r.env.Identity.Definition.GetRestoreSource()
 	usesSource := source.HoldsHistory(r.record)
-	if r.primary != nil && len(r.primary.checkpoints.salvage.attempts) > 0 {
-		usesSource = r.primary.checkpoints.salvage.attempts[0].usesSource
+	if r.primary != nil && r.primary.salvager.HasAttempt() {
+		usesSource = r.primary.salvager.IsReadingRestoreSource()
 	} else if source != nil && r.assembly != nil && r.assembly.restore.usesOtherArchive && r.env.Identity.Definition.Settings.Archive != "" {
 		usesSource = !usesSource
 	}
@@ -85,32 +83,8 @@ func (r *Replica) newArchiveDonor() *archive.Donor {
 	return nil
 }
 
-// readArchive calls done with donor's answer to request. After an error, which it reports, the reply is empty.
-func (r *Replica) readArchive(donor *archive.Donor, request archive.DonationRequest, done func(*wire.EntryReply, error)) {
-	reply := &wire.EntryReply{Committed: ^model.Decree(0)} // The archive has only committed entries.
-	var err error
-	request.MaxSize = int(min(maxArchiveDonationSize, r.env.RestoreFlushSize))
-	r.env.Go(func() { reply.Checkpoint, reply.Entries, err = donor.ReadDonation(request) }, func() {
-		if err != nil {
-			// The cause is not wrapped, because an EIO or ENOSPC of the store says nothing about this node's disk.
-			r.env.ReportError(r.partition, fmt.Errorf("read the archive: %s", err.Error()))
-		} else {
-			r.checkArchiveMount(donor)
-		}
-		done(reply, err)
-	})
-}
-
 // HasArchiveFailed reports whether the replica is an assembler to which the archive does not supply the next entry.
 func (r *Replica) HasArchiveFailed() bool { return r.assembly != nil && r.assembly.restore.hasFailed }
-
-// findSuppliedFetch returns the fetch of a checkpoint, unless there is none or no holder has its tables.
-func (r *Replica) findSuppliedFetch() *tableFetch {
-	if fetch := r.tables.checkpoint; fetch != nil && (fetch.isAdopting || r.env.Tables.HasSource(r.partition, fetch.manifest)) {
-		return fetch
-	}
-	return nil
-}
 
 func (r *Replica) postponeArchive() { r.assembly.restore.askAt = r.env.Now() + archiveDelay }
 
@@ -130,8 +104,8 @@ func (r *Replica) maybeAskArchive(after, through model.Decree) {
 		}
 	}
 	state.isReading = true
-	r.readArchive(state.donor, archive.DonationRequest{After: after, Through: through}, func(reply *wire.EntryReply, err error) {
-		r.env.Tables.PaceArchiveEntries(getEntriesSize(reply.Entries), r.tables.isNewCopy || r.grant.Second, func() {
+	r.env.ReadArchive(r.partition, state.donor, archive.DonationRequest{After: after, Through: through}, func(reply *wire.EntryReply, err error) {
+		r.env.Tables.PaceArchiveEntries(getEntriesSize(reply.Entries), r.installer.IsNewCopy() || r.grant.Second, func() {
 			if state.isReading = false; r.assembly == assembly && !assembly.complete {
 				r.handleArchiveReply(reply, err)
 			}
@@ -161,7 +135,7 @@ func (r *Replica) handleArchiveReply(reply *wire.EntryReply, err error) {
 	if state.hasFailed = outcome == donationUseless && err == nil; outcome == donationAppended {
 		state.hasEntries = true
 		r.continueAssembly()
-	} else if outcome == donationUseless || r.tables.checkpoint == nil {
+	} else if outcome == donationUseless || !r.installer.IsFetchingCheckpoint() {
 		state.donor, state.askAt, state.usesOtherArchive = nil, r.env.Now()+archiveDelay, !state.usesOtherArchive
 	}
 }
@@ -169,15 +143,15 @@ func (r *Replica) handleArchiveReply(reply *wire.EntryReply, err error) {
 // isRestoreFlushDue also holds at the end for a pending install, since the archive has few of the tables that its log installs.
 func (r *Replica) isRestoreFlushDue() bool {
 	state, restored := &r.assembly.restore, r.getRestoredReplica()
-	isStaged, installs := restored.GetLastDecree() > r.GetLastDecree(), r.tables.installs
+	isStaged, installs := restored.GetLastDecree() > r.GetLastDecree(), r.installer.ListPending()
 	switch {
-	case !state.hasEntries || state.isFlushing || r.tables.checkpoint != nil || len(r.log.damaged) > 0 || !r.env.HasSpace():
+	case !state.hasEntries || state.isFlushing || r.installer.IsFetchingCheckpoint() || len(r.log.damaged) > 0 || !r.env.HasSpace():
 		return false
 	case restored.GetLastDecree() < r.assembly.target.Decree:
 		return restored != r && (restored.GetMemorySize() > r.env.RestoreFlushSize || isStaged && state.hasFailed)
 	default:
-		lacksTables := len(installs) > 0 && !r.env.Tables.HasFiles(r.partition, installs[len(installs)-1].manifest)
-		return isStaged || lacksTables && r.log.getLast() == r.assembly.target && len(r.listDeletions()) == 0
+		lacksTables := len(installs) > 0 && !r.env.Tables.HasFiles(r.partition, installs[len(installs)-1])
+		return isStaged || lacksTables && r.log.getLast() == r.assembly.target && !r.deletions.HasPending()
 	}
 }
 
@@ -190,8 +164,8 @@ func (r *Replica) flushRestoredEntries() {
 	id := model.FileID{Ballot: r.grantBallot, Sequence: uint64(r.env.Identity.Run) + r.env.restoreFlushCount*transfer.ReservedSequenceCount}
 	request := restored.newBuildRequest(base, end, id)
 	// The entries that follow may have keys that a later deletion covers.
-	if !slices.ContainsFunc(r.listDeletions(), func(pending deletion) bool { return pending.through > end }) {
-		restored.applyDeletions(&request)
+	if !r.deletions.HasPendingAfter(end) {
+		restored.deletions.ApplyDeletions(&request)
 	}
 	assembly.restore.isFlushing = true
 	r.env.Tables.Build(r.partition, request, func(manifest *model.Manifest, err error) {
@@ -205,8 +179,15 @@ func (r *Replica) flushRestoredEntries() {
 		if r.log.manifest == base && restored.log.getPrefixPosition(restored.log.countThrough(end)) == manifest.Position {
 			r.switchManifest(manifest)
 			restored.log.setManifest(manifest)
-			r.applyInstalls()
+			r.installer.ApplyInstalls()
 		}
 		r.continueAssembly()
 	})
+}
+
+// NoteArchivePosition tells a primary that the node has read decree from source for the leader.
+func (r *Replica) NoteArchivePosition(source *archive.Archive, decree model.Decree) {
+	if r.primary != nil {
+		r.primary.salvager.NoteArchivePosition(source, decree)
+	}
 }

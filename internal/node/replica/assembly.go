@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/component"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -61,7 +62,7 @@ func (r *Replica) continueAssembly() {
 	if len(assembly.donors) == 0 {
 		assembly.donors = r.listDonors()
 	}
-	assembly.retryAt = r.env.Now() + retryInterval
+	assembly.retryAt = r.env.Now() + component.RetryInterval
 	if !r.env.HasSpace() {
 		return
 	}
@@ -69,10 +70,10 @@ func (r *Replica) continueAssembly() {
 	if damagedThrough := r.log.getDamagedThrough(); damagedThrough != 0 {
 		through = damagedThrough
 	}
-	switch fetch := r.findSuppliedFetch(); {
-	case fetch == nil:
+	switch source, isSupplied := r.installer.FindCheckpointSource(); {
+	case !isSupplied:
 		r.maybeAskArchive(intactEnd, through)
-	case fetch.source == model.ArchiveNode:
+	case source == model.ArchiveNode:
 		return // A donor's older checkpoint would replace it.
 	default:
 		r.postponeArchive()
@@ -100,7 +101,7 @@ func (r *Replica) listDonors() []model.NodeID {
 func (r *Replica) tickAssembly(now time.Duration) {
 	if assembly := r.assembly; !assembly.complete && now >= assembly.retryAt {
 		assembly.failureCount = 0
-		if len(assembly.donors) > 0 && r.tables.checkpoint == nil {
+		if len(assembly.donors) > 0 && !r.installer.IsFetchingCheckpoint() {
 			assembly.donors = assembly.donors[1:]
 		}
 		r.continueAssembly()
@@ -126,9 +127,9 @@ func (r *Replica) maybeFinishAssembly() {
 		return
 	}
 	assembly.complete = true
-	r.cancelCheckpointFetch()
+	r.installer.CancelCheckpointFetch()
 	r.advanceCommitted(assembly.target.Decree)
-	r.applyInstalls()
+	r.installer.ApplyInstalls()
 	r.saveState()
 	r.env.ScheduleChanges(r)
 }
@@ -150,7 +151,7 @@ func (r *Replica) commitSeal() {
 // HandleEntryReply takes a node's donation.
 func (r *Replica) HandleEntryReply(from model.NodeID, reply *wire.EntryReply) {
 	if reply.Epoch == salvageEpoch && r.primary != nil {
-		r.acceptSalvageDonation(from, reply.Checkpoint, reply.Entries)
+		r.primary.salvager.AcceptDonation(from, reply.Checkpoint, reply.Entries)
 	}
 	if r.grant.Role == model.RoleRetired && reply.Epoch == r.grant.Since {
 		r.compareHistory(reply)
@@ -194,7 +195,7 @@ func (r *Replica) acceptDonation(from model.NodeID, reply *wire.EntryReply) dona
 		return donationUseless
 	}
 	if reply.Checkpoint != nil && isValid(reply.Checkpoint.Position) && reply.Checkpoint.Position.Decree > r.log.getIntactEnd() {
-		r.fetchCheckpoint(reply.Checkpoint, from, r.continueAssembly)
+		r.installer.FetchCheckpoint(reply.Checkpoint, from, r.continueAssembly)
 		return donationReplacesLog
 	}
 	entries := reply.Entries

@@ -95,7 +95,7 @@ func (r *Replica) retainReleasedEntries(next *model.Manifest) {
 	count := r.log.countThrough(next.Position.Decree)
 	// A learner gets the result of a salvage or an approval as a checkpoint.
 	isIntact := r.log.getIntactEnd() >= next.Position.Decree && r.log.getPrefixPosition(count) == next.Position &&
-		next.DeletionSequence == r.log.manifest.DeletionSequence && !r.hasLostBlocks()
+		next.DeletionSequence == r.log.manifest.DeletionSequence && !r.damage.HasLostBlocks()
 	for _, follower := range r.primary.followers {
 		state := &follower.catchUp
 		retained, neededAfter := state.retained, max(state.checkpointDecree, follower.received)

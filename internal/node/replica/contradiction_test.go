@@ -70,6 +70,6 @@ func TestAssemblerTakesNoCheckpointBeyondItsSeal(t *testing.T) {
 	r, history := newTestReplica(t), newHistory(1, testBallot+1)
 	r.ApplyRecord(newSealedRecord(history[0]))
 	r.HandleEntryReply(1, &wire.EntryReply{Epoch: r.record.Epoch, Checkpoint: &model.Manifest{Position: history[1].Position()}})
-	require.Nil(t, r.tables.checkpoint)
+	require.False(t, r.installer.IsFetchingCheckpoint())
 	require.Nil(t, r.host.contradiction)
 }

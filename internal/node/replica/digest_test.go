@@ -79,7 +79,7 @@ func TestAssemblerUsesNoVoidDonation(t *testing.T) {
 	r := newTestReplica(t)
 	r.ApplyRecord(record)
 	r.HandleEntryReply(1, &wire.EntryReply{Epoch: record.Epoch, Checkpoint: &model.Manifest{Position: donated[1].Position()}})
-	require.Nil(t, r.tables.checkpoint)
+	require.False(t, r.installer.IsFetchingCheckpoint())
 	r.HandleEntryReply(1, &wire.EntryReply{Epoch: record.Epoch, Entries: donated})
 	require.EqualValues(t, 1, r.GetLastDecree())
 }

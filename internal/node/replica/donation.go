@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/component"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -76,12 +77,8 @@ func (r *Replica) donateEntries(to model.NodeID, request wire.EntryRequest, log 
 // appendChainedEntries appends each of entries that its digest proves to follow the end of the log.
 func (l *entryLog) appendChainedEntries(partition model.PartitionID, entries []model.Entry) {
 	for index := range entries {
-		if entry := &entries[index]; isChained(partition, l.getLast(), entry) {
+		if entry := &entries[index]; component.IsChained(partition, l.getLast(), entry) {
 			l.appendEntry(*entry, 0)
 		}
 	}
-}
-
-func isChained(partition model.PartitionID, previous model.Position, entry *model.Entry) bool {
-	return entry.PreviousDecree() == previous.Decree && entry.Digest == entry.ComputeDigest(partition, previous.Digest)
 }

@@ -22,9 +22,9 @@ func (r *Replica) evaluateWrite(write *waitingWrite) {
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the seal that voids an earlier attempt is not on two disks yet"})
 	case outcome == kv.OutcomeUnchanged:
 		r.finishRead(write.caller, r.grantBallot, result.Barrier, result.Response, nil)
-	case outcome == kv.OutcomeDelete && !r.admitDelete(len(write.Entry.Key), result.StoredSize):
+	case outcome == kv.OutcomeDelete && !r.primary.checkpoints.AdmitDelete(len(write.Entry.Key), result.StoredSize):
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the disks are full, and a merge must first apply the earlier deletes"})
-	case outcome == kv.OutcomeRewrite && !r.admitRewrite(len(write.Entry.Key)+result.StoredSize):
+	case outcome == kv.OutcomeRewrite && !r.primary.checkpoints.AdmitRewrite(len(write.Entry.Key)+result.StoredSize):
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the disks are full, and a merge must first free the values of earlier expiries"})
 	default:
 		if write.caller.Size += result.AddedSize; result.AddedSize > 0 && !r.env.AddPendingBytes(result.AddedSize) {

@@ -60,7 +60,7 @@ func (r *Replica) GetEvidence(epoch model.Epoch, member model.Member) model.Evid
 // listReportedBlocks returns the lost blocks of the checkpoint, and those of the install that is about to replace it.
 func (r *Replica) listReportedBlocks() []model.LostBlock {
 	lost := r.getLostBlocks()
-	if installed := r.findCommittedInstall(); installed != nil && r.assembly == nil {
+	if installed := r.installer.FindCommittedInstall(); installed != nil && r.assembly == nil {
 		lost = append(lost, r.env.Tables.GetLostBlocks(r.partition, installed)...)
 		slices.SortStableFunc(lost, model.LostBlock.Compare)
 	}

@@ -1,10 +1,7 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -30,7 +27,7 @@ func (r *Replica) becomeFollower() {
 		r.saveState()
 		r.follower.grantLSN = r.stateLSN
 	}
-	r.applyInstalls() // The end of the previous role cancelled the fetch of a committed install.
+	r.installer.ApplyInstalls() // The end of the previous role cancelled the fetch of a committed install.
 	r.requestResend()
 }
 
@@ -63,16 +60,10 @@ func (r *Replica) sendAck() {
 	if r.env.IsUnconfirmed {
 		ack.Prepared = min(ack.Prepared, follower.acknowledged)
 	}
-	if r.lacksSpaceForMerge() {
+	if r.installer.LacksSpaceForMerge() {
 		ack.Prepared = 0
 	}
-	for _, offer := range r.tables.offers {
-		if offer.done && r.addsLostBlocks(r.getJobOutput(offer)) {
-			ack.Damaged = append(ack.Damaged, offer.id)
-		} else if offer.done {
-			ack.Fetched = append(ack.Fetched, offer.id)
-		}
-	}
+	r.installer.ReportOffers(&ack)
 	outbox := r.env.GetOutbox(follower.primary.Node, 0)
 	outbox.Acks = append(outbox.Acks, ack)
 	follower.next, follower.pending, follower.acknowledged = wire.Ack{Check: ack.Check}, false, r.prepared
@@ -96,11 +87,11 @@ func (r *Replica) HandlePrepare(from model.NodeID, run model.RunID, prepare *wir
 	}
 	if prepare.Checkpoint != nil {
 		if prepare.Checkpoint.Position.Decree > r.log.getIntactEnd() {
-			if r.mustAwaitMerge(prepare.Checkpoint, prepare.LiveSize) {
+			if r.installer.MustAwaitMerge(prepare.Checkpoint, prepare.LiveSize) {
 				follower.next.LowSpace = true
 				r.deleteAbandonedTables()
 			} else {
-				r.fetchCheckpoint(prepare.Checkpoint, from, r.requestResend)
+				r.installer.FetchCheckpoint(prepare.Checkpoint, from, r.requestResend)
 			}
 			return
 		}
@@ -110,10 +101,10 @@ func (r *Replica) HandlePrepare(from model.NodeID, run model.RunID, prepare *wir
 		r.learnCommitted(prepare.Committed) // The entries store the committed point. A learner's log may still prove to diverge.
 	}
 	entries := prepare.Entries
-	if r.lacksSpaceForMerge() {
+	if r.installer.LacksSpaceForMerge() {
 		entries = nil
 	} else if prepare.Probe && r.grant.Role == model.RoleLearner {
-		r.applyInstalls()
+		r.installer.ApplyInstalls()
 	}
 	result := r.acceptEntries(entries)
 	if r.grant.Role == model.RoleLearner {
@@ -135,7 +126,7 @@ func (r *Replica) HandlePrepare(from model.NodeID, run model.RunID, prepare *wir
 		r.saveCommitted()
 	}
 	if len(prepare.Offers) > 0 {
-		r.fetchOffers(prepare.Offers, from)
+		r.installer.FetchOffers(prepare.Offers, from)
 	}
 }
 
@@ -143,40 +134,5 @@ func (r *Replica) HandlePrepare(from model.NodeID, run model.RunID, prepare *wir
 func (r *Replica) learnCommitted(committed model.Decree) {
 	if committed > r.committed {
 		r.advanceCommitted(r.log.getPrefixPosition(r.log.countThrough(min(committed, r.log.getIntactEnd()))).Decree)
-	}
-}
-
-// fetchOffers starts to fetch the new offers, and forgets those that the primary no longer lists.
-func (r *Replica) fetchOffers(offers []wire.Offer, source model.NodeID) {
-	hasAbandoned := false
-	r.tables.offers = slices.DeleteFunc(r.tables.offers, func(fetch *tableFetch) bool {
-		withdrawn := !slices.ContainsFunc(offers, func(offer wire.Offer) bool { return offer.ID == fetch.id })
-		if withdrawn {
-			hasAbandoned = hasAbandoned || !fetch.done
-			fetch.cancel()
-		}
-		return withdrawn
-	})
-	if hasAbandoned {
-		defer r.deleteAbandonedTables()
-	}
-	for _, offer := range offers {
-		if offer.Manifest == nil || slices.ContainsFunc(r.tables.offers, func(fetch *tableFetch) bool { return fetch.id == offer.ID }) {
-			continue
-		}
-		// The output of a merge has no position. Nothing waits for it, and the primary repeats its offer.
-		if offer.Manifest.Position.Decree == 0 && !r.env.Tables.HasSpaceForMerge(r.env.Tables.CountMissingBytes(r.partition, offer.Manifest)) {
-			continue
-		}
-		fetch := r.startFetch(offer.Manifest, source, transfer.Checkpoint, func(fetch *tableFetch) {
-			if fetch.done {
-				r.follower.next.LowSpace = r.env.Tables.IsSpaceLow(r.log.manifest)
-				r.forceAck()
-			} else {
-				r.tables.offers = slices.DeleteFunc(r.tables.offers, func(other *tableFetch) bool { return other == fetch })
-			}
-		})
-		fetch.id = offer.ID
-		r.tables.offers = append(r.tables.offers, fetch)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/kv"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/checkpoint"
 	"github.com/pinecrest-freight/salvor/internal/node/component"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -83,7 +84,7 @@ type Environment struct {
 	// restoreFlushCount makes the file identifiers of each assembler's flush unique within the run.
 	restoreFlushCount uint64
 	retries           retrySet
-	mergeTurn         mergeTurn
+	mergeTurn         checkpoint.MergeTurn
 	// retainers includes each primary that retains entries for a learner.
 	retainers []*Replica
 	// scratch spares an allocation for each stored entry.

@@ -42,7 +42,7 @@ func (r *Replica) addLostEntries(base *model.Manifest) *model.Manifest {
 // replaceLostEntries applies Record.LostEntries to the clipped log. That includes intact entries, which a copy has if it
 // was absent at the approval: all copies of one position must give the same answers.
 func (r *Replica) replaceLostEntries() {
-	r.tables.installs = slices.DeleteFunc(r.tables.installs, func(pending install) bool { return r.record.HasLostWrite(pending.manifest) })
+	r.installer.DropInstallsWithLostWrites()
 	log, isChanged := &r.log, false
 	for _, decrees := range r.record.LostEntries {
 		for index := log.countThrough(decrees.First - 1); index < log.countThrough(decrees.Last); index++ {

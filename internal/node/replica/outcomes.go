@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/component"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
@@ -47,7 +48,7 @@ func (r *Replica) getFinalFinding(retry *model.Retry, finding model.Finding) mod
 	if r.primary != nil {
 		r.syncGrant()
 		for _, follower := range r.primary.followers {
-			if follower.awaited && !follower.hasAcknowledged && r.env.Now()-follower.probedAt > retryInterval {
+			if follower.awaited && !follower.hasAcknowledged && r.env.Now()-follower.probedAt > component.RetryInterval {
 				r.sendProbe(follower)
 			}
 		}

@@ -6,6 +6,10 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/approval"
+	"github.com/pinecrest-freight/salvor/internal/node/checkpoint"
+	"github.com/pinecrest-freight/salvor/internal/node/component"
+	"github.com/pinecrest-freight/salvor/internal/node/salvage"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -51,8 +55,6 @@ type progress struct {
 	catchUp   catchUpState
 }
 
-func (p *progress) hasFetched(job *tableJob) bool { return slices.Contains(p.fetched, job.offer.ID) }
-
 // primaryState is the state of the primary role.
 type primaryState struct {
 	followers []*progress
@@ -61,14 +63,16 @@ type primaryState struct {
 	limit     limitTracker
 	syncs     syncTimer
 
-	checkpoints checkpointState
+	checkpoints checkpoint.Scheduler
+	salvager    salvage.Salvager
+	applier     approval.Applier
 }
 
 func (r *Replica) becomePrimary() {
 	r.primary, r.primaryBallot = &primaryState{}, r.grantBallot
-	r.primary.checkpoints.approval.inherited = slices.Clone(r.record.AcceptedBlocks)
+	r.startPrimaryComponents()
 	r.primary.limit.start(r.env.Now(), r.getNextDecree()-1)
-	r.applyInstalls()
+	r.installer.ApplyInstalls()
 }
 
 // updateFollowers makes the followers match the record.
@@ -82,7 +86,7 @@ func (r *Replica) updateFollowers() {
 		index := slices.IndexFunc(primary.followers, func(known *progress) bool {
 			return known.grant.Node == grant.Node && known.grant.Since == grant.Since
 		})
-		follower := &progress{advancedAt: now, resentAt: -retryInterval}
+		follower := &progress{advancedAt: now, resentAt: -component.RetryInterval}
 		switch {
 		case index >= 0:
 			follower = primary.followers[index]
@@ -101,7 +105,7 @@ func (r *Replica) updateFollowers() {
 	primary.followers = followers
 	r.maybeCommit()
 	r.releaseReads()
-	r.advanceCheckpoints()
+	r.primary.checkpoints.AdvanceJobs()
 	r.env.ScheduleFlush(r)
 }
 
@@ -109,7 +113,7 @@ func (r *Replica) updateFollowers() {
 func (r *Replica) sendPrepare(follower *progress, prepare wire.Prepare, size int64) {
 	prepare.Partition, prepare.Ballot, prepare.Committed, prepare.Check = r.partition, r.grantBallot, r.committed, r.primary.reads.check
 	if follower.awaited && (follower.offersChanged || prepare.Probe) {
-		prepare.Offers = r.primary.checkpoints.listOffers()
+		prepare.Offers = r.primary.checkpoints.ListOffers()
 	}
 	follower.sentCommitted, follower.sentCheck, follower.offersChanged = r.committed, prepare.Check, false
 	for _, offer := range prepare.Offers {
@@ -136,10 +140,10 @@ func (r *Replica) sendProbe(follower *progress) {
 func (r *Replica) sendEntries(follower *progress, through model.Decree, maxSize int64) {
 	source := r.findEntrySource(follower)
 	if source == nil {
-		checkpoint := r.protectCheckpoint(follower.grant.Node, follower.sent)
+		checkpoint := r.primary.checkpoints.PinCheckpoint(follower.grant.Node, follower.sent)
 		follower.streaming = false
 		follower.catchUp.noteCheckpoint(follower.sent, checkpoint)
-		r.sendPrepare(follower, wire.Prepare{Checkpoint: checkpoint, LiveSize: r.log.manifest.GetSize() - r.getGarbageSize()}, 0)
+		r.sendPrepare(follower, wire.Prepare{Checkpoint: checkpoint, LiveSize: r.log.manifest.GetSize() - r.primary.checkpoints.GetGarbageSize()}, 0)
 		return
 	}
 	if entries := source.getIntactSlice(follower.sent, through, maxSize); len(entries) > 0 {
@@ -190,7 +194,7 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 	follower.received, follower.sent = ack.Received, max(follower.sent, ack.Received)
 	follower.check, follower.fetched = max(follower.check, ack.Check), ack.Fetched
 	// A new learner asks twice: for its grant, and for the primary's first probe.
-	isRepeated := follower.streaming && ack.Received == follower.resentAfter && r.env.Now()-follower.resentAt < retryInterval
+	isRepeated := follower.streaming && ack.Received == follower.resentAfter && r.env.Now()-follower.resentAt < component.RetryInterval
 	if ack.Resend && !isRepeated {
 		follower.resentAfter, follower.resentAt = ack.Received, r.env.Now()
 		follower.sent, follower.streaming = ack.Received, ack.DamagedThrough == 0
@@ -208,16 +212,16 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 	if !wasCurrent && r.isPromotable(follower) {
 		r.env.ScheduleChanges(r)
 	}
-	r.withdrawOffers(ack.Damaged)
+	r.primary.checkpoints.WithdrawOffers(ack.Damaged)
 	if ack.LowSpace {
-		r.primary.checkpoints.merges.lowSpaceUntil = r.env.Now() + lowSpaceTimeout
+		r.primary.checkpoints.NoteLowSpace()
 	}
 	if ack.Flush {
 		r.RequestCheckpoint()
 	}
 	r.maybeCommit()
 	r.releaseReads()
-	r.advanceCheckpoints()
+	r.primary.checkpoints.AdvanceJobs()
 	if follower.sent < r.log.getLast().Decree || follower.offersChanged || follower.sentCheck < r.primary.reads.check {
 		r.env.ScheduleFlush(r)
 	}
@@ -226,7 +230,7 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 // isNearlyCurrent reports whether follower lags so little that commits can wait for it. It must have seen each merge, since
 // only then does it know whether it has the space for the tables.
 func (r *Replica) isNearlyCurrent(follower *progress) bool {
-	return follower.streaming && follower.prepared >= r.log.getBase() && follower.prepared >= r.tables.mergeDecree &&
+	return follower.streaming && follower.prepared >= r.log.getBase() && follower.prepared >= r.installer.GetMergeDecree() &&
 		(follower.catchUp.hasConverged || r.log.getSize(follower.prepared, r.committed) < r.limitWindow(nearlyCurrentSize))
 }
 
@@ -252,7 +256,7 @@ func (r *Replica) maybeCommit() {
 		r.acknowledgeWrites(decree)
 		r.advanceCommitted(decree)
 		r.env.ScheduleCommitReport(r)
-		r.advanceCheckpoints()
+		r.primary.checkpoints.AdvanceJobs()
 	}
 }
 
@@ -315,15 +319,15 @@ func (r *Replica) tickPrimary(now time.Duration) {
 		if follower.prepared >= r.prepared && follower.check >= primary.reads.check {
 			follower.keptUpAt = now
 		}
-		if now-max(follower.advancedAt, follower.keptUpAt) > stallTimeout || primary.checkpoints.isBlocking(follower, now, fetchTimeout) {
+		if now-max(follower.advancedAt, follower.keptUpAt) > stallTimeout || primary.checkpoints.IsBlocking(follower.fetched, follower.awaitedAt, now, fetchTimeout) {
 			r.suspectFollower(follower)
 		}
-		probeInterval := retryInterval
+		probeInterval := component.RetryInterval
 		if follower.awaited && follower.streaming {
 			// The follower is far more often slow than missing a message, and probes add to an overload.
-			probeInterval = max(retryInterval, r.env.StallTimeout/probesPerStallTimeout)
+			probeInterval = max(component.RetryInterval, r.env.StallTimeout/probesPerStallTimeout)
 		}
-		needsProbe := now-follower.advancedAt > probeInterval || follower.awaited && primary.checkpoints.isOverdue(follower, now)
+		needsProbe := now-follower.advancedAt > probeInterval || follower.awaited && primary.checkpoints.IsOverdue(follower.fetched, now)
 		if needsProbe && now-follower.probedAt > probeInterval {
 			r.sendProbe(follower)
 		} else if follower.streaming && follower.sentCommitted < r.committed {
@@ -333,7 +337,7 @@ func (r *Replica) tickPrimary(now time.Duration) {
 	r.tickLimit(now)
 	r.expireWrites(now)
 	r.expireReads(now)
-	r.advanceCheckpoints()
+	r.primary.checkpoints.AdvanceJobs()
 }
 
 func (r *Replica) listPrimaryChanges(add func(wire.ChangeRequest)) {

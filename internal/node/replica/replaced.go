@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/component"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
@@ -28,38 +29,38 @@ type replacedData struct {
 	phase replacedPhase
 }
 
-// mayDeferReadBack reports whether the replica may switch to the manifest of fetch at once.
-func (r *Replica) mayDeferReadBack(fetch *tableFetch) bool {
-	return r.assembly != nil && r.tables.replaced == nil &&
-		len(r.log.damaged) == 0 && r.GetLastDecree() < fetch.manifest.Position.Decree &&
-		!r.hasLostBlocks() && !r.needsSalvage(&r.log, fetch.manifest) && len(model.Append(nil, r.log.manifest)) <= maxReplacedManifestSize
+// mayDeferReadBack reports whether the replica may switch to manifest at once.
+func (r *Replica) mayDeferReadBack(manifest *model.Manifest) bool {
+	return r.assembly != nil && r.replaced == nil &&
+		len(r.log.damaged) == 0 && r.GetLastDecree() < manifest.Position.Decree &&
+		!r.damage.HasLostBlocks() && !r.needsSalvage(&r.log, manifest) && len(model.Append(nil, r.log.manifest)) <= maxReplacedManifestSize
 }
 
 // switchBeforeReadBack is switchManifest, except that the replica keeps its data.
 func (r *Replica) switchBeforeReadBack(manifest *model.Manifest) {
-	r.tables.replaced = &replacedData{entryLog: r.log}
+	r.replaced = &replacedData{entryLog: r.log}
 	r.switchManifest(manifest)
 	r.maybeCheckReplacement()
 }
 
 // maybeCheckReplacement reads the tables that have replaced the replica's data, and then releases or quarantines that data.
 func (r *Replica) maybeCheckReplacement() {
-	replaced := r.tables.replaced
+	replaced := r.replaced
 	if replaced == nil || replaced.phase != replacedWaiting || r.grant.Role == model.RoleNone {
 		return
 	}
 	replaced.phase = replacedChecking
-	isCurrent := func() bool { return r.tables.replaced == replaced }
+	isCurrent := func() bool { return r.replaced == replaced }
 	getAddedFiles := func() *model.Manifest {
 		if !isCurrent() {
 			return nil
 		}
-		return listAddedFiles(replaced.manifest, r.log.manifest)
+		return component.ListAddedFiles(replaced.manifest, r.log.manifest)
 	}
-	r.verifyTables(getAddedFiles, func(succeeded bool) {
+	r.env.VerifyTables(r.partition, getAddedFiles, func(succeeded bool) {
 		if replaced.phase = replacedWaiting; succeeded && isCurrent() && r.grant.Role != model.RoleNone {
 			r.maybeQuarantineReplacedData(&replaced.entryLog, r.log.manifest, replaced.getLast().Decree)
-			r.tables.replaced = nil
+			r.replaced = nil
 			r.switchManifest(r.log.manifest)
 		}
 	})
@@ -67,35 +68,35 @@ func (r *Replica) maybeCheckReplacement() {
 
 // dropReplacedData precedes the removal of the checkpoint that has replaced it.
 func (r *Replica) dropReplacedData(isRetired bool) {
-	if replaced := r.tables.replaced; replaced != nil && !isRetired {
+	if replaced := r.replaced; replaced != nil && !isRetired {
 		r.truncateWithCheckpoint(&replaced.entryLog, model.Truncation{Keep: replaced.getLast().Decree, Replaced: true})
 	}
-	r.tables.replaced = nil
+	r.replaced = nil
 }
 
 // getReplacedManifest returns the Replaced of the stored state.
 func (r *Replica) getReplacedManifest() *model.Manifest {
-	if r.tables.replaced == nil {
+	if r.replaced == nil {
 		return nil
 	}
-	return r.tables.replaced.manifest
+	return r.replaced.manifest
 }
 
 // replayReplacedManifest precedes the switch to the manifest of a stored state whose Replaced is manifest.
 func (r *Replica) replayReplacedManifest(manifest *model.Manifest) {
 	if manifest == nil {
-		r.tables.replaced = nil
-	} else if r.tables.replaced == nil {
+		r.replaced = nil
+	} else if r.replaced == nil {
 		log := r.log
 		log.entries, log.slots, log.damaged = slices.Clone(log.entries), slices.Clone(log.slots), slices.Clone(log.damaged)
 		log.setManifest(manifest)
-		r.tables.replaced = &replacedData{entryLog: log}
+		r.replaced = &replacedData{entryLog: log}
 	}
 }
 
 // finishReplacedReplay keeps the replaced entries that their digests prove to be intact, and to be one history.
 func (r *Replica) finishReplacedReplay() {
-	if replaced := r.tables.replaced; replaced != nil {
+	if replaced := r.replaced; replaced != nil {
 		last := replaced.manifest.Position
 		for index := range replaced.entries {
 			entry := &replaced.entries[index]
@@ -112,9 +113,9 @@ func (r *Replica) finishReplacedReplay() {
 // may run off the event loop.
 func (r *Replica) CaptureEntries(cut wal.LSN) func([]wal.Record) []wal.Record {
 	appendCurrent := r.captureLog(r.log, cut)
-	if r.tables.replaced == nil {
+	if r.replaced == nil {
 		return appendCurrent
 	}
-	appendReplaced := r.captureLog(r.tables.replaced.entryLog, cut)
+	appendReplaced := r.captureLog(r.replaced.entryLog, cut)
 	return func(records []wal.Record) []wal.Record { return appendCurrent(appendReplaced(records)) }
 }

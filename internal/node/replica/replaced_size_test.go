@@ -28,8 +28,9 @@ func TestStateWithAReplacedCheckpointFitsInALogRecord(t *testing.T) {
 	env.Tables = cluster.Nodes[0].Engine
 	fetched, deferredCount := newManifestOfSize(2, maxManifestSize), 0
 	for size := 64 << 10; size <= maxManifestSize; size += 64 << 10 {
-		r := &Replica{env: env, assembly: &assemblyState{}, log: entryLog{manifest: newManifestOfSize(1, size)}}
-		if r.mayDeferReadBack(&tableFetch{manifest: fetched}) {
+		r := New(env, 0)
+		r.assembly, r.log.manifest = &assemblyState{}, newManifestOfSize(1, size)
+		if r.mayDeferReadBack(fetched) {
 			deferredCount++
 			header := &model.LogHeader{State: &model.ReplicaState{Manifest: fetched, Replaced: r.log.manifest}}
 			require.Less(t, len(model.Append(nil, header)), wal.MaxRecordLength)

@@ -12,12 +12,8 @@ func (r *Replica) IsReplacingLostBlocks() bool {
 	if count == 0 {
 		return false
 	}
-	if r.primary != nil {
-		state := &r.primary.checkpoints
-		isRoundDue := state.salvage.interval == 0 || count != state.salvage.blockCount
-		if isRoundDue || state.salvage.phase != salvageIdle || state.flush != nil {
-			return true
-		}
+	if p := r.primary; p != nil && (p.salvager.IsRoundDue(count) || !p.salvager.IsIdle() || p.checkpoints.IsFlushing()) {
+		return true
 	}
 	return r.mayHaveDivergedTables() || slices.ContainsFunc(r.listPendingManifests(), func(pending *model.Manifest) bool {
 		return r.env.Tables.CountLostBlocks(r.partition, pending) < count
@@ -34,11 +30,8 @@ func (r *Replica) HasDataForLostBlocks() bool {
 	hasFewerLostBlocks := func(manifest *model.Manifest) bool {
 		return r.env.Tables.CountLostBlocks(r.partition, manifest) < count
 	}
-	if r.primary != nil {
-		salvage, flush := &r.primary.checkpoints.salvage, r.primary.checkpoints.flush
-		if salvage.phase != salvageIdle && salvage.end.Decree > 0 || flush != nil && hasFewerLostBlocks(flush.base) {
-			return true
-		}
+	if p := r.primary; p != nil && (p.salvager.HasDonation() || p.checkpoints.IsFlushing() && hasFewerLostBlocks(p.checkpoints.GetFlushBase())) {
+		return true
 	}
-	return slices.ContainsFunc(r.tables.installs, func(pending install) bool { return hasFewerLostBlocks(pending.manifest) })
+	return slices.ContainsFunc(r.installer.ListPending(), hasFewerLostBlocks)
 }

@@ -6,12 +6,13 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/kv"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/approval"
+	"github.com/pinecrest-freight/salvor/internal/node/deletion"
+	"github.com/pinecrest-freight/salvor/internal/node/install"
+	"github.com/pinecrest-freight/salvor/internal/node/lostblocks"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
-
-// retryInterval is how long a replica waits for an answer before it repeats a message.
-const retryInterval = 300 * time.Millisecond
 
 // Replica is one node's copy of one partition.
 type Replica struct {
@@ -47,9 +48,18 @@ type Replica struct {
 	follower    *followerState
 	assembly    *assemblyState
 
-	tables   tableState
-	machine  kv.Machine
-	receipts receiptIndex
+	// Each component owns its state, and sees the replica as an owner.
+	machine   kv.Machine
+	installer install.Installer
+	deletions deletion.Set
+	approvals approval.Tracker
+	damage    lostblocks.Tracker
+	receipts  receiptIndex
+
+	// replaced is nil unless the checkpoint has yet to be read back.
+	replaced   *replacedData
+	displaced  []displacedItem
+	comparison comparisonState
 	// verification is nil unless the record asks this member for one.
 	verification *Verification
 	// isDeleted is set once the replica has deleted its data under the retired role that it holds.
@@ -65,6 +75,10 @@ type Replica struct {
 func New(env *Environment, partition model.PartitionID) *Replica {
 	r := &Replica{env: env, partition: partition, log: entryLog{manifest: &model.Manifest{}}}
 	r.machine = kv.NewMachine(&env.Environment, partition, owner{r})
+	r.installer = install.NewInstaller(&env.Shared, owner{r})
+	r.deletions = deletion.NewSet(&env.Shared, owner{r}, &r.installer)
+	r.approvals = approval.NewTracker(&env.Shared, owner{r}, &r.installer, &r.deletions)
+	r.damage = lostblocks.NewTracker(&env.Shared, owner{r})
 	return r
 }
 
@@ -147,7 +161,7 @@ func (r *Replica) ApplyRecord(record *model.Record) {
 	r.maybeFinishCopy()
 	r.updateVerification()
 	if r.primary != nil {
-		r.updateProtections()
+		r.primary.checkpoints.UpdatePins()
 		r.updateFollowers()
 		r.assignBlockedWrites()
 	} else if sameGrant && r.assembly != nil && !r.assembly.complete {
@@ -192,7 +206,11 @@ func (r *Replica) dropRole() {
 		r.endRequests()
 		r.outcomes.primaryEnd = r.log.getLast()
 	}
-	r.cancelFetches()
+	r.installer.CancelFetches()
+	if r.primary != nil {
+		r.primary.salvager.CancelFetch()
+		r.primary.checkpoints.Stop()
+	}
 	r.grant, r.grantBallot, r.isDeleted = model.Copy{}, 0, false
 	r.primary, r.follower, r.assembly, r.verification = nil, nil, nil, nil
 }
@@ -231,21 +249,21 @@ func (r *Replica) applyTruncation(lsn wal.LSN, truncation *model.Truncation) {
 	item := &model.Quarantined{Truncation: *truncation, Damaged: slices.Clone(r.log.damaged)}
 	if truncation.Replaced {
 		source := &r.log
-		if r.tables.replaced != nil && truncation.Keep < r.log.getBase() {
-			source = &r.tables.replaced.entryLog
+		if r.replaced != nil && truncation.Keep < r.log.getBase() {
+			source = &r.replaced.entryLog
 		}
 		item.Entries = slices.Clone(source.entries[:source.countThrough(truncation.Keep)])
-		r.tables.displaced = append(r.tables.displaced, displacedItem{lsn, new(*truncation)})
+		r.displaced = append(r.displaced, displacedItem{lsn, new(*truncation)})
 		r.env.Quarantine(lsn, item)
 		return
 	}
 	if truncation.Keep == 0 {
-		r.tables.displaced = nil // A later checkpoint may have another history.
+		r.displaced = nil // A later checkpoint may have another history.
 	}
 	item.Entries = r.log.truncate(truncation.Keep)
 	r.committed, r.prepared = min(r.committed, truncation.Keep), min(r.prepared, truncation.Keep)
 	r.resetIndexes()
-	r.dropInstallsAfter(truncation.Keep)
+	r.installer.DropInstallsAfter(truncation.Keep)
 	if !truncation.Retired && (len(item.Entries) > 0 || truncation.Manifest != nil) {
 		r.env.Quarantine(lsn, item)
 	}
@@ -255,7 +273,7 @@ func (r *Replica) applyTruncation(lsn wal.LSN, truncation *model.Truncation) {
 func (r *Replica) advanceCommitted(decree model.Decree) {
 	if decree > r.committed {
 		r.committed = decree
-		r.applyInstalls()
+		r.installer.ApplyInstalls()
 	}
 }
 
@@ -302,19 +320,19 @@ func (r *Replica) Flush() {
 
 // Tick repeats unanswered messages and detects stalled followers.
 func (r *Replica) Tick(now time.Duration) {
-	isUrgent := r.env.Tables.HasLostBlocks() || r.tables.damage.isStale || r.tables.replaced != nil || len(r.tables.displaced) > 0
+	isUrgent := r.env.Tables.HasLostBlocks() || r.damage.HasUnreadFiles() || r.replaced != nil || len(r.displaced) > 0
 	if isUrgent || (r.env.TickCount+uint64(r.partition))%damageTickPeriod == 0 {
 		r.tickDamage()
 	}
 	r.maybeReplaceDivergedTables()
 	r.maybeDeleteRetiredCopy()
-	r.tickApprovalEnd()
+	r.approvals.Tick()
 	r.saveCommitted()
 	switch {
 	case r.primary != nil:
-		r.tickApproval(now)
-		r.tickSalvage(now)
-		r.tickGarbage(now)
+		r.primary.applier.Tick(now)
+		r.primary.salvager.Tick(now)
+		r.primary.checkpoints.Tick(now)
 		r.tickPrimary(now)
 	case r.assembly != nil:
 		r.tickAssembly(now)
@@ -330,7 +348,7 @@ func (r *Replica) AppendChanges(changes []wire.ChangeRequest) []wire.ChangeReque
 	switch {
 	case r.primary != nil:
 		r.listPrimaryChanges(add)
-		if deletion := r.primary.checkpoints.approval.request; deletion != nil {
+		if deletion := r.primary.applier.GetRequestedDeletion(); deletion != nil {
 			add(wire.ChangeRequest{Kind: wire.ChangeDeletion, Deletion: deletion})
 		}
 	case r.assembly != nil && r.assembly.complete && r.grant.Role == model.RoleAssembler:
@@ -341,10 +359,10 @@ func (r *Replica) AppendChanges(changes []wire.ChangeRequest) []wire.ChangeReque
 	case r.grant.Role == model.RoleNone && r.getRecordedGrant().Role != model.RoleNone:
 		add(wire.ChangeRequest{Kind: wire.ChangeNoRole})
 	}
-	if r.grant.Role != model.RoleNone && r.hasLostBlocks() {
+	if r.grant.Role != model.RoleNone && r.damage.HasLostBlocks() {
 		add(wire.ChangeRequest{Kind: wire.ChangeLostBlocks})
 	}
-	if ended := r.listEndedApprovals(); len(ended) > 0 && r.grant.Role.IsServer() {
+	if ended := r.approvals.ListEndedApprovals(); len(ended) > 0 && r.grant.Role.IsServer() {
 		add(wire.ChangeRequest{Kind: wire.ChangeApprovalEnded, Since: r.record.Epoch, Deletion: &model.Deletion{Blocks: ended}})
 	}
 	if r.isVerified() {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/component"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -20,14 +21,14 @@ type comparisonState struct {
 // findUncomparedPosition returns the end of the committed entries, if a pruned seal may have voided it.
 func (r *Replica) findUncomparedPosition() (position model.Position, isFound bool) {
 	position = r.log.getPrefixPosition(r.log.countThrough(r.getSettledDecree()))
-	return position, position != r.tables.comparison.compared && !r.record.IsValid(position, 0)
+	return position, position != r.comparison.compared && !r.record.IsValid(position, 0)
 }
 
 // awaitComparison asks the primary for the entry to compare, and reports whether the copy must stay until the reply.
 func (r *Replica) awaitComparison() bool {
 	position, isFound := r.findUncomparedPosition()
-	if state, server := &r.tables.comparison, r.record.FindServer(); isFound && server != nil && r.env.Now() >= state.retryAt {
-		state.retryAt = r.env.Now() + retryInterval
+	if state, server := &r.comparison, r.record.FindServer(); isFound && server != nil && r.env.Now() >= state.retryAt {
+		state.retryAt = r.env.Now() + component.RetryInterval
 		r.requestEntries(server.Node, r.grant.Since, position.Decree-1, position.Decree)
 	}
 	return isFound
@@ -50,6 +51,6 @@ func (r *Replica) compareHistory(reply *wire.EntryReply) {
 	if expected.Decree == position.Decree && expected != position {
 		r.resetDivergedLog(position.Decree)
 	} else {
-		r.tables.comparison.compared = position
+		r.comparison.compared = position
 	}
 }

@@ -25,7 +25,7 @@ func (r *Replica) appendRecord(header *model.LogHeader, payload []byte) wal.LSN 
 func (r *Replica) getState() *model.ReplicaState {
 	return &model.ReplicaState{
 		Partition: r.partition, Promised: r.promised, Manifest: r.log.manifest, Committed: r.committed, TailEpoch: r.tailEpoch,
-		DamagedFiles: r.tables.damage.files, Replaced: r.getReplacedManifest(), IsUnfinishedCopy: r.tables.isUnfinishedCopy,
+		DamagedFiles: r.damage.GetFiles(), Replaced: r.getReplacedManifest(), IsUnfinishedCopy: r.installer.IsUnfinishedCopy(),
 	}
 }
 
@@ -53,7 +53,7 @@ func (r *Replica) getEntryHeader(entry *model.Entry) *model.LogHeader {
 // appendEntry stores entry, which the replica now owns, at the end of the log.
 func (r *Replica) appendEntry(entry model.Entry) {
 	r.log.appendEntry(entry, r.appendRecord(r.getEntryHeader(&entry), entry.Value))
-	r.trackInstall(&entry)
+	r.installer.TrackInstall(&entry)
 }
 
 // acceptResult is the outcome of acceptEntries.
@@ -171,8 +171,9 @@ func (r *Replica) Replay(record wal.Record, header *model.LogHeader) {
 		r.committed = max(r.committed, header.Entry.Committed)
 	case header.State != nil && record.LSN >= r.stateLSN:
 		r.stateLSN, r.promised, r.tailEpoch = record.LSN, header.State.Promised, header.State.TailEpoch
-		r.committed, r.tables.damage.files = header.State.Committed, header.State.DamagedFiles
-		r.tables.isUnfinishedCopy = header.State.IsUnfinishedCopy
+		r.committed = header.State.Committed
+		r.damage.RestoreFiles(header.State.DamagedFiles)
+		r.installer.SetUnfinishedCopy(header.State.IsUnfinishedCopy)
 		r.replayReplacedManifest(header.State.Replaced)
 		r.log.setManifest(header.State.Manifest)
 	case header.Truncation != nil:
@@ -186,8 +187,8 @@ func (r *Replica) Replay(record wal.Record, header *model.LogHeader) {
 
 func (r *Replica) replayEntry(entry model.Entry, record wal.Record) {
 	log := &r.log
-	if entry.Decree <= log.getBase() && r.tables.replaced != nil {
-		log = &r.tables.replaced.entryLog
+	if entry.Decree <= log.getBase() && r.replaced != nil {
+		log = &r.replaced.entryLog
 	}
 	if entry.Decree <= log.getBase() {
 		return
@@ -220,10 +221,9 @@ func (r *Replica) FinishReplay(lastLSN wal.LSN) {
 	r.durableLSN = lastLSN
 	r.committed = max(min(r.committed, r.log.getLast().Decree), r.log.getBase())
 	r.prepared = r.log.getIntactEnd()
-	r.trackInstalls()
+	r.installer.TrackInstalls(r.log.entries)
 	r.quarantineLostWrites()
 	r.finishReplacedReplay()
-	r.tables.damage.isStale = len(r.tables.damage.files) > 0
 }
 
 // DiscardUnchainedEntries keeps the prefix of the log that the digests prove to be one history. The node

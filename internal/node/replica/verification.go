@@ -30,7 +30,7 @@ func (r *Replica) updateVerification() {
 // GetPendingVerification returns the verification that has something left to read, or nil. None can pass while a
 // block is lost.
 func (r *Replica) GetPendingVerification() *Verification {
-	if r.verification == nil || r.isVerified() || r.hasLostBlocks() {
+	if r.verification == nil || r.isVerified() || r.damage.HasLostBlocks() {
 		return nil
 	}
 	return r.verification
@@ -51,7 +51,7 @@ func (r *Replica) FindUnverifiedFile() *model.TableFile {
 // isVerified reports whether the verification covers everything that the replica now consists of.
 func (r *Replica) isVerified() bool {
 	return r.verification != nil && r.verification.IsLogVerified && r.FindUnverifiedFile() == nil &&
-		!r.hasLostBlocks() && len(r.log.damaged) == 0
+		!r.damage.HasLostBlocks() && len(r.log.damaged) == 0
 }
 
 // maybeDeleteRetiredCopy deletes the data of a retired copy. Without a lease the grant may be old, as after a pause,
@@ -59,7 +59,7 @@ func (r *Replica) isVerified() bool {
 func (r *Replica) maybeDeleteRetiredCopy() {
 	if r.grant.Role == model.RoleRetired && !r.isDeleted && r.env.HasLease() && !r.awaitComparison() {
 		r.isDeleted = true
-		mayHoldDeletedKeys := r.hasMissedApproval(&r.log) || r.tables.replaced != nil && r.hasMissedApproval(&r.tables.replaced.entryLog)
+		mayHoldDeletedKeys := r.hasMissedApproval(&r.log) || r.replaced != nil && r.hasMissedApproval(&r.replaced.entryLog)
 		if mayHoldDeletedKeys {
 			r.env.RaiseAlarm(r.describeDisplacedData())
 		}

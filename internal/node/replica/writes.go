@@ -61,7 +61,7 @@ func (r *Replica) HandleRequest(caller Caller, request *wire.Request) {
 		r.RefuseNewWork(caller, request, wire.Response{
 			Status: wire.StatusUnavailable, Detail: "the partition lacks committed writes, and awaits the approval of that loss",
 		})
-	case r.needsDeletedRange(request):
+	case r.deletions.NeedsDeletedRange(request):
 		r.RefuseNewWork(caller, request, wire.Response{
 			Status: wire.StatusTryAgain, Detail: "the replica is fetching the tables that apply an approved loss",
 		})

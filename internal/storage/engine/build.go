@@ -33,8 +33,8 @@ type BuildRequest struct {
 	Readable *model.Manifest
 	// lost holds the arguments of LoseRanges.
 	lost []MissedDeletion
-	// Protected is as in CompactionRequest.
-	Protected map[model.FileID]bool
+	// Pinned is as in CompactionRequest.
+	Pinned map[model.FileID]bool
 	// ClusterTime is a committed time. The records that have expired by then are not written.
 	ClusterTime model.ClusterTime
 	// KeepsDeletes and KeptDeleteSize become those of the new manifest.
@@ -197,7 +197,7 @@ func (b *build) locateAcceptedBlocks(file model.TableFile, done func([]model.Los
 
 func (b *build) flushEntries() {
 	e, p := b.engine, b.partition
-	p.flushInputs = e.Store.PickFlushInputs(b.manifest, b.request.Entries, b.request.Protected, func(file *model.TableFile) bool {
+	p.flushInputs = e.Store.PickFlushInputs(b.manifest, b.request.Entries, b.request.Pinned, func(file *model.TableFile) bool {
 		return b.mustNotMerge || slices.Contains(p.compactionInputs, *file) || e.FindLostFile(p.id, file) != nil
 	})
 	if !e.HasSpaceForMerge((&model.Manifest{Files: p.flushInputs}).GetSize()) {

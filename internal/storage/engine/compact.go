@@ -23,8 +23,8 @@ type CompactionRequest struct {
 	Manifest *model.Manifest
 	// ID starts transfer.ReservedSequenceCount sequences that no other request uses.
 	ID model.FileID
-	// Protected holds the files that may not be merged.
-	Protected map[model.FileID]bool
+	// Pinned holds the files that may not be merged.
+	Pinned map[model.FileID]bool
 	// GarbageSize estimates the bytes that a full merge would free.
 	GarbageSize int64
 	// Unfinished is the full merge that an applied compaction has left, or nil.
@@ -52,7 +52,7 @@ func (r CompactionRequest) IsDue() bool {
 
 // pickInputs also reports whether the inputs are those of the next step of Unfinished.
 func (r CompactionRequest) pickInputs(isUnavailable func(*model.TableFile) bool) (inputs []model.TableFile, isStep bool) {
-	isExcluded := func(file *model.TableFile) bool { return r.Protected[file.ID] || isUnavailable(file) }
+	isExcluded := func(file *model.TableFile) bool { return r.Pinned[file.ID] || isUnavailable(file) }
 	if !r.Unfinished.AppliesTo(r.Manifest) {
 		return table.PickCompaction(r.Manifest, r.weighGarbage(), isExcluded), false
 	}

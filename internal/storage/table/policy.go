@@ -110,10 +110,10 @@ func PickCompaction(manifest *model.Manifest, garbageSize int64, isExcluded func
 	return nil
 }
 
-// PickFlushInputs returns the newest files that a flush of entries merges at once. It spares the protected ones
+// PickFlushInputs returns the newest files that a flush of entries merges at once. It spares the pinned ones
 // unless the entries are larger than all files, since a copy that fetches the result then moves at most twice as much.
 func (s *Store) PickFlushInputs(
-	manifest *model.Manifest, entries []model.Entry, protected map[model.FileID]bool, isExcluded func(*model.TableFile) bool,
+	manifest *model.Manifest, entries []model.Entry, pinned map[model.FileID]bool, isExcluded func(*model.TableFile) bool,
 ) []model.TableFile {
 	var entryBytes int64
 	for index := range entries {
@@ -126,9 +126,9 @@ func (s *Store) PickFlushInputs(
 	}
 	flushSize := max(entryBytes, s.blockSize)
 	if flushSize >= joinRuns(groupRuns(manifest.Files, nil)).size {
-		protected = nil
+		pinned = nil
 	}
-	runs := groupRuns(manifest.Files, func(file *model.TableFile) bool { return protected[file.ID] || isExcluded(file) })
+	runs := groupRuns(manifest.Files, func(file *model.TableFile) bool { return pinned[file.ID] || isExcluded(file) })
 	runs = append([]sortedRun{{size: flushSize}}, runs...)
 	// runs[0] is the flush with the files that it has absorbed.
 	for {

@@ -11,25 +11,25 @@
   package: testing/incident
   test: TestApprovalIsRefusedWhileOnlyThePrimaryCannotReadTheArchive
 - name: archive_slow_store_extends_the_salvage
-  file: node/replica/approval_archive.go
-  text: 'state.deadline = min(now+archiveTimeout, limit)'
+  file: node/salvage/archive.go
+  text: 's.deadline = min(now+ArchiveTimeout, limit)'
   replacement: '_ = limit'
   package: testing/incident
   test: TestApprovalDuringASalvageFromASlowStore
 - name: archive_failure_ends_the_approval
-  file: node/replica/approval_archive.go
-  text: 'r.record.AwaitsArchive && r.env'
-  replacement: 'false && r.env'
+  file: node/approval/archive_check.go
+  text: 'a.replica.GetRecord().AwaitsArchive && a.env'
+  replacement: 'false && a.env'
   package: testing/incident
   test: TestPrimaryLosesTheStoreAfterAnApproval
 - name: archive_salvage_failure_is_noted
-  file: node/replica/approval_archive.go
-  text: 'state.check.hasFailed = true'
+  file: node/approval/archive_check.go
+  text: 'a.check.hasFailed = true'
   replacement: '_ = state'
   package: testing/incident
   test: TestPrimaryLosesTheStoreAfterAnApproval
 - name: archive_table_is_awaited
-  file: node/replica/approval_archive.go
+  file: node/approval/archive_check.go
   text: '(check.hasFailed || !check.isRepairDone)'
   replacement: 'check.hasFailed'
   package: testing/incident
@@ -95,8 +95,8 @@
   package: testing/incident
   test: TestOutdatedDirectoryDoesNotHideAnUnreadableArchive
 - name: archive_inherited_approval_ends
-  file: node/replica/approval_archive.go
-  text: 'case r.hasUncheckedDirectory(approved):'
+  file: node/approval/archive_check.go
+  text: 'case a.hasUncheckedDirectory(approved):'
   replacement: 'case false:'
   package: testing/incident
   test: TestPrimaryWithoutTheMountEndsAnInheritedApproval
@@ -107,7 +107,7 @@
   package: testing/incident
   test: TestReportWarnsOfAnUnreadableRestoreSource
 - name: approval_repeats_a_salvage_that_was_not_installed
-  file: node/replica/approval_archive.go
+  file: node/approval/archive_check.go
   text: 'case check.mustRepeat:'
   replacement: 'case false:'
   package: testing/incident

@@ -11,8 +11,8 @@
   package: testing/incident
   test: TestRestoreSalvagesACorruptBlockOfTheArchive
 - name: approval_awaits_a_last_salvage
-  file: node/replica/approval.go
-  text: 'r.startSalvageRound()'
+  file: node/salvage/salvager.go
+  text: 's.StartRound()'
   replacement: ''
   package: testing/incident
   test: TestApprovedBlockIsSalvagedBeforeItsDeletion
@@ -42,8 +42,8 @@
   test: TestArchiveRestoresASealedPartitionWithoutAnApproval
 - name: restore_flush_keeps_later_deletions
   file: node/replica/archive.go
-  text: 'return pending.through > end'
-  replacement: 'return false'
+  text: 'r.deletions.HasPendingAfter(end)'
+  replacement: 'false'
   package: testing/incident
   test: TestApprovedKeyDoesNotReturnFromTheArchive
 - name: archive_is_no_copy

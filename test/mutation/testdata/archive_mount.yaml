@@ -1,6 +1,6 @@
 - name: archive_mount_is_checked_before_a_deletion
-  file: node/replica/archive.go
-  text: 'r.checkArchiveMount(donor)'
+  file: node/salvage/attempt.go
+  text: 's.checkArchiveMount(donor)'
   replacement: '_ = donor'
   package: testing/incident
   test: TestRunningPrimaryLosesTheMountAfterAnApproval

@@ -102,8 +102,8 @@
   package: storage/table
   test: TestExpiredRecordKeepsHidingOlderValues
 - name: merge_asks_for_the_time
-  file: node/replica/garbage.go
-  text: 'r.tickExpiry()'
+  file: node/checkpoint/garbage.go
+  text: 's.tickExpiry()'
   replacement: ''
   package: testing/incident
   test: TestMergesReclaimExpiredKeysWithoutFurtherRequests

@@ -1,6 +1,6 @@
 # Guards that let a copy finish within its throttle.
 - name: pause_spares_a_long_catch_up
-  file: node/replica/tables.go
+  file: node/install/checkpoint_fetch.go
   text: 'return transfer.LongCatchUp'
   replacement: 'return transfer.Rebuild'
   package: testing/incident
@@ -12,14 +12,14 @@
   package: testing/incident
   test: TestPauseOutlivesTheLeaderAndSparesAReturningCopy
 - name: new_copy_checks_its_space
-  file: node/replica/tables.go
-  text: 'r.env.Tables.HasSpaceForNewCopy(r.partition, manifest)'
+  file: node/install/space.go
+  text: 'i.env.Tables.HasSpaceForNewCopy(i.partition, manifest)'
   replacement: 'true'
   package: testing/incident
   test: TestNewCopyDoesNotFillADiskThatShrankAfterItsAdmission
 - name: missed_merge_needs_space
-  file: node/replica/tables.go
-  text: '>= base && !r.hasSpaceFor(newest)'
+  file: node/install/space.go
+  text: '>= base && !i.hasSpaceFor(newest)'
   replacement: '>= base && false'
   package: testing/incident
   test: TestLearnerDoesNotFillItsDiskForAMissedMerge
@@ -31,13 +31,13 @@
   test: TestLearnerDoesNotFillItsDiskForAMissedMerge
 - name: awaited_learner_has_seen_each_merge
   file: node/replica/primary.go
-  text: ' && follower.prepared >= r.tables.mergeDecree'
+  text: ' && follower.prepared >= r.installer.GetMergeDecree()'
   replacement: ''
   package: testing/incident
   test: TestLearnerDoesNotFillItsDiskForAMissedMerge
 - name: copy_stays_new_after_a_restart
   file: node/replica/storage.go
-  text: 'r.tables.isUnfinishedCopy = header.State.IsUnfinishedCopy'
+  text: 'r.installer.SetUnfinishedCopy(header.State.IsUnfinishedCopy)'
   replacement: ''
   package: testing/incident
   test: TestPauseStopsANewCopyAfterItsRestart

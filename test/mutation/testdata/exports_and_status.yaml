@@ -23,8 +23,8 @@
   package: storage/table
   test: TestMergesKeepTheDecreeBoundOfARecordOfFormat1
 - name: flush_keeps_deletes_for_an_absent_copy
-  file: node/replica/checkpoint.go
-  text: 'r.setDeleteRetention(&request)'
+  file: node/checkpoint/flush.go
+  text: 's.setDeleteRetention(&request)'
   replacement: ''
   package: testing/incident
   test: TestQuarantineExportsAFlushedDelete
@@ -89,15 +89,15 @@
   package: operator/cli
   test: TestPurgeNeedsACompleteDiagnosis
 - name: kept_deletes_are_bounded
-  file: node/replica/delete_retention.go
+  file: node/checkpoint/delete_retention.go
   text: 'request.Base.KeptDeleteSize + '
   replacement: ''
   package: testing/incident
   test: TestDeletesForAnAbsentCopyAreBoundedAcrossPrimaries
 - name: kept_deletes_yield_to_a_backup
-  file: node/replica/delete_retention.go
-  text: '!r.isAnyMemberShortOfSpace()'
-  replacement: '!r.env.Tables.IsSpaceLow(request.Base)'
+  file: node/checkpoint/delete_retention.go
+  text: '!s.isAnyMemberShortOfSpace()'
+  replacement: '!s.env.Tables.IsSpaceLow(request.Base)'
   package: testing/incident
   test: TestDeletesAreNotKeptWhileABackupLacksSpace
 - name: offline_export_names_erased_deletes

@@ -11,8 +11,8 @@
   package: testing/incident
   test: TestOneFullDiskRefusesNoValue
 - name: output_yields_to_a_lower_id
-  file: node/replica/full_disk.go
-  text: 'member.Node < r.env.Node'
-  replacement: 'member.Node != r.env.Node'
+  file: node/checkpoint/full_disk.go
+  text: 'member.Node < s.env.Node'
+  replacement: 'member.Node != s.env.Node'
   package: node/replica
   test: TestPrimaryGivesUpAnOutputThatMayBlockAnotherMerge

@@ -48,8 +48,8 @@
   test: TestReadSeesNoUncommittedWrite
   simulation: caught
 - name: i1_tables_after_commit
-  file: node/replica/tables.go
-  text: 'state.installs[count].decree <= r.committed'
+  file: node/install/installer.go
+  text: 'i.installs[count].decree <= i.replica.GetCommittedDecree()'
   replacement: 'true'
   package: node/replica
   test: TestManifestIsInstalledOnlyOnceItsEntryIsCommitted

@@ -113,7 +113,7 @@
   package: testing/incident
   test: TestCheckpointWithALostEntryIsQuarantined
 - name: conditional_set_awaits_a_deletion
-  file: node/replica/deletion.go
+  file: node/deletion/set.go
   text: ' && !request.Options.ReadsKey()'
   replacement: ''
   package: node/replica

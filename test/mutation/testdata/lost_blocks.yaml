@@ -23,21 +23,21 @@
   package: storage/engine
   test: TestDeletionLeavesAnOlderLostBlockDamaged
 - name: stored_deletion_keeps_its_range
-  file: node/replica/deletion.go
+  file: node/deletion/set.go
   text: 'if stored.UsesFilter {'
   replacement: 'if true {'
   package: testing/incident
   test: TestStoredDeletionKeepsItsWholeRangeAbsent
 - name: approval_ends_with_its_incident
   file: node/replica/replica.go
-  text: 'r.tickApprovalEnd()'
+  text: 'r.approvals.Tick()'
   replacement: ''
   package: testing/incident
   test: TestApprovalEndsWhenItsBlockIsRepaired
 - name: approval_ends_only_for_a_readable_block
-  file: node/replica/approval_end.go
-  text: 'r.partition, manifest, blocks,'
-  replacement: 'r.partition, manifest, nil,'
+  file: node/deletion/prepare.go
+  text: 's.partition, manifest, blocks,'
+  replacement: 's.partition, manifest, nil,'
   package: testing/incident
   test: TestApprovalOutlastsAFailover
 - name: retired_copy_keeps_approved_keys
@@ -71,8 +71,8 @@
   package: testing/incident
   test: TestReplacedCopyShowsAContradictionAfterItsSealIsPruned
 - name: install_with_a_lost_entry_is_void
-  file: node/replica/lost_entries.go
-  text: 'return r.record.HasLostWrite(pending.manifest)'
+  file: node/install/installer.go
+  text: 'return i.replica.GetRecord().HasLostWrite(pending.manifest)'
   replacement: 'return false'
   package: testing/incident
   test: TestInstallEntryDoesNotRestoreALostEntry
@@ -83,19 +83,19 @@
   package: testing/incident
   test: TestDonorThatMissedAnApprovalDoesNotRestoreALostEntry
 - name: deletion_carries_filter_segments
-  file: node/replica/approval.go
+  file: node/deletion/prepare.go
   text: 'FilterSegments: segments'
   replacement: 'FilterSegments: nil'
   package: testing/incident
   test: TestApprovalUsesAnIntactFilterInTheLostBlock
 - name: deletion_by_file_needs_no_gap
-  file: node/replica/approval.go
-  text: '!slices.ContainsFunc(blocks, r.isBelowGap)'
+  file: node/deletion/prepare.go
+  text: '!slices.ContainsFunc(blocks, s.isBelowGap)'
   replacement: 'true'
   package: node/replica
   test: TestDeletionAppliesByFileOnlyIfNoNewerTableHasItsRecords
 - name: deletion_carries_key_sets
-  file: node/replica/approval.go
+  file: node/deletion/prepare.go
   text: 'deletion.KeySets = sets'
   replacement: ''
   package: testing/incident

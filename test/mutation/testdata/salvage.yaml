@@ -1,18 +1,18 @@
 - name: primary_salvages
   file: node/replica/replica.go
-  text: 'r.tickSalvage(now)'
+  text: 'r.primary.salvager.Tick(now)'
   replacement: ''
   package: testing/incident
   test: TestFormerCopySalvagesALostBlock
 - name: salvage_quarantines_the_rest
-  file: node/replica/adoption.go
-  text: 'r.maybeQuarantineReplacedData(&r.log, target, target.Position.Decree)'
+  file: node/replica/components.go
+  text: 'o.maybeQuarantineReplacedData(&o.log, manifest, manifest.Position.Decree)'
   replacement: ''
   package: testing/incident
   test: TestUnprovenCopyOfALostBlockIsQuarantined
 - name: quarantine_stays_while_a_block_is_lost
   file: node/replica/adoption.go
-  text: ' && !r.hasLostBlocks()'
+  text: ' && !r.damage.HasLostBlocks()'
   replacement: ''
   package: testing/incident
   test: TestUnprovenCopyOfALostBlockIsQuarantined
@@ -59,7 +59,7 @@
   package: storage/table
   test: TestGapExcludesTheKeysThatAMergeHasPassed
 - name: salvage_excludes_deleted_ranges
-  file: node/replica/deletion.go
+  file: node/deletion/set.go
   text: 'table.LoseRanges(result, stored.Blocks, model.FileID{})'
   replacement: 'table.AcceptGaps(result, stored.Blocks)'
   package: testing/incident
@@ -90,13 +90,13 @@
   test: TestCopyOfAnApprovedBlockIsQuarantined
 - name: store_damaged_files
   file: node/replica/storage.go
-  text: 'DamagedFiles: r.tables.damage.files,'
+  text: 'DamagedFiles: r.damage.GetFiles(),'
   replacement: ''
   package: testing/incident
   test: TestRestartAroundAnApprovalQuarantinesNothing
 - name: lone_reader_keeps_its_entries
-  file: node/replica/adoption.go
-  text: ' || r.assembly != nil && fetch == r.tables.installing'
+  file: node/install/fetch.go
+  text: ' || i.replica.IsAssembling() && fetch == i.installing'
   replacement: ''
   package: testing/incident
   test: TestLoneReaderWithADamagedPendingInstall
@@ -113,8 +113,8 @@
   package: testing/incident
   test: TestQuarantineExportMarksDamagedEntries
 - name: salvage_waits_for_own_damage
-  file: node/replica/adoption.go
-  text: 'r.tables.damage.isStale || '
+  file: node/replica/replica.go
+  text: 'r.damage.HasUnreadFiles() || '
   replacement: ''
   package: testing/incident
   test: TestRestartAroundAnApprovalQuarantinesNothing
@@ -161,8 +161,8 @@
   package: testing/incident
   test: TestDecommissionedCopyOfALostBlockIsQuarantined
 - name: fetched_tables_are_read_back
-  file: node/replica/adoption.go
-  text: 'case !fetch.isVerified && r.log.hasDataThrough(target.Position.Decree):'
+  file: node/install/fetch.go
+  text: 'case !fetch.isVerified && i.replica.HasDataThrough(target.Position.Decree):'
   replacement: 'case false:'
   package: testing/incident
   test: TestIncident53ReturningCopyVerifiesWhatReplacesItsData
@@ -173,21 +173,21 @@
   package: testing/incident
   test: TestIncident53RejoiningCopyVerifiesAnOfferedTable
 - name: reads_apply_deletions
-  file: node/replica/deletion.go
+  file: node/deletion/set.go
   text: 'manifest = table.HideLostBlocks('
   replacement: '_ = table.HideLostBlocks('
   package: testing/incident
   test: TestPendingInstallDoesNotUndoAnApproval
 - name: no_read_of_an_inapplicable_deletion
-  file: node/replica/deletion.go
+  file: node/deletion/set.go
   text: 'if request.Operation == wire.OperationSet && !request.Options.ReadsKey() {'
   replacement: 'if true {'
   package: testing/incident
   test: TestPendingInstallDoesNotUndoAnApproval
 - name: flush_awaits_the_deletions_tables
-  file: node/replica/approval.go
-  text: 'if len(r.tables.installs) == 0 || state.suppliedAt != 0 &&'
-  replacement: 'if true || state.suppliedAt != 0 &&'
+  file: node/approval/applier.go
+  text: 'if !a.installer.HasPending() || a.suppliedAt != 0 &&'
+  replacement: 'if true || a.suppliedAt != 0 &&'
   package: testing/incident
   test: TestPendingInstallDoesNotUndoAnApproval
 - name: flush_deletes_readable_blocks
@@ -203,33 +203,33 @@
   package: testing/incident
   test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables
 - name: last_repair_before_a_deletion
-  file: node/replica/approval.go
-  text: 'r.env.Tables.RetryLostBlocks(r.partition, r.log.manifest,'
-  replacement: 'r.env.Tables.RetryLostBlocks(r.partition, &model.Manifest{},'
+  file: node/approval/applier.go
+  text: 'a.env.Tables.RetryLostBlocks(a.partition, a.replica.GetManifest(),'
+  replacement: 'a.env.Tables.RetryLostBlocks(a.partition, &model.Manifest{},'
   package: testing/incident
   test: TestApprovedBlockIsRepairedBeforeItsDeletion
 - name: deletion_needs_located_keys
-  file: node/replica/approval.go
-  text: 'r.env.Tables.GetLocatedBlocks('
-  replacement: 'r.env.Tables.GetLostBlocks('
+  file: node/approval/applier.go
+  text: 'a.env.Tables.GetLocatedBlocks('
+  replacement: 'a.env.Tables.GetLostBlocks('
   package: testing/incident
   test: TestApprovalDeletesOnlyTheReportedKeys
 - name: deletion_binds_a_stale_copy
-  file: node/replica/deletion.go
+  file: node/deletion/set.go
   text: 'stored.Sequence > own.DeletionSequence'
-  replacement: 'stored.Sequence > own.DeletionSequence && r.record.LostThrough == 0'
+  replacement: 'stored.Sequence > own.DeletionSequence && s.replica.GetRecord().LostThrough == 0'
   package: testing/incident
   test: TestApprovedKeyStaysAbsentAfterALossOfDecrees
 - name: deleted_block_is_no_further_loss
-  file: node/replica/deletion.go
+  file: node/deletion/set.go
   text: 'stored.Checkpoint == older.GetDigest()'
   replacement: 'false'
   package: testing/incident
   test: TestDeletedBlockDoesNotPreventASalvage
 - name: inherited_table_does_not_damage_an_offer
-  file: node/replica/follower.go
-  text: 'r.addsLostBlocks(r.getJobOutput(offer))'
-  replacement: 'r.addsLostBlocks(&model.Manifest{Files: offer.manifest.Files})'
+  file: node/install/offers.go
+  text: 'i.addsLostBlocks(i.getJobOutput(offer))'
+  replacement: 'i.addsLostBlocks(&model.Manifest{Files: offer.manifest.Files})'
   package: testing/incident
   test: TestLostBlockOfAnInheritedTableDoesNotBlockFlushes
 - name: fetch_ends_with_its_lost_blocks_recorded

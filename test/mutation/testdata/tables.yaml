@@ -23,26 +23,26 @@
   package: storage/table
   test: TestStepDoesNotApplyAcrossAGap
 - name: protection_of_absent_copy
-  file: node/replica/protection.go
+  file: node/checkpoint/pins.go
   text: 'isAbsent := holder.Role == model.RoleNone &&'
   replacement: 'isAbsent := false &&'
   package: testing/incident
   test: TestReturningCopyMovesOnlyMissedBytesWhenAMergeWasDue
 - name: protection_of_fetching_copy
-  file: node/replica/protection.go
+  file: node/checkpoint/pins.go
   text: 'return garbageSize >= liveSize+maxFetchGarbageSize'
   replacement: 'return true'
   package: testing/incident
   test: TestIncident71CopyFinishesUnderOverwrites
 - name: protection_abandons_merge
-  file: node/replica/compaction.go
-  text: 'case r.replacesProtectedFile(manifest):'
+  file: node/checkpoint/compaction.go
+  text: 'case s.replacesPinnedFile(manifest):'
   replacement: 'case false:'
   package: testing/incident
   test: TestMergeInFlightIsAbandonedWhenACopyLeaves
 - name: protection_is_bounded
-  file: node/replica/protection.go
-  text: 'if r.isExcessive(known) {'
+  file: node/checkpoint/pins.go
+  text: 'if s.isExcessive(known) {'
   replacement: 'if false {'
   package: testing/incident
   test: TestProtectionOfAnAbsentCopyIsBounded
@@ -66,8 +66,8 @@
   test: TestAssemblerSalvagesAfterThePartitionHasOpened
 - name: replaced_entries_reach_side_file
   file: node/replica/replaced.go
-  text: 'r.captureLog(r.tables.replaced.entryLog, cut)'
-  replacement: 'r.captureLog(r.tables.replaced.entryLog, 0)'
+  text: 'r.captureLog(r.replaced.entryLog, cut)'
+  replacement: 'r.captureLog(r.replaced.entryLog, 0)'
   package: testing/incident
   test: TestAssemblerSalvagesAfterThePartitionHasOpened
 - name: replaced_data_is_quarantined

@@ -1,4 +1,4 @@
-package replica
+package checkpoint
 
 import (
 	"time"
@@ -35,25 +35,25 @@ type garbageState struct {
 	checkAt, estimatedAt         time.Duration
 }
 
-// getGarbageSize estimates the bytes that a full merge would free. A record may be both replaced and expired.
-func (r *Replica) getGarbageSize() int64 {
-	return max(r.getReplacedSize(), table.GetExpiredSize(r.log.manifest, r.env.CommittedTime))
+// GetGarbageSize estimates the bytes that a full merge would free. A record may be both replaced and expired.
+func (s *Scheduler) GetGarbageSize() int64 {
+	return max(s.getReplacedSize(), table.GetExpiredSize(s.replica.GetManifest(), s.env.CommittedTime))
 }
 
 // getReplacedSize returns the last estimate less what has been freed since, or 0 after a full merge.
-func (r *Replica) getReplacedSize() int64 {
-	state, files := &r.primary.checkpoints.merges.garbage, r.log.manifest.Files
+func (s *Scheduler) getReplacedSize() int64 {
+	state, files := &s.merges.garbage, s.replica.GetManifest().Files
 	if state.manifest == nil || len(files) == 0 || files[len(files)-1] != state.manifest.Files[len(state.manifest.Files)-1] {
 		return 0
 	}
-	return min(max(state.size-state.freedSize, 0), r.log.manifest.GetSize())
+	return min(max(state.size-state.freedSize, 0), s.replica.GetManifest().GetSize())
 }
 
 // estimateDeleteCount samples the entries through the decree through. It returns 0 if fewer than a quarter are deletes
 // or expired sets.
-func (r *Replica) estimateDeleteCount(through model.Decree) (count int64) {
-	now := r.env.GetLikelyTime()
-	entries := r.log.entries[:r.log.countThrough(through)]
+func (s *Scheduler) estimateDeleteCount(through model.Decree) (count int64) {
+	now := s.env.GetLikelyTime()
+	entries := s.replica.GetEntriesThrough(through)
 	stride := len(entries)/deleteSampleCount | 1
 	for index := 0; index < len(entries); index += stride {
 		if entries[index].Kind == model.EntryDelete || now.HasPassed(entries[index].ExpiresAt) {
@@ -67,15 +67,15 @@ func (r *Replica) estimateDeleteCount(through model.Decree) (count int64) {
 }
 
 // noteFlushedDeletes follows the install entry of a flush through the decree through.
-func (r *Replica) noteFlushedDeletes(through model.Decree) {
-	if r.estimateDeleteCount(through) > 0 {
-		r.primary.checkpoints.merges.garbage.hasManyDeletes = true
+func (s *Scheduler) noteFlushedDeletes(through model.Decree) {
+	if s.estimateDeleteCount(through) > 0 {
+		s.merges.garbage.hasManyDeletes = true
 	}
 }
 
-// tickGarbage flushes deletes that may free much space, and starts an estimate when one is due.
-func (r *Replica) tickGarbage(now time.Duration) {
-	merges, manifest := &r.primary.checkpoints.merges, r.log.manifest
+// Tick flushes deletes that may free much space, and starts an estimate when one is due.
+func (s *Scheduler) Tick(now time.Duration) {
+	merges, manifest := &s.merges, s.replica.GetManifest()
 	state := &merges.garbage
 	merges.mayBeDue, merges.isPostponed = merges.mayBeDue || merges.isPostponed, false
 	if now < state.checkAt {
@@ -84,8 +84,8 @@ func (r *Replica) tickGarbage(now time.Duration) {
 	if state.checkAt == 0 {
 		state.estimatedAt = now
 	}
-	r.tickExpiry()
-	r.tickFullDisk(now)
+	s.tickExpiry()
+	s.tickFullDisk(now)
 	if state.checkAt = now + garbageCheckInterval; manifest.GetSize() < minEstimatedSize {
 		return
 	}
@@ -94,33 +94,51 @@ func (r *Replica) tickGarbage(now time.Duration) {
 		recordCount += manifest.Files[index].RecordCount
 	}
 	// A delete takes little memory, whatever the size of its value.
-	if recordCount > 0 && r.estimateDeleteCount(r.committed) > recordCount/unflushedDeleteDivisor {
-		r.RequestCheckpoint()
+	if recordCount > 0 && s.estimateDeleteCount(s.replica.GetCommittedDecree()) > recordCount/unflushedDeleteDivisor {
+		s.RequestFlush()
 	}
-	if !r.isEstimateDue(now) {
+	if !s.isEstimateDue(now) {
 		return
 	}
 	freedSize := state.freedSize
 	state.isEstimating, state.hasManyDeletes, state.estimatedAt = true, false, now
-	r.env.Tables.EstimateGarbageSize(r.partition, manifest, func(size int64) {
+	s.env.Tables.EstimateGarbageSize(s.partition, manifest, func(size int64) {
 		state.manifest, state.size, state.isEstimating, merges.mayBeDue = manifest, size+freedSize, false, true
 	})
 }
 
-func (r *Replica) isEstimateDue(now time.Duration) bool {
-	merges, manifest := &r.primary.checkpoints.merges, r.log.manifest
+func (s *Scheduler) isEstimateDue(now time.Duration) bool {
+	merges, manifest := &s.merges, s.replica.GetManifest()
 	state, size := &merges.garbage, manifest.GetSize()
 	interval := time.Duration(1+size/estimatedSizePerSecond) * time.Second
 	switch {
-	case state.isEstimating || state.manifest == manifest || len(r.tables.installs) > 0 || table.CountRuns(manifest) < 2:
+	case state.isEstimating || state.manifest == manifest || s.installer.HasPending() || table.CountRuns(manifest) < 2:
 		return false
-	case len(merges.protections) > 0 && table.NeedsFullMerge(manifest, 0) && (state.manifest == nil || 16*size > 17*state.manifest.GetSize()):
-		return true // The bounds of the protections depend on it.
-	case state.hasManyDeletes || r.FindFullMember() != "":
+	case len(merges.pins) > 0 && table.NeedsFullMerge(manifest, 0) && (state.manifest == nil || 16*size > 17*state.manifest.GetSize()):
+		return true // The bounds of the pins depend on it.
+	case state.hasManyDeletes || s.FindFullMember() != "":
 		return now >= state.estimatedAt+interval
 	case state.manifest == nil: // The previous primary may have flushed many deletes.
 		return now >= state.estimatedAt+max(interval, time.Minute)
 	default:
 		return now >= state.estimatedAt+idleEstimateFactor*interval
+	}
+}
+
+// tickExpiry makes a merge reclaim the records that have expired. It has the time committed if that is all a merge lacks.
+func (s *Scheduler) tickExpiry() {
+	merges, manifest := &s.merges, s.replica.GetManifest()
+	size := table.GetExpiredSize(manifest, s.env.CommittedTime)
+	if size > 0 {
+		merges.mayBeDue = true
+	}
+	// A follower may lack the space for an output that is no longer worth installing.
+	if job := s.compaction; job.isOffered() {
+		if output := job.offer.Manifest; 2*table.GetExpiredSize(output, s.env.CommittedTime) > output.GetSize() {
+			s.WithdrawOffers([]uint64{job.offer.ID})
+		}
+	}
+	if table.GetExpiredSize(manifest, s.env.GetLikelyTime()) > size {
+		s.env.Clock.AwaitClusterTime(s.env.CommittedTime+1, func(bool) {})
 	}
 }

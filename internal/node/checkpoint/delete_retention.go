@@ -1,4 +1,4 @@
-package replica
+package checkpoint
 
 import (
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -16,14 +16,14 @@ const (
 // setDeleteRetention decides whether the checkpoint of request keeps its deletes. It does after an approval, and while
 // a copy is outside the write set: an approval may continue from that copy, and the quarantine then needs a record of
 // each delete that it has missed. Kept deletes must never fill a disk, so both yield to any member's lack of space.
-func (r *Replica) setDeleteRetention(request *engine.BuildRequest) {
-	if len(r.record.WriteSet) < max(model.ReplicaCount, len(r.record.Copies)) {
+func (s *Scheduler) setDeleteRetention(request *engine.BuildRequest) {
+	if len(s.replica.GetRecord().WriteSet) < max(model.ReplicaCount, len(s.replica.GetRecord().Copies)) {
 		request.KeptDeleteSize = request.Base.KeptDeleteSize + estimateTombstoneSize(request.Entries)
 		if request.KeptDeleteSize <= max(minKeptDeleteSize, request.Base.GetSize()/keptDeleteDivisor) {
 			request.KeepsDeletes = true
 		}
 	}
-	request.KeepsDeletes = request.KeepsDeletes && !r.isAnyMemberShortOfSpace()
+	request.KeepsDeletes = request.KeepsDeletes && !s.isAnyMemberShortOfSpace()
 }
 
 // estimateTombstoneSize returns the bytes of the tombstones that entries leave, at once or when they expire.
@@ -36,7 +36,7 @@ func estimateTombstoneSize(entries []model.Entry) (size int64) {
 	return size
 }
 
-func (r *Replica) isAnyMemberShortOfSpace() bool {
-	merges := &r.primary.checkpoints.merges
-	return r.env.Tables.IsSpaceLow(r.log.manifest) || r.FindFullMember() != "" || r.env.Now() < max(merges.lowSpaceUntil, merges.nearlyFullUntil)
+func (s *Scheduler) isAnyMemberShortOfSpace() bool {
+	merges := &s.merges
+	return s.env.Tables.IsSpaceLow(s.replica.GetManifest()) || s.FindFullMember() != "" || s.env.Now() < max(merges.lowSpaceUntil, merges.nearlyFullUntil)
 }

@@ -1,4 +1,4 @@
-package replica
+package checkpoint
 
 import (
 	"testing"
@@ -41,30 +41,26 @@ func TestPrimaryGivesUpAnOutputThatMayBlockAnotherMerge(t *testing.T) {
 	} {
 		store, err := table.Open(limitedFS{vfs.NewMemory(), test.freeBytes}, table.Options{})
 		require.NoError(t, err)
-		flush := store.NewFlush(0, &model.Manifest{}, newHistory(1), nil, model.FileID{})
+		flush := store.NewFlush(0, &model.Manifest{}, []model.Entry{{Kind: model.EntrySet, Decree: 1, Key: []byte("key")}}, nil, model.FileID{})
 		_, err = flush.Advance()
 		require.NoError(t, err)
 		stored := &model.Manifest{Files: flush.GetResult().Output}
 
-		r, record := newTestReplica(t), newOpenRecord(model.RoleNone, model.RolePrimary)
-		record.WriteSet = []model.Member{{Node: 1}, {Node: test.backup}}
-		r.env.Node, r.env.Tables = 1, engine.New(clockHost{}, store)
-		r.ApplyRecord(record)
-		r.env.FullNodes, r.env.Identity.Definition = []model.NodeID{1}, &model.Definition{NodeNames: []string{"n0", "n1", "n2"}}
+		s, primary := newFullScheduler(test.backup)
+		s.env.Tables = engine.New(clockHost{}, store)
 		if !test.hasOtherPartition {
-			r.log.manifest = stored
+			primary.Manifest = stored
 		}
-		state := &r.primary.checkpoints
-		state.compaction = &tableJob{offer: wire.Offer{Manifest: stored}, offeredAt: r.host.Now()}
-		r.tickFullDisk(r.host.Now())
-		require.NotNil(t, state.compaction, name)
+		s.compaction = &tableJob{offer: wire.Offer{Manifest: stored}, offeredAt: primary.Now()}
+		s.tickFullDisk(primary.Now())
+		require.NotNil(t, s.compaction, name)
 
-		r.host.elapsed += fullOfferTimeout + 1
-		r.tickFullDisk(r.host.Now())
-		require.Equal(t, test.yields, state.compaction == nil, name)
-		require.Equal(t, test.yields, r.mustAwaitOtherMerge(), name)
-		r.host.elapsed += mergeTurnTimeout
-		require.False(t, r.mustAwaitOtherMerge(), name)
+		primary.elapsed += fullOfferTimeout + 1
+		s.tickFullDisk(primary.Now())
+		require.Equal(t, test.yields, s.compaction == nil, name)
+		require.Equal(t, test.yields, s.mustAwaitOtherMerge(), name)
+		primary.elapsed += mergeTurnTimeout
+		require.False(t, s.mustAwaitOtherMerge(), name)
 		require.NoError(t, store.Close())
 	}
 }

@@ -1,4 +1,4 @@
-package replica
+package deletion
 
 import (
 	"testing"
@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/component/componenttest"
 )
 
 func TestDeletionAppliesByFileOnlyIfNoNewerTableHasItsRecords(t *testing.T) {
@@ -16,9 +17,9 @@ func TestDeletionAppliesByFileOnlyIfNoNewerTableHasItsRecords(t *testing.T) {
 	block := model.LostBlock{File: damaged.ID, Keys: model.KeyRange{Start: []byte("c"), End: []byte("e")}}
 	isApplicable := func(primaryGaps []model.Gap, files ...model.TableFile) bool {
 		current := &model.Manifest{Files: []model.TableFile{newFile(4, 30), flushed, damaged}, Gaps: primaryGaps}
-		primary := &Replica{record: &model.Record{}, log: entryLog{manifest: current}}
+		primary := newTestSet(&componenttest.View{Record: &model.Record{}, Manifest: current})
 		record := &model.Record{Deletions: []model.Deletion{*primary.newDeletion([]model.LostBlock{block}, nil)}}
-		return !(&Replica{record: record, log: entryLog{manifest: &model.Manifest{Files: files}}}).hasInapplicableDeletion()
+		return !newTestSet(&componenttest.View{Record: record, Manifest: &model.Manifest{Files: files}}).HasInapplicableDeletion()
 	}
 	require.True(t, isApplicable(nil, flushed, damaged))
 	require.False(t, isApplicable(nil, mergeInput), "the checkpoint lacks the file")

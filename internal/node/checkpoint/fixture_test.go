@@ -1,0 +1,36 @@
+package checkpoint
+
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/component"
+	"github.com/pinecrest-freight/salvor/internal/node/component/componenttest"
+)
+
+// testPrimary is a Primary and a component.Runtime that panics in each method beyond its view and its clock.
+type testPrimary struct {
+	componenttest.View
+	unimplemented
+	elapsed time.Duration
+}
+
+type unimplemented struct {
+	Primary
+	component.Runtime
+}
+
+func (p *testPrimary) Now() time.Duration { return time.Second + p.elapsed }
+
+func (p *testPrimary) GetNextDecree() model.Decree { return p.GetLastDecree() + 1 }
+
+// newFullScheduler returns the scheduler of an empty partition on node 1, whose disk is full.
+func newFullScheduler(backup model.NodeID) (*Scheduler, *testPrimary) {
+	primary := &testPrimary{}
+	primary.Record, primary.Manifest = &model.Record{WriteSet: []model.Member{{Node: 1}, {Node: backup}}}, &model.Manifest{}
+	env := &component.Shared{
+		Runtime: primary, Node: 1, FullNodes: []model.NodeID{1},
+		Identity: &model.Identity{Definition: &model.Definition{NodeNames: []string{"n0", "n1", "n2"}}},
+	}
+	return new(NewScheduler(env, primary, nil, nil, &MergeTurn{})), primary
+}
