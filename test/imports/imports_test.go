@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"storage/engine"},
 	{"kv"},
 	{"node/component"},
-	{"node/install", "node/lostblocks"},
+	{"node/install", "node/lostblocks", "node/receipts"},
 	{"node/deletion"},
 	{"node/checkpoint"},
 	{"node/salvage"},

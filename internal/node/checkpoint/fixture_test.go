@@ -8,7 +8,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/node/component/componenttest"
 )
 
-// testPrimary is a Primary and a component.Runtime that panics in each method beyond its view and its clock.
+// testPrimary is a Primary and a component.Runtime. A method that it lacks panics.
 type testPrimary struct {
 	componenttest.View
 	unimplemented
@@ -23,6 +23,8 @@ type unimplemented struct {
 func (p *testPrimary) Now() time.Duration { return time.Second + p.elapsed }
 
 func (p *testPrimary) GetNextDecree() model.Decree { return p.GetLastDecree() + 1 }
+
+func (*testPrimary) MaybeReleaseTables() {}
 
 // newFullScheduler returns the scheduler of an empty partition on node 1, whose disk is full.
 func newFullScheduler(backup model.NodeID) (*Scheduler, *testPrimary) {

@@ -72,7 +72,7 @@ func (r *Replica) getStreamSize(follower *progress, after, through model.Decree)
 // getSendableSize returns the bytes of further entries that follower may be sent now.
 func (r *Replica) getSendableSize(follower *progress) int64 {
 	inFlightSize := r.getStreamSize(follower, follower.received, follower.sent)
-	if follower.awaited {
+	if follower.isAwaited() {
 		return backupWindow - inFlightSize
 	}
 	state, window := &follower.catchUp, r.limitWindow(learnerWindow)

@@ -82,7 +82,7 @@ func (o owner) AnnounceOffers() {
 
 func (o owner) IsFetchedByAll(offerID uint64) bool {
 	return !slices.ContainsFunc(o.primary.followers, func(follower *progress) bool {
-		return follower.awaited && !slices.Contains(follower.fetched, offerID)
+		return follower.isAwaited() && !slices.Contains(follower.fetched, offerID)
 	})
 }
 

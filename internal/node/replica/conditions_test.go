@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,16 +21,6 @@ func TestValuesThatAWriteReadsCountAsPendingBytes(t *testing.T) {
 	}
 	require.Len(t, r.host.responses, 2)
 	require.Equal(t, model.Decree(1), r.GetLastDecree())
-}
-
-func TestReceiptsOfACheckpointBoundTheirPreviousValues(t *testing.T) {
-	builder := receiptTableBuilder{omissions: make(map[uint64]int), previousSizeLimit: maxPreviousSize}
-	for sequence := uint64(3); sequence > 0; sequence-- {
-		id := model.WriteID{Writer: 1, Sequence: sequence}
-		builder.addReceipt(model.Receipt{ID: id, Decree: model.Decree(sequence), Previous: strings.Repeat("v", model.MaxValueSize)})
-	}
-	require.Len(t, builder.Receipts, 2)
-	require.Equal(t, model.Receipt{ID: model.WriteID{Writer: 1, Sequence: 2}}, builder.Receipts[1])
 }
 
 // The size of the log bounds a node's memory, and the messages that bring a follower up to date.

@@ -48,7 +48,7 @@ func (r *Replica) getFinalFinding(retry *model.Retry, finding model.Finding) mod
 	if r.primary != nil {
 		r.syncGrant()
 		for _, follower := range r.primary.followers {
-			if follower.awaited && !follower.hasAcknowledged && r.env.Now()-follower.probedAt > component.RetryInterval {
+			if follower.isAwaited() && !follower.hasAcknowledged && r.env.Now()-follower.probedAt > component.RetryInterval {
 				r.sendProbe(follower)
 			}
 		}

@@ -25,36 +25,6 @@ const (
 	overdueDelay = 150 * time.Millisecond
 )
 
-// progress is a primary's view of one backup or learner.
-type progress struct {
-	grant model.Copy
-	// awaited is set while every commit waits for the follower. It is set for each backup, and stays set
-	// for a learner until the record excludes it (I2).
-	awaited bool
-	// streaming is set while sent is believed to continue the follower's log.
-	streaming                bool
-	sent, received, prepared model.Decree
-	// resentAfter and resentAt tell where and when the stream last restarted.
-	resentAfter      model.Decree
-	resentAt         time.Duration
-	sentCommitted    model.Decree
-	sentCheck, check uint64
-	// offersChanged is set when the next Prepare must list the offers.
-	offersChanged bool
-	fetched       []uint64
-	// hasAcknowledged is set by the first Ack, which shows that the follower has synced a record of this ballot.
-	hasAcknowledged bool
-	// suspected is set once the primary asks to drop the follower.
-	suspected bool
-	// advancedAt is when the follower last advanced or had nothing to do. probedAt is the last probe.
-	advancedAt, probedAt time.Duration
-	// keptUpAt is when the follower last had prepared as much as the primary. A delay that both have is no fault of the follower.
-	keptUpAt time.Duration
-	// awaitedAt is when a learner became awaited.
-	awaitedAt time.Duration
-	catchUp   catchUpState
-}
-
 // primaryState is the state of the primary role.
 type primaryState struct {
 	followers []*progress
@@ -93,11 +63,11 @@ func (r *Replica) updateFollowers() {
 		case grant.Role == model.RoleBackup:
 			// The record opened with this backup, so it holds exactly the sealed position.
 			sealed := r.record.LastSeal().Position.Decree
-			follower.awaited, follower.streaming = true, true
+			follower.phase, follower.stream = followerAwaited, streamReplicating
 			follower.sent, follower.received, follower.prepared, follower.sentCommitted = sealed, sealed, sealed, sealed
 		}
 		follower.grant = grant
-		if index < 0 && !follower.streaming {
+		if index < 0 && !follower.isReplicating() {
 			r.sendProbe(follower)
 		}
 		followers = append(followers, follower)
@@ -112,7 +82,7 @@ func (r *Replica) updateFollowers() {
 // sendPrepare completes prepare with the primary's state and queues it.
 func (r *Replica) sendPrepare(follower *progress, prepare wire.Prepare, size int64) {
 	prepare.Partition, prepare.Ballot, prepare.Committed, prepare.Check = r.partition, r.grantBallot, r.committed, r.primary.reads.check
-	if follower.awaited && (follower.offersChanged || prepare.Probe) {
+	if follower.isAwaited() && (follower.offersChanged || prepare.Probe) {
 		prepare.Offers = r.primary.checkpoints.ListOffers()
 	}
 	follower.sentCommitted, follower.sentCheck, follower.offersChanged = r.committed, prepare.Check, false
@@ -141,7 +111,7 @@ func (r *Replica) sendEntries(follower *progress, through model.Decree, maxSize 
 	source := r.findEntrySource(follower)
 	if source == nil {
 		checkpoint := r.primary.checkpoints.PinCheckpoint(follower.grant.Node, follower.sent)
-		follower.streaming = false
+		follower.stream = streamProbing
 		follower.catchUp.noteCheckpoint(follower.sent, checkpoint)
 		r.sendPrepare(follower, wire.Prepare{Checkpoint: checkpoint, LiveSize: r.log.manifest.GetSize() - r.primary.checkpoints.GetGarbageSize()}, 0)
 		return
@@ -160,10 +130,10 @@ func (r *Replica) sendPrepares() {
 	r.primary.reads.startCheck()
 	last := r.log.getLast().Decree
 	for _, follower := range r.primary.followers {
-		if follower.streaming && follower.sent < last {
+		if follower.isReplicating() && follower.sent < last {
 			r.sendEntries(follower, last, r.getSendableSize(follower))
 		}
-		if follower.awaited && (follower.offersChanged || follower.sentCheck < r.primary.reads.check) {
+		if follower.isAwaited() && (follower.offersChanged || follower.sentCheck < r.primary.reads.check) {
 			r.sendPrepare(follower, wire.Prepare{}, 0)
 		}
 	}
@@ -185,8 +155,8 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 	if ack.Prepared > follower.prepared || ack.Check > follower.check {
 		follower.advancedAt = r.env.Now()
 	}
-	wasCurrent := follower.awaited && follower.prepared >= r.committed
-	if follower.awaited {
+	wasCurrent := follower.isAwaited() && follower.prepared >= r.committed
+	if follower.isAwaited() {
 		follower.prepared = max(follower.prepared, ack.Prepared)
 	} else {
 		follower.prepared = ack.Prepared // A learner may have reset its log.
@@ -194,19 +164,21 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 	follower.received, follower.sent = ack.Received, max(follower.sent, ack.Received)
 	follower.check, follower.fetched = max(follower.check, ack.Check), ack.Fetched
 	// A new learner asks twice: for its grant, and for the primary's first probe.
-	isRepeated := follower.streaming && ack.Received == follower.resentAfter && r.env.Now()-follower.resentAt < component.RetryInterval
+	isRepeated := follower.isReplicating() && ack.Received == follower.resentAfter && r.env.Now()-follower.resentAt < component.RetryInterval
 	if ack.Resend && !isRepeated {
 		follower.resentAfter, follower.resentAt = ack.Received, r.env.Now()
-		follower.sent, follower.streaming = ack.Received, ack.DamagedThrough == 0
-		if !follower.streaming {
+		follower.sent, follower.stream = ack.Received, streamReplicating
+		if ack.DamagedThrough != 0 {
+			follower.stream = streamProbing
 			r.sendEntries(follower, ack.DamagedThrough, learnerWindow)
 		}
 	}
-	if !follower.awaited {
+	if !follower.isAwaited() {
 		r.advanceCatchUpRound(follower, ack.Resend && !isRepeated)
 	}
-	if !follower.awaited && r.isNearlyCurrent(follower) {
-		follower.awaited, follower.offersChanged = true, true
+	if !follower.isAwaited() && r.isNearlyCurrent(follower) {
+		follower.enterPhase(followerAwaited)
+		follower.offersChanged = true
 		follower.advancedAt, follower.awaitedAt = r.env.Now(), r.env.Now()
 	}
 	if !wasCurrent && r.isPromotable(follower) {
@@ -230,14 +202,14 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 // isNearlyCurrent reports whether follower lags so little that commits can wait for it. It must have seen each merge, since
 // only then does it know whether it has the space for the tables.
 func (r *Replica) isNearlyCurrent(follower *progress) bool {
-	return follower.streaming && follower.prepared >= r.log.getBase() && follower.prepared >= r.installer.GetMergeDecree() &&
+	return follower.isReplicating() && follower.prepared >= r.log.getBase() && follower.prepared >= r.installer.GetMergeDecree() &&
 		(follower.catchUp.hasConverged || r.log.getSize(follower.prepared, r.committed) < r.limitWindow(nearlyCurrentSize))
 }
 
 // isPromotable reports whether follower is a learner that holds every committed entry, and will hold
 // every later one (I2).
 func (r *Replica) isPromotable(follower *progress) bool {
-	return follower.grant.Role == model.RoleLearner && follower.awaited && follower.prepared >= r.committed
+	return follower.grant.Role == model.RoleLearner && follower.isAwaited() && follower.prepared >= r.committed
 }
 
 // maybeCommit commits the entries that the primary and every awaited follower hold durably (I1).
@@ -248,7 +220,7 @@ func (r *Replica) maybeCommit() {
 	r.updateDurableBallot()
 	decree := r.prepared
 	for _, follower := range r.primary.followers {
-		if follower.awaited {
+		if follower.isAwaited() {
 			decree = min(decree, follower.prepared)
 		}
 	}
@@ -292,13 +264,13 @@ func (r *Replica) HandlePeerFailure(node model.NodeID) {
 // when that follower last advanced or had nothing to do.
 func (r *Replica) AwaitsFollower(matches func(follower model.NodeID, advancedAt time.Duration) bool) bool {
 	return r.primary != nil && slices.ContainsFunc(r.primary.followers, func(follower *progress) bool {
-		return follower.awaited && matches(follower.grant.Node, follower.advancedAt)
+		return follower.isAwaited() && matches(follower.grant.Node, follower.advancedAt)
 	})
 }
 
 func (r *Replica) suspectFollower(follower *progress) {
-	if follower.awaited && !follower.suspected {
-		follower.suspected = true
+	if follower.phase == followerAwaited {
+		follower.enterPhase(followerSuspected)
 		r.env.ScheduleChanges(r)
 	}
 }
@@ -309,11 +281,11 @@ func (r *Replica) tickPrimary(now time.Duration) {
 	stallTimeout, fetchTimeout := max(r.env.StallTimeout, stallSyncCount*syncWait), max(r.env.IsolationTimeout, fetchSyncCount*syncWait)
 	for _, follower := range primary.followers {
 		r.releaseRetainedEntries(follower)
-		behind := follower.prepared < r.log.getLast().Decree || follower.awaited && follower.check < primary.reads.check
-		if (!behind || r.env.IsUnconfirmed) && follower.awaited {
+		behind := follower.prepared < r.log.getLast().Decree || follower.isAwaited() && follower.check < primary.reads.check
+		if (!behind || r.env.IsUnconfirmed) && follower.isAwaited() {
 			follower.advancedAt = now
 		}
-		if follower.awaited && now-follower.advancedAt > overdueDelay {
+		if follower.isAwaited() && now-follower.advancedAt > overdueDelay {
 			r.env.WatchPeer(follower.grant.Node)
 		}
 		if follower.prepared >= r.prepared && follower.check >= primary.reads.check {
@@ -323,14 +295,14 @@ func (r *Replica) tickPrimary(now time.Duration) {
 			r.suspectFollower(follower)
 		}
 		probeInterval := component.RetryInterval
-		if follower.awaited && follower.streaming {
+		if follower.isAwaited() && follower.isReplicating() {
 			// The follower is far more often slow than missing a message, and probes add to an overload.
 			probeInterval = max(component.RetryInterval, r.env.StallTimeout/probesPerStallTimeout)
 		}
-		needsProbe := now-follower.advancedAt > probeInterval || follower.awaited && primary.checkpoints.IsOverdue(follower.fetched, now)
+		needsProbe := now-follower.advancedAt > probeInterval || follower.isAwaited() && primary.checkpoints.IsOverdue(follower.fetched, now)
 		if needsProbe && now-follower.probedAt > probeInterval {
 			r.sendProbe(follower)
-		} else if follower.streaming && follower.sentCommitted < r.committed {
+		} else if follower.isReplicating() && follower.sentCommitted < r.committed {
 			r.sendPrepare(follower, wire.Prepare{}, 0)
 		}
 	}
@@ -343,7 +315,7 @@ func (r *Replica) tickPrimary(now time.Duration) {
 func (r *Replica) listPrimaryChanges(add func(wire.ChangeRequest)) {
 	for _, follower := range r.primary.followers {
 		switch {
-		case follower.suspected:
+		case follower.phase == followerSuspected:
 			add(wire.ChangeRequest{Kind: wire.ChangeDrop, Node: follower.grant.Node, Since: follower.grant.Since})
 		case r.isPromotable(follower):
 			add(wire.ChangeRequest{Kind: wire.ChangePromote, Node: follower.grant.Node, Since: follower.grant.Since})

@@ -143,7 +143,7 @@ func (r *Replica) releaseReads() {
 	}
 	confirmed := reads.check
 	for _, follower := range r.primary.followers {
-		if follower.awaited {
+		if follower.isAwaited() {
 			confirmed = min(confirmed, follower.check)
 		}
 	}

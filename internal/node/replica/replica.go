@@ -10,6 +10,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/node/deletion"
 	"github.com/pinecrest-freight/salvor/internal/node/install"
 	"github.com/pinecrest-freight/salvor/internal/node/lostblocks"
+	"github.com/pinecrest-freight/salvor/internal/node/receipts"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -54,7 +55,7 @@ type Replica struct {
 	deletions deletion.Set
 	approvals approval.Tracker
 	damage    lostblocks.Tracker
-	receipts  receiptIndex
+	receipts  receipts.Index
 
 	// replaced is nil unless the checkpoint has yet to be read back.
 	replaced   *replacedData
@@ -85,7 +86,7 @@ func New(env *Environment, partition model.PartitionID) *Replica {
 // resetIndexes follows each change of the log other than an append or a commit.
 func (r *Replica) resetIndexes() {
 	r.machine.ResetIndex()
-	r.receipts = receiptIndex{}
+	r.receipts = receipts.Index{}
 }
 
 // GetPartition returns the replica's partition.
@@ -180,6 +181,8 @@ func (r *Replica) getRecordedGrant() model.Copy {
 }
 
 func (r *Replica) takeRole(wasAssembled bool) {
+	assertInvariant(r.primary == nil && r.follower == nil && r.assembly == nil, "a replica holds at most one role")
+	assertInvariant(r.record.Ballot >= r.promised, "a replica holds no role below its promised ballot")
 	r.grantBallot, r.promised = r.record.Ballot, r.record.Ballot
 	r.outcomes.grantLSN, r.outcomes.isSyncRequested = r.recordLSN, false
 	if !r.grant.Role.IsMember() || !wasAssembled {
@@ -272,6 +275,7 @@ func (r *Replica) applyTruncation(lsn wal.LSN, truncation *model.Truncation) {
 // advanceCommitted raises the committed point to decree, which the log must contain.
 func (r *Replica) advanceCommitted(decree model.Decree) {
 	if decree > r.committed {
+		assertInvariant(decree <= r.log.getLast().Decree, "the log contains the committed decree")
 		r.committed = decree
 		r.installer.ApplyInstalls()
 	}
@@ -376,4 +380,11 @@ func (r *Replica) Resign() {
 	r.saveDamagedFiles()
 	r.saveCommitted()
 	r.dropRole()
+}
+
+// assertInvariant panics unless holds is set. The other copies continue without the process.
+func assertInvariant(holds bool, invariant string) {
+	if !holds {
+		panic("violated invariant: " + invariant)
+	}
 }

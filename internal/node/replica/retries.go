@@ -60,21 +60,13 @@ func (r *Replica) resolveRetry(caller Caller, request *wire.Request) (finding mo
 	if retry.LastBallot == r.grantBallot && !r.env.retries.addAttempt(retryKey{r.partition, request.Write}, request.ID) {
 		return model.FindingNone, false
 	}
-	index := r.updateReceiptIndex()
-	if receipt, found := index.receipts[request.Write]; found {
-		if r.primary == nil && receipt.Decree > r.getReplicatedPosition().Decree {
-			return model.FindingNone, false // The receipt waits until the partition opens with a second copy.
-		}
-		r.awaitCommit(pendingWrite{caller, receipt.Ballot, receipt.Decree, receipt.Existed, receipt.Previous, request.Write, 0})
-		return model.FindingNone, true
+	receipt, finding := r.receipts.FindReceipt(owner{r}, request.Write, retry)
+	if finding != model.FindingNone {
+		return finding, false
 	}
-	// A write that an approval has lost may have been read, so it is neither absent nor safe to apply again.
-	horizon := index.horizon
-	if r.record.LostThrough > r.log.getLast().Decree {
-		horizon = raiseHorizon(horizon, r.getLossHorizon(r.grantBallot))
+	if r.primary == nil && receipt.Decree > r.getReplicatedPosition().Decree {
+		return model.FindingNone, false // The receipt waits until the partition opens with a second copy.
 	}
-	if retry.First.Compare(horizon) <= 0 || request.Write.Sequence <= index.omittedThrough[request.Write.Writer] {
-		return model.FindingUndecidable, false
-	}
-	return model.FindingAbsent, false
+	r.awaitCommit(pendingWrite{caller, receipt.Ballot, receipt.Decree, receipt.Existed, receipt.Previous, request.Write, 0})
+	return model.FindingNone, true
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/receipts"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -34,7 +35,7 @@ func (r testReplica) commitAll() {
 // replaceEntries commits the log, and replaces it by a checkpoint without tables.
 func (r testReplica) replaceEntries() *model.ReceiptTable {
 	r.commitAll()
-	r.switchManifest(&model.Manifest{Position: r.log.getLast(), Receipts: r.buildReceiptTable(len(r.log.entries))})
+	r.switchManifest(&model.Manifest{Position: r.log.getLast(), Receipts: r.newBuildRequest(r.log.manifest, r.GetLastDecree(), model.FileID{}).Receipts})
 	return r.log.manifest.Receipts
 }
 
@@ -145,9 +146,9 @@ func TestWriteWithARemovedReceiptIsNeverAbsent(t *testing.T) {
 		request := r.newRequest(wire.OperationSet)
 		r.sendRequest(request)
 		r.replaceEntries()
-		r.host.elapsed = receiptRetention - 1
+		r.host.elapsed = receipts.Retention - 1
 		require.Len(t, r.replaceEntries().Receipts, 1)
-		r.host.elapsed = receiptRetention
+		r.host.elapsed = receipts.Retention
 		require.Empty(t, r.replaceEntries().Receipts)
 		require.Equal(t, model.FindingUndecidable, r.askOutcome(request).Finding)
 		require.Equal(t, model.FindingAbsent, r.askOutcome(r.newRequest(wire.OperationSet)).Finding)
@@ -158,13 +159,13 @@ func TestWriteWithARemovedReceiptIsNeverAbsent(t *testing.T) {
 		writerCount, expectedCount int
 		expectedForUnsent          model.Finding
 	}{
-		"one writer":   {1, maxReceiptCount + 1, model.FindingAbsent},
-		"many writers": {1 << 30, maxReceiptCount + maxOmissionCount, model.FindingUndecidable},
+		"one writer":   {1, receipts.MaxReceiptCount + 1, model.FindingAbsent},
+		"many writers": {1 << 30, receipts.MaxReceiptCount + receipts.MaxOmissionCount, model.FindingUndecidable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newPrimary(t)
 			var requests []*wire.Request
-			for index := range maxReceiptCount + 2*maxOmissionCount {
+			for index := range receipts.MaxReceiptCount + 2*receipts.MaxOmissionCount {
 				request := r.newRequest(wire.OperationSet)
 				request.Write.Writer, request.Lag = uint64(1+index%test.writerCount), request.Write.Sequence-1
 				r.HandleRequest(Caller{}, request)
@@ -173,7 +174,7 @@ func TestWriteWithARemovedReceiptIsNeverAbsent(t *testing.T) {
 			r.replaceEntries()
 			require.Len(t, r.replaceEntries().Receipts, test.expectedCount)
 			for index, request := range requests {
-				if response := r.askOutcome(request); index < 2*maxOmissionCount {
+				if response := r.askOutcome(request); index < 2*receipts.MaxOmissionCount {
 					require.Equal(t, model.FindingUndecidable, response.Finding)
 				} else {
 					require.EqualValues(t, index+1, response.Decree)

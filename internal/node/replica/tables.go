@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/receipts"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
@@ -118,7 +119,7 @@ func (r *Replica) newBuildRequest(base *model.Manifest, through model.Decree, fi
 	count := r.log.countThrough(through)
 	request := engine.BuildRequest{
 		Base: r.addLostEntries(base), Entries: r.log.entries[:count], ID: fileID,
-		Position: r.log.getPrefixPosition(count), Time: r.log.manifest.Time, Receipts: r.buildReceiptTable(count),
+		Position: r.log.getPrefixPosition(count), Time: r.log.manifest.Time, Receipts: receipts.BuildTable(owner{r}, count, r.env.Now(), r.env.MemoryShare),
 		ClusterTime: r.env.CommittedTime, KeepsDeletes: r.hasRecentApproval(),
 	}
 	if count > 0 {

@@ -5,7 +5,7 @@
   package: testing/incident
   test: TestMetadataOutageDoesNotLengthenATTLThatIsSetDuringIt
 - name: loss_horizon_omits_failovers
-  file: node/replica/receipts.go
+  file: node/receipts/receipts.go
   text: 'ballot = min(ballot, since)'
   replacement: ''
   package: testing/incident

@@ -26,7 +26,7 @@
   package: testing/incident
   test: TestWriteThatDependsOnADamagedKeyIsRefused
 - name: previous_value_answers_retry
-  file: node/replica/receipts.go
+  file: node/receipts/receipts.go
   text: ', Previous: entry.Previous'
   replacement: ''
   package: testing/incident

@@ -56,29 +56,29 @@
   simulation: caught
 - name: i2_record_before_drop
   file: node/replica/primary.go
-  text: 'follower.suspected = true'
-  replacement: 'follower.suspected, follower.awaited = true, follower.grant.Role == model.RoleLearner'
+  text: 'follower.enterPhase(followerSuspected)'
+  replacement: 'follower.phase == followerSuspected, follower.isAwaited() = true, follower.grant.Role == model.RoleLearner'
   package: node/replica
   test: TestSuspectedFollowerIsAwaitedUntilTheRecordExcludesIt
   simulation: caught
 - name: i2_await_learner_until_excluded
   file: node/replica/primary.go
-  text: 'follower.suspected = true'
-  replacement: 'follower.suspected, follower.awaited = true, follower.grant.Role == model.RoleBackup'
+  text: 'follower.enterPhase(followerSuspected)'
+  replacement: 'follower.phase == followerSuspected, follower.isAwaited() = true, follower.grant.Role == model.RoleBackup'
   package: node/replica
   test: TestSuspectedFollowerIsAwaitedUntilTheRecordExcludesIt
   simulation: caught
 - name: i2_await_learner_before_request
   file: node/replica/primary.go
-  text: 'model.RoleLearner && follower.awaited &&'
+  text: 'model.RoleLearner && follower.isAwaited() &&'
   replacement: 'model.RoleLearner &&'
   package: node/replica
   test: TestLearnerIsPromotedOnlyWhileAwaitedAndCurrent
   simulation: caught
 - name: i2_learner_holds_committed
   file: node/replica/primary.go
-  text: 'RoleLearner && follower.awaited && follower.prepared >= r.committed'
-  replacement: 'RoleLearner && follower.awaited'
+  text: 'RoleLearner && follower.isAwaited() && follower.prepared >= r.committed'
+  replacement: 'RoleLearner && follower.isAwaited()'
   package: testing/incident
   test: TestIncident34LearnerJoinsOnlyWithEveryCommittedWrite
   simulation: caught

@@ -46,47 +46,47 @@
   test: TestIncident56RetryOfAnUncommittedWriteAwaitsItsCommit
   simulation: caught
 - name: write_receipts_in_checkpoint
-  file: node/replica/receipts.go
+  file: node/receipts/receipts.go
   text: 'if id.Writer != 0 && id.Sequence >= oldest {'
   replacement: 'if false {'
   package: testing/incident
   test: TestIncident56RetryReturnsTheOriginalReceipt
   simulation: caught
 - name: write_receipts_carried_forward
-  file: node/replica/receipts.go
+  file: node/receipts/receipts.go
   text: 'if receipt.ID.Sequence >= oldestPending[receipt.ID.Writer] {'
   replacement: 'if false {'
   package: testing/incident
   test: TestIncident56RetryReturnsTheOriginalReceipt
   simulation: caught
 - name: write_horizon
-  file: node/replica/receipts.go
-  text: 'index.horizon = stored.Horizon'
+  file: node/receipts/receipts.go
+  text: 'x.horizon = stored.Horizon'
   replacement: ''
   package: node/replica
   test: TestWriteWithARemovedReceiptIsNeverAbsent
 - name: write_omitted_receipts
-  file: node/replica/retries.go
-  text: ' || request.Write.Sequence <= index.omittedThrough[request.Write.Writer]'
+  file: node/receipts/receipts.go
+  text: ' || id.Sequence <= x.omittedThrough[id.Writer]'
   replacement: ''
   package: node/replica
   test: TestWriteWithARemovedReceiptIsNeverAbsent
 - name: write_approval_before_next_entry
-  file: node/replica/retries.go
-  text: 'if r.record.LostThrough > r.log.getLast().Decree {'
+  file: node/receipts/receipts.go
+  text: 'if record.LostThrough > last {'
   replacement: 'if false {'
   package: testing/incident
   test: TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown
   simulation: caught
 - name: write_approval_in_log
-  file: node/replica/receipts.go
-  text: 'index.horizon = r.coverApprovedLoss(index.horizon, entry)'
+  file: node/receipts/receipts.go
+  text: 'x.horizon = coverApprovedLoss(record, x.horizon, entry)'
   replacement: ''
   package: testing/incident
   test: TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown
 - name: write_approval_in_checkpoint
-  file: node/replica/receipts.go
-  text: 'builder.Horizon = r.coverApprovedLoss(builder.Horizon, entry)'
+  file: node/receipts/receipts.go
+  text: 'builder.Horizon = coverApprovedLoss(record, builder.Horizon, entry)'
   replacement: ''
   package: testing/incident
   test: TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown
