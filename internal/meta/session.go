@@ -280,7 +280,8 @@ func (l *Leader) handleHeartbeat(connection Connection, session *session, heartb
 	l.handleTimeReport(session, heartbeat.Time, session.sentRenewals.isRecent(heartbeat.Renewed, l.now))
 	l.handleContradictions(session, heartbeat.Contradictions)
 	for _, change := range heartbeat.Changes {
-		if int(change.Partition) < len(l.partitions) {
+		// A limit request names a record by its index, which a rebuild restarts.
+		if int(change.Partition) < len(l.partitions) && (change.Kind != wire.ChangeLimit || heartbeat.Applied.Epoch == l.state.Applied.Epoch) {
 			l.handleChangeRequest(session, change)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -298,5 +299,19 @@ func TestIncident59EmptyNodesCountAsUnheard(t *testing.T) {
 		s.requireProvenRebuild()
 		require.Zero(s.t, s.restoreService())
 		s.requireValues(write)
+	})
+}
+
+// The primary's request names a record by an index of the lost log, which is above those of the rebuilt one.
+func TestLimitRequestFromBeforeARebuildBlocksNoLaterOne(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.repeatLoggedRuns(10, s.c)
+		s.waitUntilHealthy()
+		s.haltMetadata(restoreVariant{isWiped: true})
+		for s.writeKey().Response.Decree < s.a.GetReplica(0).GetRecord().DecreeLimit {
+			continue
+		}
+		s.requireProvenRebuild()
+		s.writeKeys(10 * model.MinDecreeLead)
 	})
 }

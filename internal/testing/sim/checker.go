@@ -41,6 +41,9 @@ type decision struct {
 type partitionTruth struct {
 	epoch     model.Epoch
 	decisions []decision
+	// lineage and omittedBallots are those of the last change of the record.
+	lineage        model.Lineage
+	omittedBallots model.BallotRanges
 	// acknowledged holds the acknowledged writes that no approval has given up.
 	acknowledged []*Call
 	// highestAcknowledged is the highest decree in acknowledged.
@@ -106,7 +109,7 @@ func (c *Cluster) isLostBy(partition model.PartitionID, stored decision, write *
 	if stored.isAbandoned {
 		return false
 	}
-	if stored.report != nil && c.isForeignBallot(partition, receipt.Ballot) {
+	if stored.report != nil && c.checker.partitions[partition].isForeignBallot(receipt.Ballot) {
 		if stored.sample.LostCount++; !stored.report.HasReceipt(receipt.Ballot, receipt.Decree) {
 			c.failf("P1: partition %d lost decree %d of the foreign ballot %d outside the report %+v", partition, receipt.Decree, receipt.Ballot, stored.report)
 		}
@@ -130,18 +133,18 @@ func (c *Cluster) isLostBy(partition model.PartitionID, stored decision, write *
 	return true
 }
 
-// isForeignBallot reports whether a rebuild of the metadata has lost the records of partition with ballot.
-func (c *Cluster) isForeignBallot(partition model.PartitionID, ballot model.Ballot) bool {
-	lineage := &c.GetState().Lineage
-	return !lineage.IsEmpty() && !lineage.ContainsBallot(ballot) || c.GetRecord(partition).OmittedBallots.Contains(ballot)
+// isForeignBallot reports whether a rebuild of the metadata has lost the partition's records with ballot.
+func (t *partitionTruth) isForeignBallot(ballot model.Ballot) bool {
+	return !t.lineage.IsEmpty() && !t.lineage.ContainsBallot(ballot) || t.omittedBallots.Contains(ballot)
 }
 
 // markAbandonedDecisions follows a change of record. The clients' history shows whether an abandoned decision has taken effect.
 func (c *Cluster) markAbandonedDecisions(record *model.Record) {
 	truth := &c.checker.partitions[record.Partition]
+	truth.lineage, truth.omittedBallots = c.GetState().Lineage, record.OmittedBallots
 	for index := range truth.decisions {
 		stored := &truth.decisions[index]
-		isAbandoned := !c.GetState().Contains(stored.entry.revision) || c.isForeignBallot(record.Partition, stored.fence)
+		isAbandoned := !c.GetState().Contains(stored.entry.revision) || truth.isForeignBallot(stored.fence)
 		if isAbandoned && !stored.isAbandoned {
 			truth.committed = nil // An assembler has committed the seal, which may include unacknowledged entries.
 		}
@@ -186,8 +189,11 @@ func (c *Cluster) checkAcknowledgement(call *Call) {
 
 // checkRecords examines the changes of the entry that has just been committed.
 func (c *Cluster) checkRecords() {
-	_, isRebuild := c.findRebuildKind()
-	c.checker.isRolledBack = c.checker.isRolledBack && !isRebuild
+	kind, isRebuild := c.findRebuildKind()
+	if isRebuild {
+		c.checker.isRolledBack = false
+		c.Coverage[fmt.Sprint("metadata rebuild, proven ", kind == model.LeadershipProvenRebuild)]++
+	}
 	for index, partition := range c.GetState().Partitions {
 		record, truth := partition.Record, &c.checker.partitions[index]
 		isNew := record.Epoch != truth.epoch && record.Revision == c.GetState().Applied

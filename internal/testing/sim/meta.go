@@ -272,6 +272,9 @@ func (l *metaLeader) SendNode(connection uint64, message wire.Message) {
 	}
 	l.cluster.send(l.getLink(run.process, false, func() { run.runAfter(0, run.reconnect) }), message, func(received wire.Message) {
 		if run.leader == l && l.cluster.now >= run.machine.metaCutEnd {
+			if assignment, isAssignment := received.(*wire.Assignment); isAssignment {
+				l.cluster.observeAssignment(run, assignment)
+			}
 			run.node.HandleMetaMessage(received)
 		}
 	})

@@ -24,6 +24,8 @@ type confirmationMonitor struct {
 	entries map[model.Revision]*committedEntry
 	// tip is the last entry of the members' log, and lastConfirmed the end of the sequence of confirmed entries. Each may be nil.
 	tip, lastConfirmed *committedEntry
+	// hasUnheldAssignment is set once a node has applied an unconfirmed entry that it could not store.
+	hasUnheldAssignment bool
 }
 
 // isAncestorOf reports whether e is descendant or precedes it in its log.
@@ -39,6 +41,16 @@ func (e *committedEntry) findRoot() *committedEntry {
 		e = e.parent
 	}
 	return e
+}
+
+// lacksConfirmedEntry reports whether the log that ends with last omits a confirmed entry, without a forced rebuild in between.
+func (m *confirmationMonitor) lacksConfirmedEntry(last *committedEntry) bool {
+	return !m.lastConfirmed.isAncestorOf(last) && m.lastConfirmed.findRoot() == last.findRoot()
+}
+
+// isUnconfirmed reports whether a service has committed record, which may be nil, and no quorum holds it.
+func (m *confirmationMonitor) isUnconfirmed(record *model.Record) bool {
+	return record != nil && m.entries[record.Revision] != nil && !m.entries[record.Revision].isConfirmed
 }
 
 // hasQuorum reports whether holders satisfy each set of roster.
@@ -63,7 +75,7 @@ func (c *Cluster) addCommittedEntry() {
 		entry.parent = nil
 	} else if isRebuild {
 		entry.parent = m.entries[state.Lineage.Earlier[len(state.Lineage.Earlier)-1].GetLastRevision()]
-		if !m.lastConfirmed.isAncestorOf(entry) {
+		if m.lacksConfirmedEntry(entry) {
 			c.failf("the proven rebuild lacks the confirmed revision %v", m.lastConfirmed.revision)
 		}
 	}
@@ -109,21 +121,33 @@ func (c *Cluster) confirmEntries(last *committedEntry) {
 
 // checkSequence confirms entry. It requires that the confirmed entries form one sequence between two forced rebuilds.
 func (c *Cluster) checkSequence(entry *committedEntry) {
-	last := c.confirmations.lastConfirmed
-	if !last.isAncestorOf(entry) && last.findRoot() == entry.findRoot() {
+	if last := c.confirmations.lastConfirmed; c.confirmations.lacksConfirmedEntry(entry) {
 		c.failf("the revisions %v and %v are both confirmed, and no log has both", last.revision, entry.revision)
 	}
 	entry.isConfirmed, c.confirmations.lastConfirmed = true, entry
 }
 
-// checkWriteOutcome requires that a primary tells the outcome of a write only under a confirmed record. A lone reader may repeat
-// the outcomes of earlier records.
+// observeAssignment precedes the delivery of assignment to run.
+func (c *Cluster) observeAssignment(run *nodeRun, assignment *wire.Assignment) {
+	m := &c.confirmations
+	if entry := m.entries[assignment.Revision]; entry != nil && !entry.isConfirmed && !entry.holders[c.Config.Nodes[run.machine.ID].Name] {
+		m.hasUnheldAssignment = true
+	}
+	for _, record := range assignment.Records {
+		if r := run.node.GetReplica(record.Partition); r != nil && !m.isUnconfirmed(r.GetRecord()) {
+			run.confirmedCommits[record.Partition] = r.GetProgress().Committed
+		}
+	}
+}
+
+// checkWriteOutcome requires that a replica with an unconfirmed record gives a receipt only for what it had committed before. A lone
+// reader may also know of entries that every member of an earlier write set had prepared.
 func (c *Cluster) checkWriteOutcome(run *nodeRun, call *Call, response *wire.Response) {
 	r := run.node.GetReplica(call.Partition)
 	if !call.Operation.IsWrite() || response.Status != wire.StatusOK || r == nil || r.GetRole() != model.RolePrimary {
 		return
 	}
-	if entry := c.confirmations.entries[r.GetRecord().Revision]; entry != nil && !entry.isConfirmed {
-		c.failf("%v answers a write of partition %d under the unconfirmed revision %v", run.address, call.Partition, entry.revision)
+	if c.confirmations.isUnconfirmed(r.GetRecord()) && response.Decree > run.confirmedCommits[call.Partition] {
+		c.failf("%v answers a write of partition %d under the unconfirmed revision %v", run.address, call.Partition, r.GetRecord().Revision)
 	}
 }

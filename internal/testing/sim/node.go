@@ -40,9 +40,7 @@ type Node struct {
 	powerCutAt time.Duration
 	// metaCutEnd is the time until which this machine alone loses its messages to and from the metadata service.
 	metaCutEnd time.Duration
-	// lastDump is the machine's last answer to a rebuild of the metadata, or nil.
-	lastDump *wire.RecordDump
-	slowness slowness
+	slowness   slowness
 }
 
 // nodeRun implements node.Driver.
@@ -62,6 +60,8 @@ type nodeRun struct {
 	peerRuns map[model.NodeID]model.RunID
 	// reportedRevision is the revision in the run's last heartbeat.
 	reportedRevision model.Revision
+	// confirmedCommits holds, by partition, the committed point before the run applied its last unconfirmed record.
+	confirmedCommits map[model.PartitionID]model.Decree
 	// highestMark is the highest remote mark that the run has sent.
 	highestMark uint64
 }
@@ -88,7 +88,7 @@ func (n *Node) Start() {
 	c := n.cluster
 	c.tracef("start n%d", n.ID)
 	run := &nodeRun{process: c.newProcess(n.Address()), machine: n, id: model.RunID(c.random.Uint64() | 1), trustsFsync: n.TrustFsync}
-	run.peerRuns = make(map[model.NodeID]model.RunID)
+	run.peerRuns, run.confirmedCommits = make(map[model.NodeID]model.RunID), make(map[model.PartitionID]model.Decree)
 	self := c.Config.Nodes[n.ID]
 	run.node, n.ExitErr = node.Start(run, node.Options{
 		ClusterID: c.Config.ID, PartitionCount: c.Config.Partitions, Settings: c.Config.Settings, FS: n.Disk.FS(), Mark: &n.mark,
@@ -287,7 +287,6 @@ func (r *nodeRun) SendMeta(message wire.Message) {
 		if dump := message.Dump; dump != nil {
 			r.cluster.tracef("%v dumps generation %d, run %d of %d, revision %v; run %d is registered",
 				r.address, dump.Generation, dump.Address.Run, dump.Runs, dump.Newest, r.cluster.GetState().GetNode(r.machine.ID).Address.Run)
-			r.machine.lastDump = dump
 		}
 	}
 	if leader := r.leader; leader != nil && r.cluster.now >= r.machine.metaCutEnd {

@@ -33,6 +33,8 @@ type rollbackSchedule struct {
 	revisions []model.Revision
 	// isLossy permits faults that destroy a proof.
 	isLossy bool
+	// goneNodes lists the nodes that the operator has named as gone.
+	goneNodes []*Node
 }
 
 // RunRollbackSchedule is RunSchedule with several rollbacks of the metadata log, most of them short, and an operator who
@@ -48,7 +50,7 @@ func RunRollbackSchedule(seed uint64, trace func(string)) ScheduleResult {
 	}
 	// A rebuild needs a disk with the definition.
 	s.retainedNode = s.Nodes[(int(s.lossyNode.ID)+1)%len(s.Nodes)]
-	s.meta.electionEntryCount, s.meta.onCommit = 2, func() { s.revisions = append(s.revisions, s.GetState().Applied) }
+	s.meta.electionEntryCount, s.meta.onCommit = 2, s.observeCommit
 	s.listReports = func(partition model.PartitionID) []api.Loss { return s.checker.partitions[partition].reports }
 	return s.runWithFaults(func() {
 		s.RunUntil(operatorTimeout, s.IsHealthy)
@@ -81,7 +83,7 @@ func (s *rollbackSchedule) runRound() {
 		duration += s.drawDuration(0, 2*s.Config.Settings.IsolationTimeout)
 		s.faultsEnd = s.now + duration
 		gone = []string{s.abandonNode(node, duration)}
-		s.machines[node.ID].wasUnheard = s.isLossy
+		s.goneNodes, s.machines[node.ID].wasUnheard = append(s.goneNodes, node), s.isLossy
 	}
 	s.After(s.drawPause(), func() { s.rebuildRepeatedly(gone) })
 	s.runFaultPhase(duration)
@@ -100,9 +102,19 @@ func (s *rollbackSchedule) advanceAlone(node *Node) {
 	s.Run(s.drawDuration(300*time.Millisecond, 800*time.Millisecond))
 }
 
+// observeCommit notes the gone nodes that have returned with a revision that a rebuild has lost. Their disks are no witnesses.
+func (s *rollbackSchedule) observeCommit() {
+	s.revisions = append(s.revisions, s.GetState().Applied)
+	for _, node := range s.goneNodes {
+		if s.GetState().GetNode(node.ID).ForeignRevision != nil {
+			s.machines[node.ID].hasReplacedDisk = true
+		}
+	}
+}
+
 // mayLackProof reports whether a fault or the cluster version may have destroyed the proof. Otherwise the operator never passes --force.
 func (s *rollbackSchedule) mayLackProof() bool {
-	return s.options.Version != 0 || slices.ContainsFunc(s.machines, machineTruth.mayBeUnheard)
+	return s.options.Version != 0 || s.confirmations.hasUnheldAssignment || slices.ContainsFunc(s.machines, machineTruth.mayBeUnheard)
 }
 
 // startAllNodes ends the faults, and leaves every node running and reachable.

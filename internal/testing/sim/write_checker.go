@@ -44,6 +44,9 @@ func (c *Cluster) addObservedEntries(partition model.PartitionID, entries []mode
 // mayHaveBeenApplied reports whether entry is in its partition's history, or was lost from it by an approval.
 func (c *Cluster) mayHaveBeenApplied(entry observedEntry) bool {
 	for _, stored := range c.checker.partitions[entry.partition].decisions {
+		if stored.isAbandoned && !stored.entry.isConfirmed {
+			continue // No write outcome has depended on it.
+		}
 		if entry.ballot < stored.fence && entry.decree > stored.point {
 			return stored.loss != nil && entry.decree <= stored.loss.Last
 		}
