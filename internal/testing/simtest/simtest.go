@@ -25,6 +25,13 @@ func ConfigureProcess() {
 	// A simulation allocates much and keeps little, so frequent collections would serialize the threads.
 	ballast = make([]byte, runtime.GOMAXPROCS(0)*ballastSizePerThread)
 	debug.SetGCPercent(200)
+	// With fewer cores, the other packages could occupy all of them until this one exceeds Go's default timeout.
+	if runtime.GOMAXPROCS(0) >= 8 {
+		lowerPriority()
+	}
+}
+
+func lowerPriority() {
 	// On Linux each thread has its own priority, which new threads inherit.
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
