@@ -25,7 +25,7 @@ const (
 
 var errResigned = errors.New("the leader has resigned")
 
-// watchDisk ends l once an append has stalled, if the other members can elect a successor.
+// watchDisk ends l once an append has stalled, if the other members can elect a successor or no longer follow l.
 func (i *instance) watchDisk(l *leadership) {
 	if resignedAt := i.resignedAt.Load(); resignedAt != nil && time.Since(*resignedAt) > stallMemoryPeriod {
 		i.resignationCount.Store(0)
@@ -36,6 +36,12 @@ func (i *instance) watchDisk(l *leadership) {
 	for sleep.ForDuration(l.ctx, stallCheckInterval) == nil {
 		if stall += stallCheckInterval; previous != i.log.appendSequence.Load() || previous%2 == 0 {
 			previous, stall = i.log.appendSequence.Load(), 0
+		}
+		// The library checks its quorum only between appends. It stops its heartbeats to a peer that has a later term.
+		if stall >= stallTimeout && i.countLivePeers() < i.quorumSize-1 {
+			i.config.Logger.Error("giving up leadership: the disk has stalled, and no quorum follows this member", "term", l.term)
+			i.resignLeadership(l)
+			return
 		}
 		if stall >= timeout && i.countLivePeers() >= i.quorumSize {
 			// An election among slower disks would end every lease, and might never succeed.
@@ -49,12 +55,17 @@ func (i *instance) watchDisk(l *leadership) {
 			i.config.Logger.Error("giving up leadership: the disk has stalled", "timeout", timeout, "term", l.term)
 			i.resignationCount.Add(1)
 			i.resignedAt.Store(new(time.Now()))
-			i.resignedTerm.Store(l.term) // The library's heartbeats need no disk.
-			i.machine.endLeadership()
-			_, _ = i.deliverHeartbeat(i.ctx, newHeartbeat("", l.term)) // fails only if the instance stops
+			i.resignLeadership(l)
 			return
 		}
 	}
+}
+
+// resignLeadership ends l at once, and returns when the library has completed its append and stepped down.
+func (i *instance) resignLeadership(l *leadership) {
+	i.resignedTerm.Store(l.term) // The library's heartbeats need no disk.
+	i.machine.endLeadership()
+	_, _ = i.deliverHeartbeat(i.ctx, newHeartbeat("", l.term)) // fails only if the instance stops
 }
 
 // hasWritingQuorum reports whether a quorum of peers complete a write within rpcTimeout. If not, it takes that long.

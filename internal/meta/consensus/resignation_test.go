@@ -36,7 +36,8 @@ func (f stallingFile) Sync() error {
 	return f.File.Sync()
 }
 
-func TestLeaderWithAStalledDiskResigns(t *testing.T) {
+// startGroupWithStalledLeader returns a group whose leader cannot complete an append until endStall.
+func startGroupWithStalledLeader(t *testing.T) (g *testGroup, leader testProcess, term uint64, endStall func()) {
 	t.Parallel()
 	g, gates := newGroup(t, 3), map[string]*sync.RWMutex{}
 	for _, name := range g.names {
@@ -46,20 +47,48 @@ func TestLeaderWithAStalledDiskResigns(t *testing.T) {
 		g.startWithConfig(config)
 	}
 	g.commit("first")
-	leader, term := g.waitForLeader()
+	leader, term = g.waitForLeader()
 	gates[leader.config.Name].Lock()
-	endStall := sync.OnceFunc(gates[leader.config.Name].Unlock)
-	defer endStall()
+	endStall = sync.OnceFunc(gates[leader.config.Name].Unlock)
+	t.Cleanup(endStall)
 	leader.Propose(term, []byte("stalled"))
-	require.Eventually(t, func() bool {
+	return g, leader, term, endStall
+}
+
+func (g *testGroup) waitForTermAfter(term uint64) {
+	require.Eventually(g.t, func() bool {
 		_, newest := g.findLeader()
 		return newest > term
 	}, time.Minute, 10*time.Millisecond, "no other member leads")
+}
+
+func TestLeaderWithAStalledDiskResigns(t *testing.T) {
+	g, leader, term, endStall := startGroupWithStalledLeader(t)
+	g.waitForTermAfter(term)
 	require.NotEqual(t, leader.config.Name, g.commit("during the stall"))
 
 	endStall()
 	g.commit("after the stall")
 	g.waitForConvergence()
+}
+
+func TestLeaderThatIsDeposedDuringADiskStallEndsItsLeadership(t *testing.T) {
+	t.Parallel()
+	for name, staysIsolated := range map[string]bool{"reconnected": false, "isolated": true} {
+		t.Run(name, func(t *testing.T) {
+			g, leader, term, endStall := startGroupWithStalledLeader(t)
+			waitUntil(t, "the append has started", func() bool { return leader.log.appendSequence.Load()%2 == 1 })
+			g.setIsolated(leader.config.Name, true)
+			g.waitForTermAfter(term)
+			g.setIsolated(leader.config.Name, staysIsolated)
+			waitUntil(t, "the deposed leader ends its leadership", func() bool { return leader.machine.getLeaderTerm() == 0 })
+
+			endStall()
+			g.setIsolated(leader.config.Name, false)
+			g.commit("after the stall")
+			g.waitForConvergence()
+		})
+	}
 }
 
 func TestLeaderKeepsLeadingIfEveryDiskHasStalled(t *testing.T) {

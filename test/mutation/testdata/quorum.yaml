@@ -10,3 +10,9 @@
   replacement: ''
   package: network/router
   test: TestSentWriteIsNeverUnavailableWithoutALeader
+- name: stalled_leader_without_a_quorum_resigns
+  file: meta/consensus/resignation.go
+  text: 'stall >= stallTimeout && i.countLivePeers() < i.quorumSize-1'
+  replacement: 'false'
+  package: meta/consensus
+  test: TestLeaderThatIsDeposedDuringADiskStallEndsItsLeadership
