@@ -211,3 +211,19 @@ func TestEmptyRestartWaitsForNoAbsentCopy(t *testing.T) {
 		s.writeKey()
 	})
 }
+
+// The written-off primary and its backup still reach each other, so they acknowledge writes long after their leases have ended.
+func TestLoneReaderAwaitsTheIsolationOfAWrittenOffPrimary(t *testing.T) {
+	options := sim.Options{Configure: func(settings *config.Settings) { settings.IsolationTimeout = 12 * time.Second }}
+	runScript(t, options, func(s *scenario) {
+		s.dropReplica(s.c)
+		s.cutFromMeta(s.a)
+		s.cutFromMeta(s.b)
+		s.startNodes(s.c)
+		s.waitUntil("the partition is dead", func() bool { return s.GetPartitionState(0) == wire.StateDead })
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		require.True(s.t, s.Request(s.a.ID, wire.OperationSet, s.newKey(0)).IsOK(), "the old primary acknowledges a write after the approval")
+		s.waitForReader(s.c)
+		require.False(s.t, s.Request(s.a.ID, wire.OperationSet, s.newKey(0)).IsOK(), "the old primary acknowledges a write beside the reader")
+	})
+}

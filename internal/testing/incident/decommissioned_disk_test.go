@@ -45,6 +45,7 @@ func (s *scenario) returnDecommissionedNodes() (lost []*sim.Node, keys []string)
 	s.approveLoss(0, s.diagnosePartition(0).Loss)
 	s.waitUntilHealthy()
 	s.waitUntil("the record names only new copies", func() bool { return len(s.GetRecord(0).Copies) == model.ReplicaCount })
+	s.ElectLeader() // It does not know which partitions the nodes had.
 
 	s.startNodes(lost...)
 	s.waitUntil("each node has discarded its copy", func() bool {

@@ -123,3 +123,12 @@ func TestServingPartitionWithoutAnyEvidenceHasNoLossReport(t *testing.T) {
 		require.Contains(s.t, diagnosis.Reason, "sent no evidence in time")
 	})
 }
+
+func TestSurveyWithoutAnAnswerOfTheServerHasNoLossReport(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		interceptMessages[*wire.FenceReply](s, anyAddress, sim.Meta, sim.Drop, nil)
+		found := s.diagnosePartition(0)
+		require.Nil(s.t, found.Loss)
+		require.Equal(s.t, getNames(s.a), found.WaitingFor)
+	})
+}

@@ -25,7 +25,7 @@
 - name: archive_salvage_failure_is_noted
   file: node/approval/archive_check.go
   text: 'a.check.hasFailed = true'
-  replacement: '_ = state'
+  replacement: ''
   package: testing/incident
   test: TestPrimaryLosesTheStoreAfterAnApproval
 - name: archive_table_is_awaited

@@ -11,8 +11,8 @@
   package: testing/incident
   test: TestRestoreSalvagesACorruptBlockOfTheArchive
 - name: approval_awaits_a_last_salvage
-  file: node/salvage/salvager.go
-  text: 's.StartRound()'
+  file: node/approval/applier.go
+  text: 'a.salvager.StartRound()'
   replacement: ''
   package: testing/incident
   test: TestApprovedBlockIsSalvagedBeforeItsDeletion

@@ -47,7 +47,7 @@
 - name: expiry_needs_committed_time
   file: kv/read.go
   text: 'version.ApplyTime(read.time)'
-  replacement: 'now, _ := r.env.EstimateClusterTime(); version.ApplyTime(now)'
+  replacement: 'now, _ := m.env.Clock.EstimateClusterTime(); version.ApplyTime(now)'
   package: testing/incident
   test: TestExpiredKeyNeverReturnsWhenAllClocksGoBack
   simulation: caught

@@ -31,7 +31,7 @@
   text: 'case len(healthy) == 0:'
   replacement: 'case false:'
   package: testing/incident
-  test: TestIncident18FencedPrimaryIgnoresLateAcks
+  test: TestManualModeFailsOverWithoutTool
   simulation: caught
 - name: i1_open_with_two
   file: meta/planner/4_assemble.go
@@ -55,16 +55,16 @@
   test: TestManifestIsInstalledOnlyOnceItsEntryIsCommitted
   simulation: caught
 - name: i2_record_before_drop
-  file: node/replica/primary.go
-  text: 'follower.enterPhase(followerSuspected)'
-  replacement: 'follower.phase == followerSuspected, follower.isAwaited() = true, follower.grant.Role == model.RoleLearner'
+  file: node/replica/progress.go
+  text: 'p.phase != followerCatchingUp'
+  replacement: 'p.phase == followerAwaited || p.phase == followerSuspected && p.grant.Role != model.RoleBackup'
   package: node/replica
   test: TestSuspectedFollowerIsAwaitedUntilTheRecordExcludesIt
   simulation: caught
 - name: i2_await_learner_until_excluded
-  file: node/replica/primary.go
-  text: 'follower.enterPhase(followerSuspected)'
-  replacement: 'follower.phase == followerSuspected, follower.isAwaited() = true, follower.grant.Role == model.RoleBackup'
+  file: node/replica/progress.go
+  text: 'p.phase != followerCatchingUp'
+  replacement: 'p.phase == followerAwaited || p.phase == followerSuspected && p.grant.Role != model.RoleLearner'
   package: node/replica
   test: TestSuspectedFollowerIsAwaitedUntilTheRecordExcludesIt
   simulation: caught

@@ -51,4 +51,4 @@
   text: 'l.findSilentServer(found); server != nil'
   replacement: 'l.findSilentServer(found); false'
   package: testing/incident
-  test: TestServingPartitionWithoutAnyEvidenceHasNoLossReport
+  test: TestSurveyWithoutAnAnswerOfTheServerHasNoLossReport

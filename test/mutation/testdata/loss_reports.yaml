@@ -101,7 +101,7 @@
   package: operator/replay
   test: TestItemOfAMissingReportFailsTheReplay
 - name: lost_entry_has_no_receipt
-  file: node/replica/lost_entries.go
+  file: node/receipts/receipts.go
   text: 'entry.Kind == model.EntryLost'
   replacement: 'false'
   package: testing/incident

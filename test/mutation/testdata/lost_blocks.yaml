@@ -35,9 +35,9 @@
   package: testing/incident
   test: TestApprovalEndsWhenItsBlockIsRepaired
 - name: approval_ends_only_for_a_readable_block
-  file: node/deletion/prepare.go
-  text: 's.partition, manifest, blocks,'
-  replacement: 's.partition, manifest, nil,'
+  file: node/approval/tracker.go
+  text: 't.partition, manifest, blocks,'
+  replacement: 't.partition, manifest, nil,'
   package: testing/incident
   test: TestApprovalOutlastsAFailover
 - name: retired_copy_keeps_approved_keys

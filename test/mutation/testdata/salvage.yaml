@@ -73,7 +73,7 @@
 - name: scrub_covers_offers
   file: node/replica/tables.go
   text: 'for _, pending := range r.listPendingManifests() {'
-  replacement: 'for _, pending := range r.listPendingManifests()[:len(r.tables.installs)] {'
+  replacement: 'for _, pending := range r.installer.ListPending() {'
   package: testing/incident
   test: TestScrubFindsDamageInAnOfferedTable
 - name: export_skips_lost_blocks
@@ -113,8 +113,8 @@
   package: testing/incident
   test: TestQuarantineExportMarksDamagedEntries
 - name: salvage_waits_for_own_damage
-  file: node/replica/replica.go
-  text: 'r.damage.HasUnreadFiles() || '
+  file: node/install/fetch.go
+  text: 'i.replica.HasUnreadFiles() || '
   replacement: ''
   package: testing/incident
   test: TestRestartAroundAnApprovalQuarantinesNothing

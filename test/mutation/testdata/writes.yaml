@@ -8,7 +8,7 @@
 - name: write_deadline_behind_decree_limit
   file: node/replica/writes.go
   text: 'r.advanceWrite(&blocked[0])'
-  replacement: 'r.assignDecree(blocked[0].entry)'
+  replacement: 'r.assignDecree(blocked[0].Entry)'
   package: node/replica
   test: TestIncident56NoDecreeAfterTheDeadline
 - name: write_ballot
@@ -87,7 +87,7 @@
 - name: write_approval_in_checkpoint
   file: node/receipts/receipts.go
   text: 'builder.Horizon = coverApprovedLoss(record, builder.Horizon, entry)'
-  replacement: ''
+  replacement: '_ = record'
   package: testing/incident
   test: TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown
 - name: write_delete_sees_uncommitted
