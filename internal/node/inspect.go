@@ -42,6 +42,8 @@ type InspectedReplica struct {
 	Evidence model.Evidence
 	// BadTables is empty unless InspectOptions.VerifyTables is set.
 	BadTables []BadTable
+	// Tables is nil unless every table was read, and has no bad block.
+	Tables *model.TableVerification
 }
 
 // BadTable is a table with damage. A missing file has its root block in BadBlocks.
@@ -104,7 +106,7 @@ func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 				return nil, err
 			}
 			if size := r.GetManifest().GetSize(); !slices.ContainsFunc(inspected.BadTables, func(bad BadTable) bool { return len(bad.BadBlocks) > 0 }) {
-				inspected.Evidence.Tables = &model.TableVerification{TotalBytes: size, VerifiedBytes: size}
+				inspected.Tables = &model.TableVerification{TotalBytes: size, VerifiedBytes: size}
 			}
 		}
 		inspection.Replicas = append(inspection.Replicas, inspected)

@@ -97,7 +97,7 @@ func BuildReport(inputs []Input, cluster *config.Cluster) (*Report, error) {
 				records[partition] = replica.Record
 			}
 			if nodeIndex != nil {
-				replica.Evidence.Member.Node = *nodeIndex
+				replica.Evidence.Member.Node, replica.Evidence.Tables = *nodeIndex, replica.Tables
 				evidence[partition] = append(evidence[partition], replica.Evidence)
 			}
 		}
