@@ -28,6 +28,12 @@ func AdoptArchivedSeals(record, archived *model.Record) *model.Record {
 	next := *record
 	next.Seals, next.LostThrough, next.LostEntries = archived.Seals, archived.LostThrough, archived.LostEntries
 	next.AcceptedBlocks, next.Deletions, next.AwaitsArchive = archived.AcceptedBlocks, archived.Deletions, archived.AwaitsArchive
+	if archived.Ballot > record.Ballot {
+		next.OmittedBallots = record.OmittedBallots.Subtract(model.BallotRanges{{First: record.Ballot + 1, Last: archived.Ballot}})
+		for _, omitted := range archived.OmittedBallots {
+			next.OmittedBallots = next.OmittedBallots.AddRange(omitted)
+		}
+	}
 	next.DecreeLimit = max(record.DecreeLimit, max(archived.DecreeLimit, archived.LostThrough)+UnknownDecreeLead)
 	return &next
 }

@@ -246,7 +246,7 @@ func TestGarbageCollectionKeepsEveryRetainedPosition(t *testing.T) {
 		expired := s.writeTable(1)
 		require.NoError(s.t, s.SyncArchive())
 		early := slices.DeleteFunc(s.Store.ListNames(), func(name string) bool {
-			return strings.HasSuffix(name, ".record") || strings.HasPrefix(name, "clusters/")
+			return strings.HasSuffix(name, ".record") || strings.HasSuffix(name, ".lineage") || strings.HasPrefix(name, "clusters/")
 		})
 		for round := 0; round < 8 || s.isRestorable(expired[0]) || slices.ContainsFunc(early, s.hasObject); round++ {
 			require.Less(s.t, round, 30, "expired objects remain")
