@@ -10,6 +10,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -302,16 +303,45 @@ func TestIncident59EmptyNodesCountAsUnheard(t *testing.T) {
 	})
 }
 
+func (s *scenario) writeThrough(decree model.Decree) {
+	s.t.Helper()
+	s.writeKeys(int(decree - s.a.GetReplica(0).GetLastDecree()))
+}
+
 // The primary's request names a record by an index of the lost log, which is above those of the rebuilt one.
 func TestLimitRequestFromBeforeARebuildBlocksNoLaterOne(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		s.repeatLoggedRuns(10, s.c)
 		s.waitUntilHealthy()
 		s.haltMetadata(restoreVariant{isWiped: true})
-		for s.writeKey().Response.Decree < s.a.GetReplica(0).GetRecord().DecreeLimit {
-			continue
-		}
+		s.writeThrough(s.a.GetReplica(0).GetRecord().DecreeLimit)
+		interceptMessages[*wire.Assignment](s, sim.Meta, s.a.Address(), sim.Drop, nil)
 		s.requireProvenRebuild()
-		s.writeKeys(10 * model.MinDecreeLead)
+		s.Run(quietPeriod)
+		s.restoreNetwork()
+		s.writeThrough(s.GetRecord(0).DecreeLimit + 1)
+	})
+}
+
+// Only the gone c holds the entry that has made it the lone reader, so the proven log names no lease of it.
+func TestProvenRebuildOutlastsTheLeaseOfAnUnheardLoneReader(t *testing.T) {
+	options := sim.Options{Nodes: 9, Configure: func(settings *config.Settings) { settings.Lease = 3 * time.Second }}
+	runScript(t, options, func(s *scenario) {
+		key := s.writeKey().Key
+		s.DeposeLeader(0)
+		s.stopNodes(s.listNodesExcept(s.c)...)
+		s.ElectLeader()
+		s.waitForReader(s.c)
+		s.Isolate(s.c.Address())
+		s.RollBack(0)
+		s.ElectLeader()
+		for _, node := range s.Nodes {
+			node.Start()
+		}
+		s.waitUntil("the service has halted", s.IsHalted)
+		s.requireProvenRebuild(s.c)
+		s.waitForWriteSet(s.a, s.b)
+		s.putKey(key)
+		require.False(s.t, s.Request(s.c.ID, wire.OperationGet, key).IsOK(), "the lone reader serves an overwritten value")
 	})
 }
