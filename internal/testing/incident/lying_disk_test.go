@@ -117,7 +117,8 @@ func TestIncident24TailStaysUnverifiedAcrossRestarts(t *testing.T) {
 }
 
 func TestIncident25SealVoidsEntriesOfLostTruncation(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	// A mark above its log would make a no witness, whatever the seal voids.
+	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
 		s.Isolate(s.a.Address())
 		voidWrites := []*sim.Call{s.sendWrite(s.a), s.sendWrite(s.a), s.sendWrite(s.a)}
 		beforeTruncation := s.waitForIdleDisks()
