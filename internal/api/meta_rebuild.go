@@ -91,7 +91,7 @@ type MetaRebuild struct {
 	// MaxUnheardCount is the number of unheard nodes that a proof permits. One rack counts as at most RackCap, unless that is 0.
 	MaxUnheardCount int `json:"max_unheard,omitempty"`
 	RackCap         int `json:"rack_cap,omitempty"`
-	// Contradicting names the nodes that know a confirmed entry which the newest log lacks.
+	// Contradicting names the nodes that have applied, or know to be confirmed, an entry that the newest log lacks.
 	Contradicting []string `json:"contradicting,omitempty"`
 	// Unconfirmed is set if too few nodes have stored the rebuilt state. No write is accepted until they have.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
@@ -103,7 +103,7 @@ func (r *MetaRebuild) ExplainProblems() (clauses []string) {
 	case ProblemNoSnapshot:
 		clauses = append(clauses, "no node that answered holds a snapshot of the metadata log, which nodes store only from cluster version 4")
 	case ProblemContradiction:
-		clauses = append(clauses, "the newest metadata log lacks a confirmed entry that is known to "+strings.Join(r.Contradicting, ", "))
+		clauses = append(clauses, "the newest metadata log lacks an entry that is confirmed or applied on "+strings.Join(r.Contradicting, ", "))
 	case ProblemSeveralLogs:
 		clauses = append(clauses, "the nodes hold several branches of the metadata log")
 	case ProblemUnheardNodes:

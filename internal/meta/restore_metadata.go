@@ -3,10 +3,12 @@ package meta
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta/planner"
 	"github.com/pinecrest-freight/salvor/internal/meta/reconstruction"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -57,21 +59,21 @@ func (l *Leader) startMetadataRebuild(request api.MetaRebuildRequest, done func(
 		File: l.file, FileDefinition: newImplicitDefinition(l.file, l.state),
 	}, rebuildNetwork{l.driver, l}, l.driver.Now())
 	l.metadataRebuild = &metadataRebuild{Rebuild: rebuild}
-	wasHalted := l.state.Rollback != ""
+	wasHalted, startedAt := l.state.Rollback != "", l.driver.Now()
 	var decision *reconstruction.Decision
 	var refusal error
-	l.startOperation(api.MetaRebuildTimeout, &operation{
+	l.startOperation(math.MaxInt64/2, &operation{ // Each step has its own timeout.
 		isComplete: func() bool {
-			// A repeated rebuild replaces records and the lineage, so no pending entry may change those.
-			if !slices.ContainsFunc(l.listPendingCommands(), func(command *metastate.Command) bool { return len(command.Changes) > 0 }) {
+			if decision == nil && (wasHalted || l.mayAdvanceRepeatedRebuild(startedAt)) {
 				decision, refusal = rebuild.Advance(l.now)
 			}
-			return decision != nil || refusal != nil || l.halted != wasHalted
+			return refusal != nil || l.halted != wasHalted ||
+				decision != nil && (request.DryRun || l.now >= planner.AddDrift(startedAt, decision.LeasePeriod))
 		},
 		finish: func(err error) {
 			if errors.Is(refusal, reconstruction.ErrSuperseded) {
 				err = fmt.Errorf("%w: %w", refusal, ErrNotLeader)
-			} else if err = errors.Join(err, refusal); l.halted != wasHalted || err == nil && decision == nil {
+			} else if err = errors.Join(err, refusal); l.halted != wasHalted {
 				err = ErrNotLeader
 			}
 			switch l.metadataRebuild = nil; {
@@ -80,7 +82,7 @@ func (l *Leader) startMetadataRebuild(request api.MetaRebuildRequest, done func(
 			case request.DryRun:
 				done(decision.Result, nil)
 			case wasHalted:
-				l.proposeRebuiltState(rebuild, decision, done)
+				l.proposeRebuiltState(rebuild, &decision.Command, func(next *Leader) { next.resumeRebuild(request, decision.Result, done) }, done)
 			default:
 				l.proposeRepeatedRebuild(decision, done)
 			}
@@ -88,15 +90,38 @@ func (l *Leader) startMetadataRebuild(request api.MetaRebuildRequest, done func(
 	})
 }
 
-func (l *Leader) proposeRebuiltState(rebuild *reconstruction.Rebuild, decision *reconstruction.Decision, done func(api.MetaRebuild, error)) {
-	l.command = decision.Command
-	l.metadataRebuild = &metadataRebuild{Rebuild: rebuild, resume: func(next *Leader) { next.answerRebuild(decision.Result, done) }}
+// mayAdvanceRepeatedRebuild is false while a pending entry changes a record, and for a while as a returned node registers. Only a
+// registered disk can become a witness.
+func (l *Leader) mayAdvanceRepeatedRebuild(startedAt time.Duration) bool {
+	isRegistering := func(session *session) bool { return l.connections[l.GetNodeName(session.node)] > session.connection }
+	return (l.now >= startedAt+taskTimeout || !slices.ContainsFunc(l.sessions, isRegistering)) &&
+		!slices.ContainsFunc(l.listPendingCommands(), func(command *metastate.Command) bool { return len(command.Changes) > 0 })
+}
+
+func (l *Leader) proposeRebuiltState(rebuild *reconstruction.Rebuild, command *metastate.Command, resume func(*Leader), done func(api.MetaRebuild, error)) {
+	l.command, l.metadataRebuild = *command, &metadataRebuild{Rebuild: rebuild, resume: resume}
 	l.startOperation(api.MetaRebuildTimeout, &operation{finish: func(error) {
 		if l.state.Rollback != "" {
 			l.metadataRebuild.resume = func(*Leader) {}
 			done(api.MetaRebuild{}, ErrNotLeader)
 		}
 	}})
+}
+
+// resumeRebuild follows the first entry of the new epoch. If that has proven the log of a forced rebuild, it repeats the latter.
+func (l *Leader) resumeRebuild(request api.MetaRebuildRequest, result api.MetaRebuild, done func(api.MetaRebuild, error)) {
+	l.answerRebuild(result, func(result api.MetaRebuild, err error) {
+		if err != nil || !result.Proven || !l.state.HasSuspendedPartition() || l.metadataRebuild != nil || l.halted {
+			done(result, err)
+			return
+		}
+		l.startMetadataRebuild(request, func(repeated api.MetaRebuild, err error) {
+			if err == nil {
+				result.Complete, result.Incomplete, result.Unproven = repeated.Complete, repeated.Incomplete, repeated.Unproven
+			}
+			done(result, nil)
+		})
+	})
 }
 
 func (l *Leader) proposeRepeatedRebuild(decision *reconstruction.Decision, done func(api.MetaRebuild, error)) {
@@ -132,6 +157,12 @@ func (l *Leader) describeStoredRebuild() api.MetaRebuild {
 	result := api.MetaRebuild{Proven: !slices.ContainsFunc(l.state.Lineage.ListForcedRebuilds(), func(rebuild model.Leadership) bool {
 		return rebuild.Epoch == l.state.Applied.Epoch
 	})}
+	for node, name := range l.state.Definition.NodeNames {
+		if stored := l.state.GetNode(model.NodeID(node)); name != "" && stored.Address.Run == 0 && !stored.Decommissioned {
+			result.Unheard = append(result.Unheard, name)
+		}
+	}
+	slices.Sort(result.Unheard)
 	reconstruction.CountPartitions(&result, l.state, nil)
 	return result
 }

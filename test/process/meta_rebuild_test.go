@@ -20,6 +20,25 @@ func (c *cluster) requireSuccess(result any, arguments ...string) {
 	require.Eventually(c.t, func() bool { return c.runCommand(result, arguments...) == 0 }, testTimeout, 50*time.Millisecond, arguments)
 }
 
+func isHalted(status *api.Status) bool {
+	return slices.ContainsFunc(status.Conditions, func(condition api.Condition) bool { return condition.Kind == api.ConditionMetadataLost })
+}
+
+func TestFortyNodesNeedNoApprovalWithoutTheMetadataAndOneRack(t *testing.T) {
+	c := createCluster(t, local.Options{Nodes: 40, Racks: 5, Metas: 3, Partitions: 120, Foreground: true, Settings: config.Settings{LogSize: 8 << 20}})
+	require.NoError(t, c.Up(c.newContext()))
+	c.writeAllKeys("before")
+	require.NoError(t, c.CutPower(fault.PowerCut{}, "all"))
+	require.NoError(t, c.Wipe("metas"))
+	require.NoError(t, c.Start("metas", "r1", "r2", "r3", "r4"))
+	var result api.MetaRebuild
+	c.requireSuccess(&result, "meta", "rebuild")
+	require.True(t, result.Proven)
+	require.Len(t, result.Unheard, 8)
+	c.requireAllKeys("before")
+	c.writeAllKeys("after")
+}
+
 func TestIncident59RebuildWithoutTheNodesOfAnApprovedRestartProvesNothing(t *testing.T) {
 	c := createCluster(t, local.Options{
 		Nodes: 6, Metas: 1, Partitions: 1, Foreground: true, Settings: config.Settings{IsolationTimeout: 3 * time.Second},
@@ -55,15 +74,18 @@ func TestIncident59RebuildWithoutTheNodesOfAnApprovedRestartProvesNothing(t *tes
 	require.NoError(t, c.CutPower(fault.PowerCut{}, "all"))
 	require.NoError(t, c.Wipe("metas"))
 	require.NoError(t, c.Start(append(first, "metas")...))
+	c.waitForStatus(isHalted)
+	require.Contains(t, c.requireExitCode(1, "meta", "rebuild"), strings.Join(slices.Sorted(slices.Values(second)), ", ")+" did not answer")
 	for _, dryRun := range []string{"--dry-run=true", "--dry-run=false"} {
 		var result api.MetaRebuild
-		c.requireSuccess(&result, "meta", "rebuild", dryRun, "--gone", strings.Join(second, ","))
+		c.requireSuccess(&result, "meta", "rebuild", dryRun, "--force", "--gone", strings.Join(second, ","))
 		require.Equal(t, 1, result.Incomplete)
 	}
 	require.Equal(t, 3, c.runCommand(&ignored, "recover"))
 	getLoss()
 
 	require.NoError(t, c.Start(second...))
+	c.requireSuccess(&ignored, "meta", "rebuild")
 	_, conn = sendCommand("GET key")
 	require.Equal(t, []string{"$7", "current"}, []string{conn.readLine(), conn.readLine()})
 }
@@ -83,7 +105,7 @@ func TestRebuildsOfDisjointNodesIssueDifferentReceipts(t *testing.T) {
 		require.NoError(t, c.Stop("all")) // After a power cut, a spare may have no revision with which to halt the service.
 		require.NoError(t, c.Wipe("metas"))
 		require.NoError(t, c.Start(slices.Concat(heard, []string{"metas"})...))
-		c.requireSuccess(&ignored, "meta", "rebuild", "--gone", strings.Join(gone, ","))
+		c.requireSuccess(&ignored, "meta", "rebuild", "--force", "--gone", strings.Join(gone, ","))
 		require.Eventually(t, func() bool {
 			var diagnosis api.Diagnosis
 			if c.runCommand(&diagnosis, "diagnose") != 3 || len(diagnosis.Partitions) == 0 || diagnosis.Provisional {

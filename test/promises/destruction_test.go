@@ -112,7 +112,7 @@ func runMetadataLossWithGoneNode(c *cluster) {
 	c.runLocal("power-cut --torn all")
 	c.runLocal("wipe metas")
 	c.runLocal("start metas", strings.Join(survivors, " "))
-	c.rebuildMetadata("--gone", goneNode)
+	c.rebuildMetadata("--force", "--gone", goneNode)
 	c.approveAllLosses()
 	for _, node := range survivors {
 		c.requireSuccess("GET", c.getKeys()[:50], node)

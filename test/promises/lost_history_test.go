@@ -29,9 +29,11 @@ func runGoneNodesWithLaterHistory(c *cluster) {
 	c.runLocal("wipe metas")
 	liveNodes := slices.Concat(c.getOtherNodes(goneNodes...), formerNodes)
 	c.runLocal("start metas", strings.Join(liveNodes, " "))
-	c.rebuildMetadata("--gone", strings.Join(goneNodes, ","))
+	c.rebuildMetadata("--force", "--gone", strings.Join(goneNodes, ","))
 	c.requireExitCode(3, nil, "recover", "--wait", "3s")
 	c.closeWindowAfterProbes(window, liveNodes[0])
+	c.runLocal("start all")
+	c.rebuildMetadata()
 	c.restartUntilSuccess("status")
 }
 

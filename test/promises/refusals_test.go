@@ -224,11 +224,10 @@ func runDestroyedWriteSet(c *cluster) {
 		c.runLocal("start all")
 		c.waitUntil("meta rebuild refuses the empty data directories", func() (bool, any) {
 			exitCode, output := c.runCommand(nil, "meta", "rebuild")
-			require.Equal(c.t, 1, exitCode, "exit code of meta rebuild without --gone: %s", output)
+			require.Equal(c.t, 1, exitCode, "exit code of meta rebuild without --force: %s", output)
 			return strings.Contains(output, "empty") && strings.Contains(output, replicas[1]) && strings.Contains(output, replicas[2]), output
 		})
-		c.rebuildMetadata("--gone", strings.Join(replicas[1:], ","))
-		c.requireExitCode(0, nil, "recommission", replicas[1], replicas[2])
+		c.rebuildMetadata("--force")
 	}
 	c.runLocal("start all")
 	c.runCommand(nil, "recover", "--wait", "3s")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
@@ -32,6 +33,8 @@ type Decision struct {
 	// Command has Start, and either Rebuild, or Lineage and Changes. It is empty if a repeated rebuild changes nothing.
 	Command metastate.Command
 	Result  api.MetaRebuild
+	// LeasePeriod must pass between the end of the replaced service and the proposal of Command.
+	LeasePeriod time.Duration
 }
 
 // findUnfetchedLog returns a log whose state decide needs, or nil.
@@ -62,7 +65,7 @@ func (e *evidence) decide(epoch model.ServiceEpoch) (*Decision, error) {
 	}
 	result := e.proveLog(e.getSnapshotEpoch(), func(held *disk, lineage *model.Lineage) bool {
 		_, found := held.findContradiction(lineage)
-		return found
+		return found || held.hasAppliedBeyond(lineage)
 	})
 	decision := &Decision{Result: e.describeProof(&result)}
 	if err := e.checkForce(&decision.Result); err != nil {
@@ -71,7 +74,7 @@ func (e *evidence) decide(epoch model.ServiceEpoch) (*Decision, error) {
 	command := &decision.Command
 	command.Start = &model.LeadershipStart{Kind: model.LeadershipProvenRebuild, Epoch: epoch, HeardBallot: e.getHighestBallot()}
 	if decision.Result.Proven {
-		command.Rebuild = e.newProvenState(result.state)
+		command.Rebuild, decision.LeasePeriod = e.newProvenState(result.state), e.getUnheardLeasePeriod(result.state.Definition)
 	} else if err := e.forceRebuild(command); err != nil {
 		return nil, err
 	}
@@ -167,7 +170,7 @@ func (e *evidence) describeProof(result *proof) api.MetaRebuild {
 		described.MaxUnheardCount, described.RackCap = set.Quorum-model.MinQuorum, set.RackCap
 	} else if described.Causes == nil {
 		for _, name := range e.listExpectedNames() {
-			if cause := e.findUnheardCause(name, nil); cause != "" {
+			if cause := e.findUnheardCause(name, &metastate.NodeRecord{}); cause != "" {
 				described.Causes = append(described.Causes, api.UnheardNode{Name: name, Cause: cause})
 			}
 		}

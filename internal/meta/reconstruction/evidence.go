@@ -73,6 +73,13 @@ func (d *disk) findContradiction(lineage *model.Lineage) (fork model.Revision, f
 	return lineage.FindFork(&d.Lineage), hasOtherRebuild || lineage.FindContradiction(revisions, &d.Lineage) != nil
 }
 
+// hasAppliedBeyond reports whether the disk has applied an entry that continues lineage. A node that cannot hold entries still
+// acts on them, and so may have served reads under a seal that the log lacks.
+func (d *disk) hasAppliedBeyond(lineage *model.Lineage) bool {
+	own := d.getLineage()
+	return d.Newest.Epoch == lineage.GetEpoch() && !lineage.Contains(d.Newest) && own.Contains(lineage.GetEnd())
+}
+
 // checkOrigins refuses disks whose records belong to different bootstraps. It empties each disk of another bootstrap that has
 // no record or that is gone.
 func (e *evidence) checkOrigins() error {

@@ -179,6 +179,8 @@ func (e *evidence) restoreNodes(state, base *metastate.State) {
 		if logged := base.GetNode(node); logged.Address.Name == name {
 			stored.Address, stored.Zone, stored.DrainingRun, stored.ExpelledRun = logged.Address, logged.Zone, logged.DrainingRun, logged.ExpelledRun
 			stored.Address.Run, stored.HighestGeneration = 0, max(logged.Generation, logged.HighestGeneration)
+			// The marks of an ended run may still refute a seal. The holders of the last run may have changed since.
+			stored.MarkedRuns = slices.DeleteFunc(slices.Clone(logged.MarkedRuns), func(marked model.MarkedRun) bool { return marked.Run == logged.Address.Run })
 		}
 		if held := e.findDisk(name); held != nil && held.Address.Name == name {
 			held.registerRun(stored, node)

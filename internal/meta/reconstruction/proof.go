@@ -3,6 +3,7 @@ package reconstruction
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
@@ -55,8 +56,8 @@ func (e *evidence) proveLog(epoch model.ServiceEpoch, isContradiction func(*disk
 	return result
 }
 
-// findUnheardCause returns why the named node may lack an entry that it has stored as registered, or "". If registered is nil, any
-// disk of the cluster counts.
+// findUnheardCause returns why the named node may lack an entry that it has stored as registered, or "". A node without a
+// registered run has stored none, so any disk of the cluster counts.
 func (e *evidence) findUnheardCause(name string, registered *metastate.NodeRecord) api.UnheardCause {
 	held := e.findDisk(name)
 	switch {
@@ -68,10 +69,24 @@ func (e *evidence) findUnheardCause(name string, registered *metastate.NodeRecor
 		return api.UnheardEmptyDisk
 	case len(held.Runs) == 0 || cmp.Or(held.listing.Loss, held.failure) != "":
 		return api.UnheardDiskFault
-	case registered != nil && !held.continuesRun(registered.Address.Run) && !held.continuesRun(registered.UnchangedDisk.LastRun):
+	case registered.Address.Run != 0 && !held.continuesRun(registered.Address.Run) && !held.continuesRun(registered.UnchangedDisk.LastRun):
 		return api.UnheardOtherDisk
 	default:
 		return ""
+	}
+}
+
+// getUnheardLeasePeriod returns how long the nodes of logged that did not answer may serve reads under an unconfirmed entry, which
+// the proven log may lack. One alone needs its lease, whereas two can form a write set.
+func (e *evidence) getUnheardLeasePeriod(logged *model.Definition) time.Duration {
+	periods := e.mergeDefinitions(&model.Lineage{}, logged)
+	switch len(slices.DeleteFunc(slices.Clone(logged.NodeNames), func(name string) bool { return name == "" || e.findDisk(name) != nil })) {
+	case 0:
+		return 0
+	case 1:
+		return periods.FormerLease
+	default:
+		return periods.FormerIsolationTimeout
 	}
 }
 

@@ -19,6 +19,9 @@ const (
 	// connectTimeout is how long a survey waits for a node without a connection, and replyTimeout for each reply of any other.
 	connectTimeout = 3 * time.Second
 	replyTimeout   = 10 * time.Second
+	// forcedEpochLead puts a forced rebuild above the upgrades and proven rebuilds that it has not heard. Its reports cover their
+	// branches, so their nodes must not halt it.
+	forcedEpochLead = 1024
 )
 
 // ErrSuperseded ends a rebuild for whose epoch a node has accepted a higher one. The rebuild may be repeated.
@@ -51,6 +54,8 @@ type Rebuild struct {
 	evidence evidence
 	survey   *survey
 	fetcher  *fetcher
+	// isForced is set once a decision has had no proof.
+	isForced bool
 	// archive is nil before phaseDryRun.
 	archive *archiveSurvey
 }
@@ -68,7 +73,6 @@ func (r *Rebuild) HandleReply(name string, message wire.Message) bool {
 }
 
 // Advance sends the requests that are due. It returns the decision or the refusal once there is one, and until then neither.
-// Each later call decides again, on the present Input.State.
 func (r *Rebuild) Advance(now time.Duration) (*Decision, error) {
 	for {
 		switch r.phase {
@@ -79,22 +83,31 @@ func (r *Rebuild) Advance(now time.Duration) (*Decision, error) {
 			if isComplete, err := r.collectDisks(now); !isComplete || err != nil {
 				return nil, err
 			}
+			r.phase++
 		case phaseDryRun, phaseDeciding:
 			if !r.fetcher.advance(now) || r.phase == phaseDryRun && !r.collectArchivedLineages(now) {
 				return nil, nil
 			}
 			decision, err := r.evidence.decide(r.survey.epoch)
-			if err != nil || r.phase == phaseDeciding || r.evidence.Request.DryRun {
+			if err != nil || r.evidence.Request.DryRun || r.phase == phaseDeciding && (decision.Result.Proven || r.isForced) {
 				return decision, err
 			}
-			epoch := r.evidence.State.Applied.Epoch
-			if !r.evidence.isRepetition() {
-				epoch = model.NewServiceEpoch(r.evidence.getHighestEpoch(), r.evidence.Random)
-			}
-			r.survey = newSurvey(r.network, epoch, now)
+			r.isForced = !decision.Result.Proven
+			r.survey, r.phase = newSurvey(r.network, r.selectEpoch(), now), phaseFencing
 		}
-		r.phase++
 	}
+}
+
+// selectEpoch returns the epoch that the nodes must sync.
+func (r *Rebuild) selectEpoch() model.ServiceEpoch {
+	if r.evidence.isRepetition() {
+		return r.evidence.State.Applied.Epoch
+	}
+	epoch := model.NewServiceEpoch(r.evidence.getHighestEpoch(), r.evidence.Random)
+	if r.isForced {
+		epoch.Number += forcedEpochLead
+	}
+	return epoch
 }
 
 // collectDisks replaces the evidence with the survey's answers, unless a node may still connect.

@@ -105,12 +105,14 @@ func (r *repetition) proveLogBefore(rebuild model.Leadership) proof {
 	}
 	lineage, generations := model.NewLineage(r.leaderships), r.mapGenerations(result.state)
 	r.provenStates = append(r.provenStates, result.state)
+	sources := r.listRecordSources(r.State.Definition, result.state)
 	r.pending = slices.DeleteFunc(r.pending, func(partition model.PartitionID) bool {
 		if int(partition) >= len(result.state.Partitions) {
 			return true
 		}
 		current, proven := r.State.Partitions[partition].Record, result.state.Partitions[partition].Record
-		if next := resumeRecord(current, proven, generations); next != nil && lineage.Contains(proven.Revision) {
+		hasLaterRecord := slices.ContainsFunc(sources[partition], func(record *model.Record) bool { return record.Ballot > proven.Ballot })
+		if next := resumeRecord(current, proven, generations); next != nil && !hasLaterRecord && lineage.Contains(proven.Revision) {
 			r.changes = append(r.changes, metastate.Change{Record: next})
 		}
 		return !proven.IsSuspended()

@@ -356,7 +356,7 @@ func TestRebuildRefusesAnEmptyOrForeignDisk(t *testing.T) {
 			s.Run(time.Second)
 			result, err := s.RebuildMeta()
 			require.NoError(t, err)
-			require.Equal(t, api.MetaRebuild{Complete: 1}, result)
+			require.Equal(t, api.MetaRebuild{Proven: true, Complete: 1}, result)
 			s.waitUntilHealthy()
 			s.requireValues(write)
 		})

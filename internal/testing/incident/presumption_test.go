@@ -92,11 +92,12 @@ var operatorCommands = map[string]func(s *scenario, token string) any{
 		return fmt.Sprint(s.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)))
 	},
 	"meta rebuild --dry-run": func(s *scenario, _ string) any {
-		return fmt.Sprint(s.RunMetaRebuild(api.MetaRebuildRequest{Gone: getNames(s.a, s.b), DryRun: true}))
+		return fmt.Sprint(s.RunMetaRebuild(api.MetaRebuildRequest{Gone: getNames(s.a, s.b), Force: true, DryRun: true}))
 	},
 	"meta rebuild": func(s *scenario, _ string) any {
-		result, err := s.RunMetaRebuild(api.MetaRebuildRequest{Gone: getNames(s.a, s.b), WasHalted: true})
+		result, err := s.RunMetaRebuild(api.MetaRebuildRequest{Gone: getNames(s.a, s.b), Force: true, WasHalted: true})
 		require.NoError(s.t, err)
+		result.Problem, result.Causes, result.Contradicting = "", nil, nil // The log does not store why there was no proof.
 		return result
 	},
 }

@@ -144,6 +144,8 @@ func TestMetadataRebuildKeepsAnUnstoredRun(t *testing.T) {
 		s.Run(fileCheckPeriod)
 		if lostWrite == "after" {
 			s.provideSpace()
+			s.Run(fileCheckPeriod)
+			require.True(s.t, s.rebuildMetadata().Proven) // The full disk could not sync the epoch of the first rebuild.
 			s.waitUntilHealthy()
 			s.writeKey()
 		}

@@ -96,6 +96,13 @@ func (c *Cluster) RunMetaRebuild(request api.MetaRebuildRequest) (api.MetaRebuil
 	return RunCommand(c, func(leader *meta.Leader, done func(api.MetaRebuild, error)) { leader.RestoreMetadata(request, done) })
 }
 
+// StartMetaRebuild sends one request of RunMetaRebuild, and does not wait for its answer.
+func (c *Cluster) StartMetaRebuild(request api.MetaRebuildRequest, done func(api.MetaRebuild, error)) {
+	c.meta.ignoredErr = meta.ErrRolledBack
+	defer func() { c.meta.ignoredErr = nil }()
+	StartCommand(c, func(leader *meta.Leader, done func(api.MetaRebuild, error)) { leader.RestoreMetadata(request, done) }, done)
+}
+
 // RunTask is `salvor checkpoint` or `salvor scrub`.
 func (c *Cluster) RunTask(kind wire.TaskKind) (state api.TaskState, err error) {
 	id := c.random.Uint64()
