@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/engine/enginetest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -95,4 +96,18 @@ func TestAssemblerDoesNotCompleteWithAnotherHistory(t *testing.T) {
 	r.appendEntry(newHistory(1)[0])
 	r.syncLog()
 	require.Empty(t, r.listChangeKinds())
+}
+
+func TestAssemblerFetchesNoCheckpointWithALostWrite(t *testing.T) {
+	history := newHistory(1, 1, 1)
+	for _, isLost := range []bool{false, true} {
+		r, cluster, record := newTestReplica(t), enginetest.NewMemoryCluster(t, 4096, 2), newSealedRecord(history[2])
+		if r.env.Tables = cluster.Nodes[0].Engine; isLost {
+			record.LostThrough, record.LostEntries = 3, []model.DecreeRange{{First: 2, Last: 2}}
+		}
+		r.ApplyRecord(record)
+		r.HandleEntryReply(1, &wire.EntryReply{Epoch: record.Epoch, Checkpoint: &model.Manifest{Position: history[2].Position()}})
+		require.Equal(t, !isLost, r.installer.IsFetchingCheckpoint())
+		cluster.Close()
+	}
 }

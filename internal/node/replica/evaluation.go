@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/pinecrest-freight/salvor/internal/kv"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -10,7 +11,7 @@ func (r *Replica) evaluateWrite(write *waitingWrite) {
 	var result kv.Result
 	switch outcome := r.machine.Evaluate(&write.Write, write.caller.expiryWait, &result); {
 	case outcome == kv.OutcomeNeedsTables:
-		loading := &loadingWrite{*write, r}
+		loading := &loadingWrite{*write, r, r.log.manifest}
 		r.machine.LoadStoredValue(&loading.Write, loading)
 	case outcome == kv.OutcomeAwaitsExpiry:
 		waiting := write.copyForWait()
@@ -38,15 +39,16 @@ func (r *Replica) evaluateWrite(write *waitingWrite) {
 	}
 }
 
-// loadingWrite is a write whose key is being read from the tables.
+// loadingWrite is a write whose key is being read from the tables of manifest.
 type loadingWrite struct {
 	waitingWrite
-	replica *Replica
+	replica  *Replica
+	manifest *model.Manifest
 }
 
 func (w *loadingWrite) HandleLoaded(err error) {
 	if r := w.replica; err != nil {
-		r.refuseWrite(&w.waitingWrite, r.handleReadError(err))
+		r.refuseWrite(&w.waitingWrite, r.handleReadError(r.replaceStaleDamage(err, w.manifest)))
 	} else {
 		r.advanceWrite(&w.waitingWrite)
 	}

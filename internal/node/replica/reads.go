@@ -51,24 +51,25 @@ func (q *readQueue) startCheck() {
 	}
 }
 
-// startedRead is a read that began under ballot, and reflects the state once barrier is committed.
+// startedRead is a read that began under ballot and with the checkpoint manifest. It reflects the state once barrier is committed.
 type startedRead struct {
 	kv.Read
-	replica *Replica
-	caller  Caller
-	ballot  model.Ballot
-	barrier model.Decree
+	replica  *Replica
+	caller   Caller
+	ballot   model.Ballot
+	barrier  model.Decree
+	manifest *model.Manifest
 }
 
 // startRead reads the committed state as of now, or as of the commit of its barrier.
 func (r *Replica) startRead(caller Caller, request *wire.Request) {
-	read := &startedRead{replica: r, caller: caller, ballot: r.grantBallot, barrier: r.findReadBarrier(request)}
+	read := &startedRead{replica: r, caller: caller, ballot: r.grantBallot, barrier: r.findReadBarrier(request), manifest: r.log.manifest}
 	read.Request, read.Wait, read.IncludesUncommitted = *request, caller.expiryWait, read.barrier > r.committed
 	r.machine.StartRead(&read.Read, read)
 }
 
 func (read *startedRead) HandleResult(response wire.Response, err error) {
-	read.replica.finishRead(read.caller, read.ballot, read.barrier, response, err)
+	read.replica.finishRead(read.caller, read.ballot, read.barrier, response, read.replica.replaceStaleDamage(err, read.manifest))
 }
 
 func (read *startedRead) HandleUnsettledExpiry(expiresAt model.ClusterTime) {
@@ -112,6 +113,17 @@ func (r *Replica) finishRead(caller Caller, ballot model.Ballot, barrier model.D
 	}
 }
 
+var errStaleDamage = errors.New("the checkpoint with a lost table block was replaced during the read")
+
+// replaceStaleDamage returns the error of a read of manifest. A lost block counts only while that is the checkpoint, because a
+// salvage may have restored its keys in a later one.
+func (r *Replica) replaceStaleDamage(err error, manifest *model.Manifest) error {
+	if manifest != r.log.manifest && errors.Is(err, table.ErrDamaged) {
+		return errStaleDamage
+	}
+	return err
+}
+
 // handleReadError reports a failed read of the tables, and returns the refusal of the request that needed it.
 func (r *Replica) handleReadError(err error) wire.Response {
 	if errors.Is(err, table.ErrDamaged) {
@@ -121,7 +133,7 @@ func (r *Replica) handleReadError(err error) wire.Response {
 		}
 		return wire.Response{Status: wire.StatusDamaged, Detail: err.Error()}
 	}
-	if !errors.Is(err, engine.ErrOverloaded) {
+	if !errors.Is(err, engine.ErrOverloaded) && !errors.Is(err, errStaleDamage) {
 		r.env.ReportError(r.partition, err)
 	}
 	isOverloaded := errors.Is(err, engine.ErrOverloaded) && !errors.Is(err, engine.ErrScansOverloaded)

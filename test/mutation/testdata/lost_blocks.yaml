@@ -80,8 +80,8 @@
   file: node/replica/assembly.go
   text: 'r.record.HasLostWrite(reply.Checkpoint)'
   replacement: 'false'
-  package: testing/incident
-  test: TestDonorThatMissedAnApprovalDoesNotRestoreALostEntry
+  package: node/replica
+  test: TestAssemblerFetchesNoCheckpointWithALostWrite
 - name: deletion_carries_filter_segments
   file: node/deletion/prepare.go
   text: 'FilterSegments: segments'

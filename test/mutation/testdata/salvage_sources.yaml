@@ -10,3 +10,9 @@
   replacement: 'if false {'
   package: testing/incident
   test: TestPrimaryThatCanSalvageABlockItselfAnswersNoDamaged
+- name: replaced_checkpoint_answers_no_damaged
+  file: node/replica/reads.go
+  text: 'manifest != r.log.manifest'
+  replacement: 'false'
+  package: node/replica
+  test: TestLostBlockOfAReplacedCheckpointIsNoDamage
