@@ -20,6 +20,8 @@ type commitState struct {
 	pending []pendingEntry
 	// runs holds, by name, the runs that they register. A run that is known to have ended is zero.
 	runs map[string]registeredRun
+	// hasUnconfirmedNodes is set from an unconfirmed assignment until the nodes are told of the confirmation.
+	hasUnconfirmedNodes bool
 	// keepsEarlierEpochs is wire.HoldRequest.KeepsEarlierEpochs as of checkedBase.
 	keepsEarlierEpochs bool
 	checkedBase        model.Revision
@@ -56,7 +58,7 @@ func (l *Leader) handleCommitted(position model.Revision, data []byte) error {
 	command, previous := l.proposals[len(l.commits.pending)], l.tail.GetCommitted()
 	revision := l.state.GetNextRevision(previous, position, command)
 	if revision.Epoch.IsZero() || command.Rebuild != nil {
-		l.applyPendingEntries(func(model.Revision) bool { return true })
+		l.applyAllPendingEntries()
 		l.proposals = l.proposals[1:]
 		return l.applyAtCommit(position, command, data)
 	}
@@ -84,8 +86,22 @@ func (l *Leader) handleCommitted(position model.Revision, data []byte) error {
 
 // advanceCommits sends the holders what they lack, and applies what they have released.
 func (l *Leader) advanceCommits() {
+	if !l.mayUseHolders() {
+		l.applyAllPendingEntries() // No node learns of them yet.
+		return
+	}
 	l.commits.tracker.Advance(l.now)
 	l.applyPendingEntries(l.commits.tracker.IsReleased)
+	if l.commits.hasUnconfirmedNodes && l.isConfirmed(l.state.Applied) {
+		l.commits.hasUnconfirmedNodes = false
+		for _, session := range l.sessions {
+			l.scheduleAssignment(session)
+		}
+	}
+}
+
+func (l *Leader) applyAllPendingEntries() {
+	l.applyPendingEntries(func(model.Revision) bool { return true })
 }
 
 func (l *Leader) applyPendingEntries(isReleased func(model.Revision) bool) {

@@ -60,6 +60,7 @@ func (l *Leader) checkNodeStop(names []string, done func(api.StopCheck, error)) 
 			}
 			slices.Sort(waitingFor)
 			check.OK, check.WaitingFor = len(check.AtRisk) == 0, l.GetNodeNames(slices.Compact(waitingFor))
+			l.addLostConfirmation(&check, names)
 			live := slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool { return !l.getSession(node).isLive() })
 			l.addExpiredCertificates(&check, l.GetNodeNames(live))
 			done(check, err)

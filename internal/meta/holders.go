@@ -21,10 +21,13 @@ type holderHost struct{ *Leader }
 
 var _ confirmation.Host = holderHost{}
 
+// mayUseHolders is false while the service may be a restored one, whose entries would be a second log for the next rebuild.
+func (l *Leader) mayUseHolders() bool { return !l.halted && !l.awaitsContradiction() }
+
 // findRun looks ahead of the state. After a power cut, only the runs that an entry registers can confirm it.
 func (h holderHost) findRun(name string) registeredRun {
-	if h.halted || h.awaitsContradiction() {
-		return registeredRun{} // The entries of a restored service would be a second log for the next rebuild.
+	if !h.mayUseHolders() {
+		return registeredRun{}
 	}
 	if committed, isPending := h.commits.runs[name]; isPending {
 		if h.connections[name] != committed.connection || h.now-h.messageTimes[name] > h.cluster.Settings.Lease {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
@@ -44,10 +45,10 @@ func (l *Leader) addConfirmationFields() {
 	}
 }
 
-// canConfirm reports whether the live nodes are a quorum of roster.
-func (l *Leader) canConfirm(roster *model.Roster) bool {
+// canConfirm reports whether the live nodes other than those in excluded are a quorum of roster.
+func (l *Leader) canConfirm(roster *model.Roster, excluded ...string) bool {
 	return roster.IsConfirmedBy(slices.DeleteFunc(roster.ListNames(), func(name string) bool {
-		return holderHost{l}.GetRun(name) == 0 || l.commits.tracker.GetFailure(name) != ""
+		return slices.Contains(excluded, name) || holderHost{l}.GetRun(name) == 0 || l.commits.tracker.GetFailure(name) != ""
 	}))
 }
 
@@ -68,6 +69,25 @@ func (l *Leader) checkFirstEpoch(next *model.Definition) error {
 			l.cluster.Version, next.Version, set.Quorum)
 	}
 	return nil
+}
+
+// addLostConfirmation makes check fail for every partition if the nodes that remain without stopped cannot confirm an entry.
+func (l *Leader) addLostConfirmation(check *api.StopCheck, stopped []string) {
+	if !check.OK || l.state.Roster == nil {
+		return
+	}
+	var absent []string
+	for _, name := range l.state.Roster.ListNames() {
+		if session := l.findSession(name); !slices.Contains(stopped, name) && (!session.isLive() || l.isDraining(session.node)) {
+			absent = append(absent, name)
+		}
+	}
+	if !l.canConfirm(l.state.Roster, slices.Concat(absent, stopped)...) {
+		check.OK, check.WaitingFor = false, append(check.WaitingFor, absent...)
+		for partition := range l.partitions {
+			check.AtRisk = append(check.AtRisk, model.PartitionID(partition))
+		}
+	}
 }
 
 // maintainRoster proposes the next of the two entries that make the roster match the nodes, and starts the snapshots that

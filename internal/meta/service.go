@@ -178,7 +178,7 @@ func (s *Service) BecomeFollower() {
 	leader := s.leader
 	leader.abortOperations()
 	s.leader = nil
-	leader.applyPendingEntries(func(model.Revision) bool { return true })
+	leader.applyAllPendingEntries()
 	s.markAllRoutes()
 }
 

@@ -353,6 +353,7 @@ func (l *Leader) flushSession(session *session) {
 			assignment.Lineage = session.lineage.takeUpdate(&l.state.Lineage)
 		}
 		assignment.IsUnconfirmed = !l.isConfirmed(assignment.Revision)
+		l.commits.hasUnconfirmedNodes = l.commits.hasUnconfirmedNodes || assignment.IsUnconfirmed
 		assignment.FullNodes = l.listFullNodes()
 		assignment.IsMassRecovery = l.isRecoveringMany()
 		if session.sent < definition.Revision.Index {

@@ -32,11 +32,12 @@ type logIndex struct {
 	chunks  map[chunkKey]frameLocation
 }
 
-// readSectors returns up to size bytes of held from offset, with zeros for the bad sectors at badOffsets. A missing file is empty.
+// readSectors returns up to size bytes of held from offset, with zeros for the bad sectors at badOffsets. A missing file is a loss.
 func (s *store) readSectors(held segment, offset, size int64) (sectors sectorRange, badOffsets []int64, err error) {
 	sectors = sectorRange{salt: held.Salt, firstSector: int(offset / vfs.SectorSize)}
 	file, err := s.fileSystem.Open(formatSegmentName(held.FileIndex))
 	if errors.Is(err, fs.ErrNotExist) {
+		s.noteLoss(err.Error())
 		return sectors, nil, nil
 	} else if err != nil {
 		return sectors, nil, err

@@ -92,9 +92,7 @@ func (s *store) getSummary() Summary {
 
 func (s *store) noteLoss(cause string) {
 	s.isLastSegmentClosed = true
-	if cause != s.catalog.Loss {
-		s.catalog.Loss, s.catalog.LossEnd, s.isCatalogSynced = cause, model.Revision{}, false
-	}
+	s.catalog.Loss, s.catalog.LossEnd, s.isCatalogSynced = cause, model.Revision{}, false
 }
 
 // noteFrame accounts for a frame at the end of the last segment.

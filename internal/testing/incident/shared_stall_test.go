@@ -25,14 +25,14 @@ func TestDiskStallThatThePrimarySharesDropsNoBackup(t *testing.T) {
 
 // countBallotsWithSlowDisks restarts the primary and writes for a minute, while each disk operation takes latency. It returns the
 // number of new ballots.
-func (s *scenario) countBallotsWithSlowDisks(latency time.Duration) int {
+func (s *scenario) countBallotsWithSlowDisks(latency time.Duration, writeCount int) int {
 	ballot := s.GetRecord(0).Ballot
 	for _, node := range s.Nodes {
 		node.SlowDisk(latency)
 	}
 	s.a.Kill()
 	s.a.Start()
-	for key, count := s.newKey(0), 0; count < 600; count++ {
+	for key, count := s.newKey(0), 0; count < writeCount; count++ {
 		s.RouteWrite(wire.OperationSet, key, 4*time.Second)
 		s.Run(100 * time.Millisecond)
 	}
@@ -44,15 +44,17 @@ func (s *scenario) countBallotsWithSlowDisks(latency time.Duration) int {
 
 func TestPartitionRecoversFromSyncsThatOutlastTheStallTimeout(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		require.LessOrEqual(s.t, s.countBallotsWithSlowDisks(2*time.Second), 4, "a partition whose disks are all very slow reopens repeatedly")
+		require.LessOrEqual(s.t, s.countBallotsWithSlowDisks(2*time.Second, 600), 4, "a partition whose disks are all very slow reopens repeatedly")
 		s.verifyLosslessRecovery()
 	})
 }
 
-// With 4 s for each operation, a group commit outlasts the 6 s after which a disk counts as stalled. The failover itself takes two ballots.
+// With 4 s for each operation, a group commit outlasts the 6 s after which a disk counts as stalled. Each metadata entry
+// waits for those disks too, so the reopenings are tens of seconds apart.
 func TestPartitionReopensRepeatedlyWhileEveryDiskCountsAsStalled(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		knownbug.ExpectSymptom(s.t, 149, s.countBallotsWithSlowDisks(4*time.Second) > 2, "a partition whose disks are all very slow reopens repeatedly")
+		knownbug.ExpectSymptom(s.t, 149, s.countBallotsWithSlowDisks(4*time.Second, 3000) > 4, "a partition whose disks are all very slow reopens repeatedly")
+		s.Run(8 * time.Second) // The slow operations in flight may cause one more stall.
 		s.verifyLosslessRecovery()
 	})
 }
