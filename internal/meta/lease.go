@@ -56,7 +56,6 @@ func (l *Leader) startRenewals() {
 			session := granted.session
 			if confirmed && l.appliedCount >= session.renewalBarrier && granted.sequence != 0 && granted.run == l.getRun(session.node) {
 				session.renewal, session.renewedAt = granted.sequence, max(session.renewedAt, granted.heardAt)
-				session.unreceivedCount++
 				l.scheduleAssignment(session)
 			}
 		}

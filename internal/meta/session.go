@@ -68,7 +68,7 @@ type session struct {
 	renewalBarrier int
 	// requestedRenewal is the newest heartbeat that awaits a leadership confirmation.
 	requestedRenewal uint64
-	// renewalReceived is the newest renewal that the run has reported, and unreceivedCount the renewals granted since.
+	// renewalReceived is the newest renewal that the run has reported, and unreceivedCount the renewals sent since.
 	renewalReceived uint64
 	unreceivedCount int
 
@@ -348,7 +348,9 @@ func (l *Leader) flushSession(session *session) {
 		}
 		assignment.Health = l.detector.GetCheck(session.node)
 		assignment.Marks, assignment.Time = l.takeMarkAssignment(session), l.getTimeAssignment(session.node)
-		session.sentRenewals.noteRenewal(assignment.Renewal, l.now)
+		if session.sentRenewals.noteRenewal(assignment.Renewal, l.now); assignment.Renewal != 0 {
+			session.unreceivedCount++
+		}
 		if session.connection != 0 {
 			assignment.Lineage = session.lineage.takeUpdate(&l.state.Lineage)
 		}
