@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-//msgp:vartuple Deletion FilterSegment DeletedKeySet
+//msgp:vartuple Deletion DeletionPart FilterSegment DeletedKeySet
 
 // Deletion makes the keys of approved lost blocks absent. It is part of the record, so it binds every copy, however
 // stale, until the copy's checkpoint includes it.
@@ -31,9 +31,19 @@ type Deletion struct {
 	AppliesByFile bool
 	// KeySets tells any other checkpoint which keys are deleted. It lacks the files whose set was unreadable or too large.
 	KeySets []DeletedKeySet
-	// Parts lists the newest deletions that a summary replaces, without their Keys and KeySets. A copy that has their tables finds
-	// the keys in its own indexes. It needs DeletionPartsVersion.
-	Parts []Deletion
+	// Parts lists the newest deletions that a summary replaces, with consecutive sequences. It needs DeletionPartsVersion.
+	Parts []DeletionPart
+}
+
+// DeletionPart is a Deletion without keys. A copy that has the tables of its blocks finds those in its own indexes.
+type DeletionPart struct {
+	Sequence       uint64
+	Blocks         []LostBlock
+	Checkpoint     Digest
+	Through        Decree
+	UsesFilter     bool
+	FilterSegments []FilterSegment
+	AppliesByFile  bool
 }
 
 // DeletedKeySet describes the keys that a deletion makes absent within the ranges of its blocks of File: those that Filter may
@@ -78,11 +88,16 @@ func (r *Record) ListApprovalsWithoutDeletion() []LostBlock {
 func (d Deletion) IsSummary() bool { return d.Checkpoint == Digest{} && !d.IsRetroactive }
 
 // ListPartsAfter returns the Parts of a summary that follow sequence, or nil if it lacks one of them.
-func (d Deletion) ListPartsAfter(sequence uint64) []Deletion {
-	if index := slices.IndexFunc(d.Parts, func(part Deletion) bool { return part.Sequence == sequence+1 }); index >= 0 {
-		return d.Parts[index:]
+func (d Deletion) ListPartsAfter(sequence uint64) (deletions []Deletion) {
+	for _, part := range d.Parts {
+		if part.Sequence == sequence+1+uint64(len(deletions)) {
+			deletions = append(deletions, Deletion{
+				Sequence: part.Sequence, Blocks: part.Blocks, Checkpoint: part.Checkpoint, Through: part.Through,
+				UsesFilter: part.UsesFilter, FilterSegments: part.FilterSegments, AppliesByFile: part.AppliesByFile,
+			})
+		}
 	}
-	return nil
+	return deletions
 }
 
 // AddUpperBound returns the same keys as a range that has an End.

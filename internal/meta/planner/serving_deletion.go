@@ -103,15 +103,17 @@ func summarizeDeletions(deletions []model.Deletion) []model.Deletion {
 }
 
 // listSummaryParts returns the Parts of a summary of deletions through lastSequence. Their sequences are consecutive.
-func listSummaryParts(deletions []model.Deletion, lastSequence uint64) (parts []model.Deletion) {
+func listSummaryParts(deletions []model.Deletion, lastSequence uint64) (parts []model.DeletionPart) {
 	for _, part := range deletions {
 		switch {
 		case part.Sequence > lastSequence:
 		case part.IsSummary() || part.IsRetroactive:
 			parts = slices.Clone(part.Parts)
 		default:
-			part.Blocks, part.KeySets = AcceptBlocks(&model.Record{}, part.Blocks), nil
-			parts = append(parts, part)
+			parts = append(parts, model.DeletionPart{
+				Sequence: part.Sequence, Blocks: AcceptBlocks(&model.Record{}, part.Blocks), Checkpoint: part.Checkpoint, Through: part.Through,
+				UsesFilter: part.UsesFilter, FilterSegments: part.FilterSegments, AppliesByFile: part.AppliesByFile,
+			})
 		}
 	}
 	size := 0

@@ -113,7 +113,7 @@ func TestInspectionMatchesTheStartedNodes(t *testing.T) {
 			for nodeIndex, input := range inputs {
 				for _, replica := range input.Replicas {
 					if answer := answers[[2]int{nodeIndex, int(provisional.ID)}]; replica.Evidence.Partition == provisional.ID {
-						answer.Epoch, answer.Member.Node, answer.Run = 0, 0, 0
+						answer.Epoch, answer.Member.Node, answer.Run, answer.Tables = 0, 0, 0, nil
 						require.Equal(t, model.Append(nil, &replica.Evidence),
 							model.Append(nil, &answer), "n%d: %+v, %+v", nodeIndex, replica.Evidence, answer)
 					}

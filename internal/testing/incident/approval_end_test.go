@@ -98,7 +98,8 @@ func TestRetiredCopyOfAnApprovedBlockIsQuarantined(t *testing.T) {
 
 // C misses two deletions of blocks with long keys, and is then the only copy.
 func TestMissedDeletionsAffectOnlyApprovedKeys(t *testing.T) {
-	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+	// The parts of a summary would mask a summary that comes too early.
+	runScript(t, sim.Options{Configure: keepEntriesInLog, Version: model.DeletionPartsVersion - 1}, func(s *scenario) {
 		s.SetValueSize(tableValueSize)
 		var writes []*sim.Call
 		for index := range 200 {
