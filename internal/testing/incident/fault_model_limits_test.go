@@ -27,6 +27,29 @@ func TestRestoredMembersWithOneNodeAcknowledgeNoWrite(t *testing.T) {
 	})
 }
 
+// U1. The spare has only held the entry that dropped c: it gets no assignment, and the power fails right after the write.
+func TestAnyHolderOfALostEntryHaltsRestoredMembers(t *testing.T) {
+	runVariants(t, sim.Options{Nodes: 9}, map[string]int{"primary": 0, "backup": 1, "spare": 2}, func(s *scenario, holderIndex int) {
+		spares := s.listNodesExcept(s.a, s.b, s.c)
+		length := s.backUpAndKill(append(spares[1:], s.c)...)
+		interceptMessages[*wire.Assignment](s, sim.Meta, spares[0].Address(), sim.Drop, nil)
+		s.waitForWriteSet(s.a, s.b)
+		write := s.writeKey()
+		s.cutPower(s.Nodes...)
+
+		s.restoreNetwork()
+		s.RollBack(length)
+		s.ElectLeader()
+		s.c.Start()
+		[]*sim.Node{s.a, s.b, spares[0]}[holderIndex].Start()
+		s.waitUntil("the service has halted", s.IsHalted)
+		s.Run(observationPeriod)
+		s.requireRefusal(s.c, write.Key)
+		require.Zero(s.t, s.restoreService())
+		s.verifyRecovery(0)
+	})
+}
+
 // U2. The drop of c is confirmed by a, b and one spare. The first two are rolled back within their runs, and the spare is gone.
 func TestProofFromTwoRolledBackHoldersLastsUntilTheThirdReturns(t *testing.T) {
 	options := sim.Options{Nodes: 9, Configure: disableMarks}

@@ -15,7 +15,8 @@ import (
 
 var (
 	// overlappingPartitions has two nodes that hold both partitions.
-	overlappingPartitions = sim.Options{Nodes: 4, Partitions: 2}
+	overlappingPartitions           = sim.Options{Nodes: 4, Partitions: 2}
+	overlappingPartitionsOfVersion3 = sim.Options{Nodes: 4, Partitions: 2, Version: 3}
 	// connectedNodes gives every two nodes a common partition.
 	connectedNodes = sim.Options{Nodes: 5, Partitions: 20}
 	// quickReplacement replaces the copies of a partition with one live member after a second.

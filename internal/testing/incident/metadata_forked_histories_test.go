@@ -34,6 +34,18 @@ var forkedHistories = map[string]faultHistory{
 		return groups
 	}},
 	"images registered": {overlappingPartitions, (*scenario).registerImagesOnSecondBranch},
+	"only the lost branch upgraded": {overlappingPartitionsOfVersion3, func(s *scenario) diskGroups {
+		return s.registerImagesAfter(func() {
+			s.finalizeUpgrade()
+			s.putKey(s.newKey(1))
+		})
+	}},
+	"only the restored branch upgraded": {overlappingPartitionsOfVersion3, func(s *scenario) diskGroups {
+		groups := s.registerImagesOnSecondBranch()
+		s.finalizeUpgrade()
+		return groups
+	}},
+	"neither branch upgraded": {overlappingPartitionsOfVersion3, (*scenario).registerImagesOnSecondBranch},
 	"images restarted often": {overlappingPartitions, func(s *scenario) diskGroups {
 		groups := s.registerImagesOnSecondBranch()
 		s.repeatLoggedRuns(model.MaxEarlierRunCount+4, groups.suspects...)
@@ -109,12 +121,16 @@ func (s *scenario) writeOnTwoBranches() diskGroups {
 }
 
 // registerImagesOnSecondBranch backs up the members and two nodes, writes to partition 1, and then runs all those backups.
-func (s *scenario) registerImagesOnSecondBranch() diskGroups {
+func (s *scenario) registerImagesOnSecondBranch() diskGroups { return s.registerImagesAfter(func() {}) }
+
+// registerImagesAfter is registerImagesOnSecondBranch, with continueLostBranch after the write.
+func (s *scenario) registerImagesAfter(continueLostBranch func()) diskGroups {
 	shared, exclusive := s.groupNodesByPartition()
 	s.Run(time.Second)
 	s.DeposeLeader(0)
 	length := s.GetLogLength()
 	images, _ := s.writeAfterImages(1, shared, exclusive[1])
+	continueLostBranch()
 	s.dropOnOddSeeds(shared)
 	groups := s.restoreImages(shared, images, exclusive[0])
 	s.forkMetadata(length, shared...)

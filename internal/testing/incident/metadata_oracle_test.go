@@ -81,6 +81,20 @@ func (s *scenario) requireForcedRebuild(gone ...*sim.Node) {
 	}
 }
 
+// repeatRebuild starts every node, and runs `meta rebuild` without --force if a partition still awaits the approval of a forced one.
+func (s *scenario) repeatRebuild() {
+	s.t.Helper()
+	s.Run(time.Second)
+	for _, node := range s.Nodes {
+		node.Start()
+	}
+	if s.Run(2 * time.Second); s.GetState().HasSuspendedPartition() {
+		if _, err := s.RebuildMeta(); err != nil {
+			require.ErrorIs(s.t, err, api.ErrNoProof)
+		}
+	}
+}
+
 // restoreService is an operator who starts every node except absent, rebuilds a halted service and approves each report, until every
 // partition serves. It requires no unreported loss before each of those steps and after the last, and returns the number of approvals.
 func (s *scenario) restoreService(absent ...*sim.Node) (approvalCount int) {

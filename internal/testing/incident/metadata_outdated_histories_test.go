@@ -45,7 +45,7 @@ var outdatedHistories = map[string]faultHistory{
 		s.dropOnOddSeeds(suspects)
 		return s.restoreImages(suspects, images, exclusive[0])
 	}},
-	"images from before the upgrade": {sim.Options{Nodes: 4, Partitions: 2, Version: 3}, func(s *scenario) diskGroups {
+	"images from before the upgrade": {overlappingPartitionsOfVersion3, func(s *scenario) diskGroups {
 		shared, exclusive := s.groupNodesByPartition()
 		images, _ := s.writeAfterImages(1, shared, exclusive[1])
 		s.finalizeUpgrade()

@@ -30,9 +30,10 @@ func groupDisks(suspect *sim.Node, peers ...*sim.Node) diskGroups {
 
 // returnPaths lists what can happen between a rebuild without the nodes in gone and their return.
 var returnPaths = map[string]func(s *scenario, gone []*sim.Node){
-	"before the approval": func(*scenario, []*sim.Node) {},
-	"in a second rebuild": func(s *scenario, _ []*sim.Node) { s.loseMetadata() },
-	"after the approval":  func(s *scenario, gone []*sim.Node) { s.restoreService(gone...) },
+	"before the approval":   func(*scenario, []*sim.Node) {},
+	"in a repeated rebuild": func(s *scenario, _ []*sim.Node) { s.repeatRebuild() },
+	"in a second rebuild":   func(s *scenario, _ []*sim.Node) { s.loseMetadata() },
+	"after the approval":    func(s *scenario, gone []*sim.Node) { s.restoreService(gone...) },
 	"in a rebuild after the approval": func(s *scenario, gone []*sim.Node) {
 		s.restoreService(gone...)
 		s.loseMetadata()
@@ -79,7 +80,7 @@ func TestRebuildFromIntactDisksIsProven(t *testing.T) {
 // Until an approval, their return permits a proof. After it, their return costs no second one.
 func TestIntactDisksThatReturnAfterAForcedRebuildCostNoApproval(t *testing.T) {
 	runReturnPaths(t, intactHistories, func(s *scenario) {
-		if s.GetRecord(0) == nil || s.diagnosePartition(0).Loss != nil {
+		if s.IsHalted() || s.GetState().HasSuspendedPartition() {
 			for _, node := range s.Nodes {
 				node.Start()
 			}
