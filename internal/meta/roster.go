@@ -17,7 +17,7 @@ const (
 	snapshotDeferralPerPartition = 300 * time.Microsecond
 )
 
-// newQuorumSet returns the set of the nodes of definition that are not decommissioned.
+// newQuorumSet returns the set of the nodes of definition that are not decommissioned, or are still leaving.
 func (l *Leader) newQuorumSet(definition *model.Definition) model.QuorumSet {
 	proposedRacks := make(map[model.NodeID]string)
 	for _, address := range l.command.Addresses {
@@ -29,11 +29,21 @@ func (l *Leader) newQuorumSet(definition *model.Definition) model.QuorumSet {
 		if stored.Address.Name != "" {
 			rack = stored.Address.Rack
 		}
-		if name != "" && !stored.Decommissioned {
+		if name != "" && (!stored.Decommissioned || l.isLeaving(model.NodeID(index))) {
 			nodes = append(nodes, model.RosterNode{Name: name, Rack: rack})
 		}
 	}
 	return model.NewQuorumSet(nodes, definition.Settings.ConfirmationQuorum)
+}
+
+// isLeaving reports whether a decommissioned node of the roster still runs and has a copy. Writes may then depend on it.
+func (l *Leader) isLeaving(node model.NodeID) bool {
+	session := l.getSession(node)
+	if l.state.Roster == nil || !session.mayBeAlive() {
+		return false
+	}
+	_, isListed := l.state.Roster.Current.FindRack(l.GetNodeName(node))
+	return isListed && slices.ContainsFunc(session.partitions, func(partition model.PartitionID) bool { return l.getRecord(partition).FindCopy(node) != nil })
 }
 
 // addConfirmationFields completes the next Raft entry. That of a bootstrap or an upgrade gets the first roster.

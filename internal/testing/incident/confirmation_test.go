@@ -170,6 +170,16 @@ func TestRosterChangesInTwoEntries(t *testing.T) {
 	})
 }
 
+func TestDecommissionedNodeIsAHolderWhileItHasACopy(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4, Configure: disableMarks}, func(s *scenario) {
+		s.killNodes(s.listNodesExcept(s.a, s.b, s.c)...)
+		s.decommissionNode(s.b)
+		s.Run(time.Second)
+		s.dropReplica(s.c)
+		s.writeKey()
+	})
+}
+
 func TestQuorumRisesOnlyOnceEnoughNodesRun(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		s.dropReplica(s.c)

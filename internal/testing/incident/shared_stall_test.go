@@ -65,7 +65,7 @@ func TestEquallySlowDisksDropNoBackup(t *testing.T) {
 		for index, node := range s.Nodes { // The differences shift the nodes' group commits against each other.
 			node.SlowDisk(2*time.Second + time.Duration(index)*150*time.Millisecond)
 		}
-		for range 600 {
+		for range 1200 {
 			s.Send(s.a.ID, wire.OperationSet, key)
 			s.requireNever(100*time.Millisecond, "the record changed", func() bool { return s.sumEpochs() != epochSum })
 		}
