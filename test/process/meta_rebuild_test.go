@@ -25,7 +25,7 @@ func isHalted(status *api.Status) bool {
 }
 
 func TestFortyNodesNeedNoApprovalWithoutTheMetadataAndOneRack(t *testing.T) {
-	c := createCluster(t, local.Options{Nodes: 40, Racks: 5, Metas: 3, Partitions: 120, Foreground: true, Settings: config.Settings{LogSize: 8 << 20}})
+	c := createCluster(t, local.Options{Nodes: 40, Racks: 5, Metas: 3, Partitions: 120, Foreground: true, Settings: config.Settings{LogSize: 8 << 20, IsolationTimeout: 3 * time.Second}})
 	require.NoError(t, c.Up(c.newContext()))
 	c.writeAllKeys("before")
 	require.NoError(t, c.CutPower(fault.PowerCut{}, "all"))
@@ -106,6 +106,7 @@ func TestRebuildsOfDisjointNodesIssueDifferentReceipts(t *testing.T) {
 		require.NoError(t, c.Wipe("metas"))
 		require.NoError(t, c.Start(slices.Concat(heard, []string{"metas"})...))
 		c.requireSuccess(&ignored, "meta", "rebuild", "--force", "--gone", strings.Join(gone, ","))
+		c.requireSuccess(&ignored, append([]string{"decommission"}, gone...)...)
 		require.Eventually(t, func() bool {
 			var diagnosis api.Diagnosis
 			if c.runCommand(&diagnosis, "diagnose") != 3 || len(diagnosis.Partitions) == 0 || diagnosis.Provisional {
