@@ -125,9 +125,12 @@ func (l *Leader) resumeRebuild(request api.MetaRebuildRequest, result api.MetaRe
 }
 
 func (l *Leader) proposeRepeatedRebuild(decision *reconstruction.Decision, done func(api.MetaRebuild, error)) {
-	l.command.Lineage, l.command.Start, l.command.Changes = decision.Command.Lineage, decision.Command.Start, decision.Command.Changes
-	for _, change := range l.command.Changes {
+	l.command.Lineage, l.command.Start = decision.Command.Lineage, decision.Command.Start
+	for _, change := range decision.Command.Changes {
 		l.partitions[change.Record.Partition].proposed = true
+		if l.command.Changes = append(l.command.Changes, change); len(l.command.Changes) == maxChangeCount {
+			l.proposeCommand()
+		}
 	}
 	l.waitUntilStored(func() bool { return true }, func(err error) {
 		if err != nil {

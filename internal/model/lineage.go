@@ -178,6 +178,16 @@ func (l *Lineage) Contains(revision Revision) bool {
 // ContainsBallot reports whether ballot is within the committed ballots of a leadership.
 func (l *Lineage) ContainsBallot(ballot Ballot) bool { return l.ListBallotRanges().Contains(ballot) }
 
+// MayHaveIssued reports whether a leadership may have issued ballot, committed or not.
+func (l *Lineage) MayHaveIssued(ballot Ballot) bool {
+	for index := l.GetLength() - 1; index >= 0; index-- {
+		if held := l.GetLeadership(index); held.BallotBase <= ballot && ballot <= max(held.LastBallot, held.BallotBase+BallotsPerLeadership-1) {
+			return true
+		}
+	}
+	return false
+}
+
 // ListBallotRanges returns the committed ballots of all leaderships.
 func (l *Lineage) ListBallotRanges() BallotRanges {
 	ranges := make(BallotRanges, l.GetLength())

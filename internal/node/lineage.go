@@ -110,7 +110,7 @@ func (n *Node) followLineage(assignment *wire.Assignment) bool {
 	}
 	if next.GetEpoch() != n.lineage.Get().GetEpoch() {
 		for _, r := range n.replicas {
-			r.VoidForeignPromise(next.Last.BallotBase)
+			r.VoidForeignPromise(&next)
 		}
 	}
 	n.identity.current.ServiceEpoch = next.GetEpoch()

@@ -2,13 +2,16 @@ package replica
 
 import "github.com/pinecrest-freight/salvor/internal/model"
 
-// VoidForeignPromise lowers a promise above every ballot of the leadership with base, the newest of a new service epoch. Only
-// a leadership that the rebuild did not hear can have asked for it, and the replica would refuse every role.
-func (r *Replica) VoidForeignPromise(base model.Ballot) {
-	if r.promised >= base+model.BallotsPerLeadership {
-		r.promised = base
-		r.saveState()
+// VoidForeignPromise withdraws a promise that no leadership of lineage, which has a new service epoch, can have asked for. The
+// replica would otherwise refuse every role under a lower ballot of that lineage.
+func (r *Replica) VoidForeignPromise(lineage *model.Lineage) {
+	if r.promised == 0 || lineage.MayHaveIssued(r.promised) {
+		return
 	}
+	if r.promised = 0; r.record != nil && lineage.MayHaveIssued(r.record.Ballot) {
+		r.promised = r.record.Ballot
+	}
+	r.saveState()
 }
 
 // QuarantineForeignCopy moves all data to quarantine. No seal can clip it, because the ballots of two branches have no order.

@@ -120,8 +120,8 @@
   test: TestRunThatHasFollowedAnotherBranchIsRefused
 - name: lineage_foreign_promise_is_void
   file: node/replica/foreign.go
-  text: 'r.promised = base'
-  replacement: ''
+  text: 'r.promised == 0 || lineage.MayHaveIssued(r.promised)'
+  replacement: 'true'
   package: testing/incident
   test: TestPromiseOfALostLeadershipIsVoid
 - name: lineage_covered_writes_keep_their_alarm

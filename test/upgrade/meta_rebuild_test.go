@@ -1,0 +1,41 @@
+package upgrade
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The members of a released cluster have lost their disks, and the new binary is the first to start.
+func TestForcedRebuildKeepsTheDataOfEachRelease(t *testing.T) {
+	binary := buildBinary(t, "../..")
+	for _, commit := range []string{firstRelease, secondRelease, lastRelease} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			archive, err := os.ReadFile(goldenDirectory{name: "stopped"}.getArchivePath(commit))
+			require.NoError(t, err)
+			c := &cluster{t: t, binary: binary, directory: extractArchive(t, archive)}
+			c.assignFreePorts()
+			for _, name := range c.listProcesses() {
+				if !isNode(name) {
+					require.NoError(t, os.RemoveAll(filepath.Join(c.directory, name, "data")))
+				}
+			}
+			t.Cleanup(c.printLogsOnFailure)
+			t.Cleanup(c.killProcesses)
+			c.startProcesses(createSharedMemoryDirectory(t))
+			c.waitForSuccess("meta rebuild --force")
+			c.waitUntil("every partition has a loss report", func() string {
+				diagnosed := c.getPartitions("diagnose")
+				return describeUnless(len(diagnosed) == partitionCount, diagnosed)
+			})
+			for _, partition := range c.getPartitions("diagnose") {
+				c.requireSuccess(nil, "%s", formatApproval(partition))
+			}
+			c.requireReplies(c.readExpectation().Replies)
+			c.requireOutputs(map[string]any{"status": map[string]any{"cluster_version": 4.0}})
+		})
+	}
+}
