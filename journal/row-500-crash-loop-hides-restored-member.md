@@ -8,7 +8,7 @@ the two formed a quorum. After 3 starts, or with the fix, the member finds its d
 **Cause.** A disk keeps its last 64 runs, and must accept a peer's record of an older one, since that peer may only have been off. Every start evicted a run.
 
 **Fix.** A run stays marked until its first handshake, which saves that before it sends the run. The next start replaces a marked run, which no peer can have recorded.
-[Row 501](row-501-crash-loop-with-outdated-peer.md) is what remains.
+[Row 501](row-501-crash-loop-with-outdated-peer.md) is what remained.
 
 **Tests.** `TestRestoredDiskIsDetectedAfterACrashLoop`, and `TestIntactDiskStaysValidAfterACrashLoop` against a false detection.
 

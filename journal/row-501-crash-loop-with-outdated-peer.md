@@ -7,7 +7,15 @@ A peer that has recorded that run then no longer exposes the disk.
 
 **Cause.** The outdated peer may record each run, so each evicts one of the last 64.
 
-**Open.** Two fixes were considered, and neither was built. Keeping every run lets a crash loop grow `raft/state` without a bound. Saving the last run sent to each peer
-adds a write to each peer's first handshake. On a slow disk that would push the second peer's answer beyond the 250 ms in which it can refuse a copy.
+**Options.**
 
-**Test.** `TestCrashLoopWithAnOutdatedPeerHidesARestore`, an expected failure.
+| Option | Result |
+| --- | --- |
+| Keep every run until all peers have recorded a later one | A crash loop beside an absent peer grows `raft/state`, which every commit rewrites, by about 45 bytes a start |
+| Save the run for each peer before its first handshake | One more write for each peer. On a slow disk it pushes the second peer's answer beyond the 250 ms in which that can refuse a copy |
+| Note the handshake in memory, and save it with the next write of the state | Chosen. The last 64 runs cover the interval, and a peer's list usually has two sequence numbers |
+
+A record at or above the peer's last known one must now be a run that the disk has. If a run dies before any write after a second peer's handshake, and that peer then
+misses 64 starts, an intact disk counts as stale. That costs a recovery from the peers, and no wrong vote.
+
+**Test.** `TestRestoredDiskIsDetectedAfterACrashLoopWithAnOutdatedPeer`.
