@@ -25,7 +25,8 @@ less than 100, and an election less than 200 (`TestLongLineageIsStoredOnceAndThe
 ## What the first design missed
 
 - **Random gaps are not monotonic over lost entries.** A leader that fenced before its first entry was committed could be above its successor for ever. A leader now waits for that
-  entry. A promise above the newest leadership of a new epoch is void.
+  entry. In a new epoch, a promise that no leadership of the lineage can have asked for is void. Voiding only those above the
+  newest leadership was not enough: a second rebuild starts above a foreign promise, which then blocks a sealed record.
 - **A record can be on the lineage and still be lost.** A forced rebuild keeps the newest *heard* record. Unheard nodes may have sealed and reopened the partition since, under ballots
   of the same lineage. `spec/reports.pml` has the counterexample. `Record.OmittedBallots` removes those ballots from `own_ballots`. At first such a copy still gave evidence, so an
   approval sealed at its position and then sent it to quarantine. The ballot of its last entry now decides both.
