@@ -16,7 +16,7 @@ func (l *Leader) tickRetainedState() {
 
 // proposeRetainedState changes the definition if Definition.Retained is outdated.
 func (l *Leader) proposeRetainedState() {
-	if l.halted || !l.state.Definition.HasVersion(3) {
+	if l.halted || !l.hasSupportedDefinition() {
 		return
 	}
 	next, retained := *l.definition.newest, model.RetainedState{Policy: model.RetainedPolicy(l.state.Policy)}

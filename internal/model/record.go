@@ -88,7 +88,7 @@ type Record struct {
 	Deletions []Deletion
 	// Contradictions lists, oldest first, the newest findings of committed entries that the history lacks.
 	Contradictions []Contradiction
-	// VerificationFiles, unless it is empty, limits Verification to these tables. It is sorted, and needs cluster version 3.
+	// VerificationFiles, unless it is empty, limits Verification to these tables. It is sorted.
 	VerificationFiles []FileID
 	// UnfencedPrimary is the former primary while the record is sealed, by a remote mark or an approval, on at most one restarted member.
 	UnfencedPrimary *LeaseHolder

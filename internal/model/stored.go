@@ -52,8 +52,7 @@ type ReplicaState struct {
 	TailEpoch uint64
 	// DamagedFiles lists the files of Manifest that have a lost block.
 	DamagedFiles []FileID
-	// Replaced is the earlier checkpoint, which stays with its entries until Manifest has been read back. It needs
-	// cluster version 3.
+	// Replaced is the earlier checkpoint, which stays with its entries until Manifest has been read back.
 	Replaced *Manifest
 	// IsUnfinishedCopy is set for a copy that began empty, and has not joined the write set since.
 	IsUnfinishedCopy bool

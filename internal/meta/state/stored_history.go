@@ -37,7 +37,7 @@ type StoredLoss struct {
 	Blocks           []model.LostBlock
 	Token            string
 	LastBallot       model.Ballot
-	// The remaining fields need cluster version 3.
+	// The remaining fields are zero in an approval from before cluster version 3.
 	Entries      []model.DecreeRange
 	Ballot       model.Ballot
 	LikelyLast   model.Decree

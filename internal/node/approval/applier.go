@@ -78,7 +78,15 @@ func (a *Applier) listApprovedBlocks() []model.LostBlock {
 
 // AdvanceApproval takes the next step of a primary without a flush or an uncommitted install. It reports whether an
 // approval is in progress, which no other job may overtake.
-func (a *Applier) AdvanceApproval() bool {
+func (a *Applier) AdvanceApproval(record *model.Record) bool {
+	// Each Ack and each commit calls it, so the usual case reads nothing through the view.
+	if a.phase == phaseIdle && len(record.AcceptedBlocks)+len(record.Deletions) == 0 && !a.installer.HasPending() {
+		return false
+	}
+	return a.advancePhase()
+}
+
+func (a *Applier) advancePhase() bool {
 	a.finishDeletionRequest()
 	if a.IsDeleting() {
 		return true

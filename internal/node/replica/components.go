@@ -103,7 +103,7 @@ func (o owner) AdvanceRepair() bool {
 		o.primary.salvager.WriteTables()
 		return true
 	}
-	return o.primary.applier.AdvanceApproval()
+	return o.primary.applier.AdvanceApproval(o.record)
 }
 
 // salvage.Primary

@@ -184,7 +184,9 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 	if !wasCurrent && r.isPromotable(follower) {
 		r.env.ScheduleChanges(r)
 	}
-	r.primary.checkpoints.WithdrawOffers(ack.Damaged)
+	if len(ack.Damaged) > 0 {
+		r.primary.checkpoints.WithdrawOffers(ack.Damaged)
+	}
 	if ack.LowSpace {
 		r.primary.checkpoints.NoteLowSpace()
 	}

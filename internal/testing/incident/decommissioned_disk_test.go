@@ -29,8 +29,8 @@ func (s *scenario) exportKeys(item api.QuarantineItem) (keys []string) {
 	return keys
 }
 
-// returnDecommissionedNodes approves the loss of every copy after their decommission, and then starts their nodes.
-func (s *scenario) returnDecommissionedNodes() (lost []*sim.Node, keys []string) {
+// decommissionEveryCopy approves the loss of every copy after their decommission.
+func (s *scenario) decommissionEveryCopy() (lost []*sim.Node, keys []string) {
 	s.writeTable(4)
 	s.writeKeys(2)
 	for index := range s.keyCount {
@@ -45,8 +45,11 @@ func (s *scenario) returnDecommissionedNodes() (lost []*sim.Node, keys []string)
 	s.approveLoss(0, s.diagnosePartition(0).Loss)
 	s.waitUntilHealthy()
 	s.waitUntil("the record names only new copies", func() bool { return len(s.GetRecord(0).Copies) == model.ReplicaCount })
-	s.ElectLeader() // It does not know which partitions the nodes had.
+	return lost, keys
+}
 
+// startAndWaitForDiscard starts lost, whose copies must go to quarantine.
+func (s *scenario) startAndWaitForDiscard(lost []*sim.Node) {
 	s.startNodes(lost...)
 	s.waitUntil("each node has discarded its copy", func() bool {
 		return !slices.ContainsFunc(lost, func(node *sim.Node) bool {
@@ -54,7 +57,23 @@ func (s *scenario) returnDecommissionedNodes() (lost []*sim.Node, keys []string)
 			return !node.IsRunning() || r != nil && r.GetLastDecree() > 0
 		})
 	})
+}
+
+func (s *scenario) returnDecommissionedNodes() (lost []*sim.Node, keys []string) {
+	lost, keys = s.decommissionEveryCopy()
+	s.startAndWaitForDiscard(lost)
 	return lost, keys
+}
+
+// The leader adds a returned copy to the record only while the write set is complete, so the node must ask for the record.
+func TestDecommissionedNodeQuarantinesTheLostWritesOfADegradedPartition(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 6}, func(s *scenario) {
+		lost, _ := s.decommissionEveryCopy()
+		s.killNodes(s.listNodesExcept(append(lost, s.getServer())...)[0])
+		s.waitUntil("the write set has two members", func() bool { return len(s.getWriteSet()) == 2 })
+		s.startAndWaitForDiscard(lost)
+		require.Len(s.t, s.listQuarantine(), len(lost))
+	})
 }
 
 func TestIncident54DecommissionedNodeQuarantinesItsLostWrites(t *testing.T) {

@@ -415,7 +415,7 @@
   text: 'n.noteReplayedCopy(r)'
   replacement: ''
   package: testing/incident
-  test: TestIncident54DecommissionedNodeQuarantinesItsLostWrites
+  test: TestDecommissionedNodeQuarantinesTheLostWritesOfADegradedPartition
 - name: damaged_item_keeps_tables
   file: node/quarantine.go
   text: 'range n.store.ListFiles(partition) {'
