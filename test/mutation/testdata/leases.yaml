@@ -31,7 +31,7 @@
   text: 'if holder.Unfenced {'
   replacement: 'if false {'
   package: testing/incident
-  test: TestLoneReaderAwaitsTheIsolationOfAWrittenOffPrimary
+  test: TestApprovalAfterAForcedRebuildWaitsOutAnUnheardPrimary
   simulation: caught
 - name: lease_of_replaced_machine
   file: meta/planner/5_open_leases.go
