@@ -13,7 +13,7 @@ func (n *Node) createDump() *wire.RecordDump {
 	dump, stored, current := n.dumpRecords(), &n.identity.stored, &n.identity.current
 	dump.Disk, dump.Newest = *cmp.Or(n.getDiskRevisions(), &model.DiskRevisions{}), n.getNewestRevision()
 	dump.Lineage, dump.HighestBallot = *n.lineage.Get(), n.getHighestBallot()
-	dump.StoredLastRun, dump.StoredLastRunEnd = stored.LastRun, stored.LastRunEnd
+	dump.StoredLastRun, dump.StoredLastRunEnd, dump.Marks = stored.LastRun, stored.LastRunEnd, n.listUsableMarks()
 	if !n.mayLackRecords() {
 		runs := append(slices.Clone(current.EarlierRuns), current.LastRun, current.Run)
 		dump.Runs = slices.DeleteFunc(runs, func(run model.RunID) bool { return run == 0 })

@@ -121,6 +121,8 @@ type RecordDump struct {
 	// StoredLastRun and StoredLastRunEnd are Register.LastRun and Register.LastRunEnd of the previous run.
 	StoredLastRun    model.RunID
 	StoredLastRunEnd uint64
+	// Marks lists the remote marks that the node holds.
+	Marks []model.RemoteMark
 }
 
 // TaskReply is the state of a Task.

@@ -172,8 +172,8 @@ func (z *QuarantineItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -276,6 +276,14 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.StoredLastRunEnd)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
+	for za0003 := range z.Marks {
+		o, err = z.Marks[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Marks", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -496,6 +504,27 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marks")
+			return
+		}
+		if cap(z.Marks) >= int(zb0004) {
+			z.Marks = (z.Marks)[:zb0004]
+		} else {
+			z.Marks = make([]model.RemoteMark, zb0004)
+		}
+		for za0003 := range z.Marks {
+			bts, err = z.Marks[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Marks", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -527,7 +556,10 @@ func (z *RecordDump) Msgsize() (s int) {
 	for za0002 := range z.Runs {
 		s += z.Runs[za0002].Msgsize()
 	}
-	s += z.UnchangedRun.Msgsize() + msgp.Uint64Size + z.EarlierRuns.Msgsize() + z.ForgottenThrough.Msgsize() + z.Leaderships.Msgsize() + z.Disk.Msgsize() + z.Lineage.Msgsize() + z.HighestBallot.Msgsize() + z.StoredLastRun.Msgsize() + msgp.Uint64Size
+	s += z.UnchangedRun.Msgsize() + msgp.Uint64Size + z.EarlierRuns.Msgsize() + z.ForgottenThrough.Msgsize() + z.Leaderships.Msgsize() + z.Disk.Msgsize() + z.Lineage.Msgsize() + z.HighestBallot.Msgsize() + z.StoredLastRun.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0003 := range z.Marks {
+		s += z.Marks[za0003].Msgsize()
+	}
 	return
 }
 

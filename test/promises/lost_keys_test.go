@@ -246,15 +246,13 @@ func mergeAndCutPower(c *cluster, id uint64) {
 	c.restoreService()
 }
 
-// runMetadataLossAfterApproval loses the report of an approval. Its keys must stay at risk, and its writes in quarantine.
+// runMetadataLossAfterApproval rebuilds the metadata after an approval. Its keys must stay at risk, and its writes in quarantine.
 func runMetadataLossAfterApproval(c *cluster) {
 	runApprovedLoss(c)
 	runMetadataLoss(c)
 	c.restoreService()
-	for _, command := range []string{"replay", "purge"} {
-		exitCode, output := c.runCommand(nil, "quarantine", command, "--partition", fmt.Sprint(c.record.Approvals[0].Partition))
-		assert.Equal(c.t, 1, exitCode, "exit code of quarantine %s: %.300s", command, output)
-	}
+	_, history := c.runCommand(nil, "history", "--partition", fmt.Sprint(c.record.Approvals[0].Partition))
+	assert.Contains(c.t, history, c.record.Approvals[0].Loss.Token, "the proven rebuild has lost the approved report")
 	c.lookUpApprovedKeys()
 	c.verifyQuarantine(c.record.Approvals[0])
 }

@@ -30,7 +30,7 @@ func (i *Input) isRepetition() bool { return i.State.Rollback == "" }
 
 // Decision is the Raft entry that completes a rebuild.
 type Decision struct {
-	// Command has Start, and either Rebuild, or Lineage and Changes. It is empty if a repeated rebuild changes nothing.
+	// Command has Start, and either Rebuild, or Lineage and Changes. Progress[i] belongs to Changes[i].
 	Command metastate.Command
 	Result  api.MetaRebuild
 	// LeasePeriod must pass between the end of the replaced service and the proposal of Command.

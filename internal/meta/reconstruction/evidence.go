@@ -46,6 +46,19 @@ func (d *disk) isEmpty() bool { return d.Definition == nil && len(d.Records) == 
 // continuesRun reports whether the disk has everything that run has stored, as far as its node can tell.
 func (d *disk) continuesRun(run model.RunID) bool { return run != 0 && slices.Contains(d.Runs, run) }
 
+// findNextRun returns the run that has followed run on the disk, or 0.
+func (d *disk) findNextRun(run model.RunID) model.RunID {
+	if index := slices.Index(d.Runs, run); index >= 0 && index+1 < len(d.Runs) {
+		return d.Runs[index+1]
+	}
+	return 0
+}
+
+// addPriorEvidence notes in stored the start of the previous run, whose registration nothing may complete.
+func (d *disk) addPriorEvidence(stored *metastate.NodeRecord) {
+	stored.AddPriorEvidence(d.Newest, metastate.RunStart{Run: d.findNextRun(d.StoredLastRun), LastRunEnd: d.StoredLastRunEnd})
+}
+
 // getLineage returns the lineage through the newest revision that the disk has applied or held.
 func (d *disk) getLineage() model.Lineage {
 	lineage := d.Lineage

@@ -182,7 +182,9 @@ func (e *evidence) restoreNodes(state, base *metastate.State) {
 			// The marks of an ended run may still refute a seal. The holders of the last run may have changed since.
 			stored.MarkedRuns = slices.DeleteFunc(slices.Clone(logged.MarkedRuns), func(marked model.MarkedRun) bool { return marked.Run == logged.Address.Run })
 		}
+		stored.Prior = &metastate.PriorEvidence{}
 		if held := e.findDisk(name); held != nil && held.Address.Name == name {
+			held.addPriorEvidence(stored)
 			held.registerRun(stored, node)
 		}
 		stored.Decommissioned = slices.Contains(state.Definition.Retained.Decommissioned, node)

@@ -100,6 +100,9 @@ func (e *evidence) newProvenState(proven *metastate.State) *metastate.State {
 	for _, held := range e.disks {
 		node, isKnown := state.Definition.FindNode(held.name)
 		stored := state.GetNode(node)
+		if isKnown {
+			held.addPriorEvidence(stored)
+		}
 		// A node that restarts twice without a service has stored a run whose registration nothing will complete.
 		index := slices.Index(held.Runs, stored.Address.Run)
 		if isKnown && index >= 0 && slices.Contains(held.Runs[index+1:], held.Address.Run) && held.Generation == stored.Generation {

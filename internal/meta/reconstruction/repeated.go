@@ -1,11 +1,13 @@
 package reconstruction
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // A forced rebuild removes nothing from a copy before its partition is approved, and the holders keep the earlier log until then.
@@ -21,6 +23,8 @@ type repetition struct {
 	// provenStates holds the running service's state, and then that before each forced rebuild whose log is proven.
 	provenStates []*metastate.State
 	changes      []metastate.Change
+	// progress has the saved committed points of the first changes, in their order.
+	progress []wire.Progress
 }
 
 // listLeaderships returns a new slice of the leaderships of lineage.
@@ -62,7 +66,7 @@ func (e *evidence) decideRepetition() (*Decision, error) {
 	if e.Request.Force {
 		r.replaceSources(result.state)
 	}
-	decision := &Decision{Command: metastate.Command{Changes: r.changes}, Result: e.describeProof(&result)}
+	decision := &Decision{Command: metastate.Command{Changes: r.changes, Progress: r.progress}, Result: e.describeProof(&result)}
 	if len(r.changes) > 0 {
 		decision.Command.Lineage = new(model.NewLineage(r.leaderships))
 	}
@@ -82,8 +86,11 @@ func (r *repetition) proveLogBefore(rebuild model.Leadership) proof {
 	index := slices.IndexFunc(r.leaderships, func(leadership model.Leadership) bool { return leadership.Epoch == rebuild.Epoch })
 	kept := r.leaderships[index-1]
 	result := r.proveLog(kept.Epoch, func(held *disk, lineage *model.Lineage) bool {
-		confirmed := append([]model.Revision{held.Disk.Confirmed, held.listing.Confirmed}, held.listing.EarlierConfirmed...)
-		return slices.ContainsFunc(confirmed, func(revision model.Revision) bool {
+		revisions := append([]model.Revision{held.Newest, held.Disk.Confirmed, held.listing.Confirmed}, held.listing.EarlierConfirmed...)
+		for _, prior := range r.listPriorEvidence(held) {
+			revisions = append(revisions, prior.Newest)
+		}
+		return slices.ContainsFunc(revisions, func(revision model.Revision) bool {
 			return !kept.Epoch.IsAfter(revision.Epoch) && rebuild.Epoch.IsAfter(revision.Epoch) && !lineage.Contains(revision)
 		})
 	})
@@ -103,7 +110,7 @@ func (r *repetition) proveLogBefore(rebuild model.Leadership) proof {
 	if result.problem != "" {
 		return result
 	}
-	lineage, generations := model.NewLineage(r.leaderships), r.mapGenerations(result.state)
+	lineage, generations, isShort := model.NewLineage(r.leaderships), r.mapGenerations(result.state), r.findShortRuns(result.state)
 	r.provenStates = append(r.provenStates, result.state)
 	sources := r.listRecordSources(r.State.Definition, result.state)
 	r.pending = slices.DeleteFunc(r.pending, func(partition model.PartitionID) bool {
@@ -112,8 +119,9 @@ func (r *repetition) proveLogBefore(rebuild model.Leadership) proof {
 		}
 		current, proven := r.State.Partitions[partition].Record, result.state.Partitions[partition].Record
 		hasLaterRecord := slices.ContainsFunc(sources[partition], func(record *model.Record) bool { return record.Ballot > proven.Ballot })
-		if next := resumeRecord(current, proven, generations); next != nil && !hasLaterRecord && lineage.Contains(proven.Revision) {
+		if next := resumeRecord(current, proven, generations, isShort); next != nil && !hasLaterRecord && lineage.Contains(proven.Revision) {
 			r.changes = append(r.changes, metastate.Change{Record: next})
+			r.progress = append(r.progress, wire.Progress{Partition: partition, Ballot: next.Ballot, Committed: result.state.Partitions[partition].Committed})
 		}
 		return !proven.IsSuspended()
 	})
@@ -124,6 +132,44 @@ func (r *repetition) proveLogBefore(rebuild model.Leadership) proof {
 		}
 	}
 	return result
+}
+
+// listPriorEvidence returns what the forced rebuilds of provenStates have noted about the node of held.
+func (r *repetition) listPriorEvidence(held *disk) (list []*metastate.PriorEvidence) {
+	for _, state := range r.provenStates {
+		if node, isKnown := state.Definition.FindNode(held.name); isKnown && state.GetNode(node).Prior != nil {
+			list = append(list, state.GetNode(node).Prior)
+		}
+	}
+	return list
+}
+
+// findShortRuns returns the runs of proven whose logs ended below a remote mark that a disk holds.
+func (r *repetition) findShortRuns(proven *metastate.State) map[model.RunID]bool {
+	marks, isShort := make(map[model.GrantID]uint64), make(map[model.RunID]bool)
+	for _, held := range r.disks {
+		for _, mark := range held.Marks {
+			marks[mark.Grant] = max(marks[mark.Grant], mark.LSN)
+		}
+	}
+	for index := range proven.Nodes {
+		held := r.findDisk(proven.Nodes[index].Address.Name)
+		if held == nil {
+			continue
+		}
+		lastRunEnds := make(map[model.RunID]uint64)
+		for _, prior := range r.listPriorEvidence(held) {
+			for _, start := range prior.Starts {
+				lastRunEnds[start.Run] = start.LastRunEnd
+			}
+		}
+		delete(lastRunEnds, 0)
+		for _, marked := range proven.Nodes[index].MarkedRuns {
+			end := cmp.Or(marked.End, lastRunEnds[held.findNextRun(marked.Run)])
+			isShort[marked.Run] = end != 0 && slices.ContainsFunc(marked.Holders, func(holder model.MarkHolder) bool { return marks[holder.Grant] > end })
+		}
+	}
+	return isShort
 }
 
 // mapGenerations returns the present generation of each registered disk of proven that has lost nothing since, and has followed no
@@ -145,8 +191,8 @@ func (r *repetition) mapGenerations(proven *metastate.State) map[model.Member]mo
 }
 
 // resumeRecord returns the successor of the suspended record current that continues proven, or nil if that needs an approval.
-// No run holds a role in it, and a disk that generations lacks is no witness.
-func resumeRecord(current, proven *model.Record, generations map[model.Member]model.Generation) *model.Record {
+// No run holds a role in it, and a disk that generations lacks, or whose run is short, is no witness.
+func resumeRecord(current, proven *model.Record, generations map[model.Member]model.Generation, isShort map[model.RunID]bool) *model.Record {
 	if proven.IsSuspended() || current.ReportStart != 0 {
 		return nil
 	}
@@ -154,12 +200,14 @@ func resumeRecord(current, proven *model.Record, generations map[model.Member]mo
 	next.WriteSet, next.LeaseHolders = nil, current.LeaseHolders
 	witnessCount := 0
 	for _, member := range proven.WriteSet {
-		if next.WriteSet = append(next.WriteSet, model.Member{Node: member.Node, Generation: generations[member]}); generations[member] != 0 {
-			witnessCount++
+		witness := model.Member{Node: member.Node}
+		if grant := proven.FindCopy(member.Node); generations[member] != 0 && (grant == nil || !isShort[grant.Run]) {
+			witness.Generation, witnessCount = generations[member], witnessCount+1
 		}
+		next.WriteSet = append(next.WriteSet, witness)
 	}
 	if witnessCount < 2 && !proven.Sealed {
-		return nil // The running service lacks the marks and the saved committed point that could expose a lone witness.
+		return nil // The running service cannot await the mark holders that could expose a lone witness.
 	}
 	for index := range next.Copies {
 		holder := &next.Copies[index]

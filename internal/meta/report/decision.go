@@ -59,6 +59,9 @@ func (r Reporter) ExplainDecision(record *model.Record, decision *recovery.Decis
 		reason = fmt.Sprintf("no copy is reachable; the last write set is %s", join(members))
 	case decision.Problem == recovery.ProblemNoWitness:
 		reason = fmt.Sprintf("%s; the last write set is %s, and no witness from it has answered", strings.Join(others, "; "), join(members))
+	case record.IsSuspended():
+		reason = "a forced rebuild of the metadata took the record from the replicas, so unheard nodes may hold later writes; " +
+			"if any of those has returned, repeat `salvor meta rebuild` before an approval"
 	case decision.Problem == recovery.ProblemMissingCopy:
 		reason = "the record was rebuilt from the replicas, and a copy that may hold later writes is absent or was wiped"
 	case decision.Problem == recovery.ProblemLoneWitness:

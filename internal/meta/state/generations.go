@@ -79,6 +79,7 @@ func (s *State) applyRegistration(request *wire.Register) {
 	node.UnchangedDisk = unchangedDisk
 	node.ForeignRevision = cmp.Or(request.ForeignRevision, node.ForeignRevision)
 	node.RecordRunEnd(request)
+	node.AddPriorEvidence(request.Newest, RunStart{Run: request.Address.Run, LastRunEnd: request.LastRunEnd})
 	node.recordShortRun(request)
 }
 

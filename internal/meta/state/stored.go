@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false
 
-//msgp:vartuple ReturnedDisk
+//msgp:vartuple ReturnedDisk PriorEvidence RunStart
 //msgp:vartuple FormerDisk NodeRecord State Change LimitChange HolderChange Command RebuildPolicy NodeZone
 //msgp:replace model.NodeID with:uint32
 //msgp:replace model.PartitionID with:uint32
@@ -52,6 +52,23 @@ type NodeRecord struct {
 	UnchangedDisk FormerDisk
 	// ForeignRevision is the last that a wire.Register has had. It needs model.LineageVersion.
 	ForeignRevision *model.Revision
+	// Prior is nil until a forced rebuild.
+	Prior *PriorEvidence
+}
+
+// PriorEvidence is what a node's disk could tell about the log before the last forced rebuild, and forgets once it registers.
+// A stored PriorEvidence is immutable.
+type PriorEvidence struct {
+	// Newest is the newest revision that the disk had applied when the rebuilt service first heard it, or zero.
+	Newest model.Revision
+	// Starts lists the first runs that the rebuilt service has learned of.
+	Starts []RunStart
+}
+
+// RunStart has the wire.Register.LastRunEnd of Run.
+type RunStart struct {
+	Run        model.RunID
+	LastRunEnd uint64
 }
 
 // NodeZone sets NodeRecord.Zone.

@@ -1154,8 +1154,8 @@ func (z *LimitChange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -1209,6 +1209,24 @@ func (z *NodeRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "ForeignRevision")
 			return
+		}
+	}
+	if z.Prior == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Prior.Newest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Prior", "Newest")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Prior.Starts)))
+		for za0004 := range z.Prior.Starts {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint64(o, uint64(z.Prior.Starts[za0004].Run))
+			o = msgp.AppendUint64(o, z.Prior.Starts[za0004].LastRunEnd)
 		}
 	}
 	return
@@ -1485,6 +1503,94 @@ func (z *NodeRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Prior = nil
+		} else {
+			if z.Prior == nil {
+				z.Prior = new(PriorEvidence)
+			}
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prior")
+				return
+			}
+			for zb0015 > 0 {
+				bts, err = z.Prior.Newest.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Prior", "Newest")
+					return
+				}
+				if zb0015--; zb0015 == 0 {
+					break
+				}
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Prior", "Starts")
+					return
+				}
+				if cap(z.Prior.Starts) >= int(zb0016) {
+					z.Prior.Starts = (z.Prior.Starts)[:zb0016]
+				} else {
+					z.Prior.Starts = make([]RunStart, zb0016)
+				}
+				for za0004 := range z.Prior.Starts {
+					var zb0017 uint32
+					zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Prior", "Starts", za0004)
+						return
+					}
+					for zb0017 > 0 {
+						{
+							var zb0018 uint64
+							zb0018, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Prior", "Starts", za0004, "Run")
+								return
+							}
+							z.Prior.Starts[za0004].Run = model.RunID(zb0018)
+						}
+						if zb0017--; zb0017 == 0 {
+							break
+						}
+						z.Prior.Starts[za0004].LastRunEnd, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Prior", "Starts", za0004, "LastRunEnd")
+							return
+						}
+						if zb0017--; zb0017 == 0 {
+							break
+						}
+						for ; zb0017 > 0; zb0017-- {
+							bts, err = model.SkipZeroField(bts)
+							if err != nil {
+								err = msgp.WrapError(err)
+								return
+							}
+						}
+					}
+				}
+				if zb0015--; zb0015 == 0 {
+					break
+				}
+				for ; zb0015 > 0; zb0015-- {
+					bts, err = model.SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1512,6 +1618,11 @@ func (z *NodeRecord) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.ForeignRevision.Msgsize()
+	}
+	if z.Prior == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Prior.Newest.Msgsize() + msgp.ArrayHeaderSize + (len(z.Prior.Starts) * (16 + msgp.Uint64Size + msgp.Uint64Size))
 	}
 	return
 }
@@ -1570,6 +1681,112 @@ func (z *NodeZone) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z NodeZone) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Zone)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PriorEvidence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Newest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Newest")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Starts)))
+	for za0001 := range z.Starts {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Starts[za0001].Run))
+		o = msgp.AppendUint64(o, z.Starts[za0001].LastRunEnd)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PriorEvidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Newest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Newest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Starts")
+			return
+		}
+		if cap(z.Starts) >= int(zb0002) {
+			z.Starts = (z.Starts)[:zb0002]
+		} else {
+			z.Starts = make([]RunStart, zb0002)
+		}
+		for za0001 := range z.Starts {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Starts", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				{
+					var zb0004 uint64
+					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Starts", za0001, "Run")
+						return
+					}
+					z.Starts[za0001].Run = model.RunID(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Starts[za0001].LastRunEnd, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Starts", za0001, "LastRunEnd")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = model.SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PriorEvidence) Msgsize() (s int) {
+	s = 1 + z.Newest.Msgsize() + msgp.ArrayHeaderSize + (len(z.Starts) * (16 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -1792,6 +2009,63 @@ func (z *ReturnedDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReturnedDisk) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + z.Quorum.Msgsize() + z.Heard.Msgsize() + z.KnownRuns.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RunStart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Run))
+	o = msgp.AppendUint64(o, z.LastRunEnd)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RunStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Run")
+				return
+			}
+			z.Run = model.RunID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastRunEnd, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastRunEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RunStart) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

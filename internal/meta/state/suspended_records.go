@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -12,6 +13,16 @@ const UnknownDecreeLead = 1 << 40
 // HasSuspendedPartition reports whether a forced rebuild has left a partition that is neither approved nor proven.
 func (s *State) HasSuspendedPartition() bool {
 	return slices.ContainsFunc(s.Partitions, func(partition Partition) bool { return partition.Record.IsSuspended() })
+}
+
+// maxPriorStartCount bounds PriorEvidence.Starts.
+const maxPriorStartCount = 4
+
+// AddPriorEvidence notes start, on a disk whose newest revision is newest, if a forced rebuild has preceded it.
+func (n *NodeRecord) AddPriorEvidence(newest model.Revision, start RunStart) {
+	if n.Prior != nil && newest != (model.Revision{}) && len(n.Prior.Starts) < maxPriorStartCount {
+		n.Prior = &PriorEvidence{Newest: cmp.Or(n.Prior.Newest, newest), Starts: append(slices.Clip(n.Prior.Starts), start)}
+	}
 }
 
 // applyReturnedDisk lets the node's next registration continue the generation of the returned disk.

@@ -149,14 +149,26 @@
   package: testing/incident
   test: TestRepeatedRebuildProvesTheLogOfTheReturnedNodes
 - name: resent_rebuild_gets_its_result
-  file: meta/restore_metadata.go
+  file: meta/metadata_rebuild.go
   text: '!isHalted && request.WasHalted'
   replacement: 'false'
   package: testing/incident
   test: TestRebuildRepeatsItsDecisionAfterAPowerCutAtAnyMessage
 - name: proven_rebuild_outlasts_unheard_leases
-  file: meta/restore_metadata.go
+  file: meta/metadata_rebuild.go
   text: 'planner.AddDrift(startedAt, decision.LeasePeriod)'
   replacement: 'planner.AddDrift(startedAt, 0)'
   package: testing/incident
   test: TestProvenRebuildOutlastsTheLeaseOfAnUnheardLoneReader
+- name: repeated_rebuild_checks_prior_revisions
+  file: meta/reconstruction/repeated.go
+  text: 'append(revisions, prior.Newest)'
+  replacement: 'append(revisions, model.Revision{Term: prior.Newest.Term})'
+  package: testing/incident
+  test: TestDisksThatReturnAfterAForcedRebuildHideNoLoss
+- name: repeated_rebuild_checks_marks
+  file: meta/reconstruction/repeated.go
+  text: 'marks[holder.Grant] > end'
+  replacement: 'false'
+  package: testing/incident
+  test: TestDisksThatReturnAfterAForcedRebuildHideNoLoss

@@ -126,7 +126,10 @@ func (l *Leader) resumeRebuild(request api.MetaRebuildRequest, result api.MetaRe
 
 func (l *Leader) proposeRepeatedRebuild(decision *reconstruction.Decision, done func(api.MetaRebuild, error)) {
 	l.command.Lineage, l.command.Start = decision.Command.Lineage, decision.Command.Start
-	for _, change := range decision.Command.Changes {
+	for index, change := range decision.Command.Changes {
+		if index < len(decision.Command.Progress) {
+			l.command.Progress = append(l.command.Progress, decision.Command.Progress[index])
+		}
 		l.partitions[change.Record.Partition].proposed = true
 		if l.command.Changes = append(l.command.Changes, change); len(l.command.Changes) == maxChangeCount {
 			l.proposeCommand()
