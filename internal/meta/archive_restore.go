@@ -82,9 +82,12 @@ func (l *Leader) checkRedirection(request *api.RestoreRequest) error {
 func (l *Leader) checkRestoredPositions(request *api.RestoreRequest) error {
 	for index, requested := range request.Partitions[:min(len(request.Partitions), len(l.partitions))] {
 		if restored := l.getRestoredPosition(model.PartitionID(index)); restored != requested.Position {
+			advice := "another restore needs a new cluster"
+			if l.checkRedirection(request) == nil && l.checkRecordsEmpty() == nil {
+				advice = "if its point has expired, pass a later --time to move it there"
+			}
 			return fmt.Errorf("nothing was changed: partition %d was already restored to decree %d, and the archive has changed, so that it now leads "+
-				"to decree %d. `salvor status` shows the progress of the first restore; another restore needs a new cluster",
-				index, restored.Decree, requested.Position.Decree)
+				"to decree %d. `salvor status` shows the progress of the first restore; %s", index, restored.Decree, requested.Position.Decree, advice)
 		}
 	}
 	return nil

@@ -180,3 +180,19 @@ func TestRestoreOfAnExpiredPointMovesToALaterOneUnlessItHasAWrite(t *testing.T) 
 		target.requireValues(writes...)
 	})
 }
+
+func TestRepeatedRestoreOfTheLatestPointAdvisesALaterTimeWhileItCanMove(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureArchive}, func(s *scenario) {
+		s.writeTable(5)
+		require.NoError(s.t, s.SyncArchive())
+		target := s.newEmptyCluster()
+		target.setStoreFate(sim.StoreFails, 0, selectAllRequests)
+		require.NoError(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)))
+		s.writeKey()
+		require.NoError(s.t, s.SyncArchive())
+		require.ErrorContains(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)), "pass a later --time")
+		target.Store.Filter = nil
+		target.waitUntilHealthy()
+		require.ErrorContains(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)), "needs a new cluster")
+	})
+}

@@ -67,8 +67,9 @@ func (c *Cluster) checkArchivedHistory(partition model.PartitionID) {
 			c.failf("the archive has decree %d of partition %d, which is committed through %d", last.Decree, partition, truth.highestCommitted)
 		}
 		for _, stored := range truth.decisions {
-			if source := c.GetState().Definition.GetRestoreSource(); source != nil && stored.fence < source.Fence {
-				continue // The restore has replaced that seal.
+			source := c.GetState().Definition.GetRestoreSource()
+			if source != nil && stored.fence < source.Fence && source.Fence <= index.GetRecord().Ballot {
+				continue // The archive has the record of the restore that has replaced that seal.
 			}
 			if last.Ballot < stored.fence && stored.fence <= index.GetRecord().Ballot && last.Decree > stored.point {
 				c.failf("the archive returns decree %d of partition %d, whose history was sealed at %d", last.Decree, partition, stored.point)
