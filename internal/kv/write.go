@@ -125,7 +125,9 @@ func (m *Machine) decideWrite(write *Write, options *wire.Options, current *tabl
 		return OutcomeRefused
 	}
 	response.Found, response.Verdict = current.Exists, evaluateCondition(options, current, expiresAt)
-	if options.ReturnsValue {
+	if 0 < options.ReturnedSizeLimit && options.ReturnedSizeLimit < len(current.Value) {
+		response.Verdict, response.ValueSize = wire.VerdictValueTooLarge, len(current.Value)
+	} else if options.ReturnsValue {
 		response.Value = current.Value
 	}
 	if write.operation == wire.OperationExpire && !current.Exists {

@@ -25,6 +25,8 @@ const (
 const (
 	// ArchiveReadErrorVersion permits the failure of reads in a node's archive statistics.
 	ArchiveReadErrorVersion ClusterVersion = 4
+	// ReturnedSizeLimitVersion permits wire.Options.ReturnedSizeLimit.
+	ReturnedSizeLimitVersion ClusterVersion = 4
 	// SealedEndsVersion permits wire.SealedEnds, and its content in a batch.
 	SealedEndsVersion ClusterVersion = 4
 	// ArchiveBacklogVersion permits the revision in a batch, and the messages and log records about unarchived entries.

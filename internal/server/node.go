@@ -129,6 +129,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 			s.definition = definition
 			logDifferences()
 			respServer.SetLease(settings.Lease)
+			respServer.SetReturnedSizeLimits(definition.HasVersion(model.ReturnedSizeLimitVersion))
 			if nodeCount := len(definition.NodeNames); nodeCount > budget.NodeCount {
 				options.Logger.Error("the cluster has outgrown the file descriptor budget: update the cluster file, and restart",
 					"nodes", nodeCount, "budgeted_nodes", budget.NodeCount)

@@ -112,6 +112,8 @@ type Response struct {
 	Verdict Verdict
 	// TimeToLive answers OperationTimeToLive for a key that exists: milliseconds, or NoExpiry.
 	TimeToLive int64
+	// ValueSize accompanies VerdictValueTooLarge.
+	ValueSize int
 }
 
 // ResponseBatch carries responses from a node to a client.

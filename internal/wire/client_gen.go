@@ -458,8 +458,8 @@ func (z *RequestBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendString(o, z.Detail)
@@ -488,6 +488,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Verdict))
 	o = msgp.AppendInt64(o, z.TimeToLive)
+	o = msgp.AppendInt(o, z.ValueSize)
 	return
 }
 
@@ -625,6 +626,14 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ValueSize, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ValueSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -643,7 +652,7 @@ func (z *Response) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += msgp.BytesPrefixSize + len(z.Keys[za0001])
 	}
-	s += msgp.BoolSize + msgp.BoolSize + z.Finding.Msgsize() + msgp.Uint8Size + msgp.Int64Size
+	s += msgp.BoolSize + msgp.BoolSize + z.Finding.Msgsize() + msgp.Uint8Size + msgp.Int64Size + msgp.IntSize
 	return
 }
 

@@ -39,6 +39,8 @@ const (
 	VerdictFails
 	// VerdictUndecidable answers ConditionUnchanged if the tables no longer show when the key last changed.
 	VerdictUndecidable
+	// VerdictValueTooLarge means that the key's value exceeds Options.ReturnedSizeLimit.
+	VerdictValueTooLarge
 )
 
 // ExpiryKind tells how a write sets its key's expiry.
@@ -64,6 +66,8 @@ type Options struct {
 	Expiry     int64
 	// ReturnsValue asks for the value that the key had before the write, whether or not that is applied.
 	ReturnsValue bool
+	// ReturnedSizeLimit, unless 0, bounds that value in bytes. It needs model.ReturnedSizeLimitVersion.
+	ReturnedSizeLimit int
 }
 
 // ReadsKey reports whether the options depend on the key's state. The receiver may be nil.

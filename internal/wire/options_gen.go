@@ -66,8 +66,8 @@ func (z ExpiryKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Condition))
 	o = msgp.AppendBytes(o, z.Expected)
 	o, err = z.Decree.MarshalMsg(o)
@@ -78,6 +78,7 @@ func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.ExpiryKind))
 	o = msgp.AppendInt64(o, z.Expiry)
 	o = msgp.AppendBool(o, z.ReturnsValue)
+	o = msgp.AppendInt(o, z.ReturnedSizeLimit)
 	return
 }
 
@@ -146,6 +147,14 @@ func (z *Options) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReturnedSizeLimit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReturnedSizeLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -160,7 +169,7 @@ func (z *Options) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Options) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Expected) + z.Decree.Msgsize() + msgp.Uint8Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Expected) + z.Decree.Msgsize() + msgp.Uint8Size + msgp.Int64Size + msgp.BoolSize + msgp.IntSize
 	return
 }
 

@@ -31,8 +31,8 @@ type command struct {
 	protocol         int
 	// heldBytes is the command's share of the connection's memoryAccount.
 	heldBytes int
-	// hasReservation is set from reserveReply to the outcome.
-	hasReservation bool
+	// reservedBytes is the memory that a write holds for the value of its reply, until its outcome.
+	reservedBytes int
 	// argumentBytes and valueBytes are the sizes of the arguments and of the reply's values, without any overhead.
 	argumentBytes, valueBytes int
 	next                      *command
@@ -95,7 +95,7 @@ func (c *command) recordOutcome(index int, response *wire.Response, err error, m
 	c.foundCount++
 	switch size := len(response.Value); {
 	case c.values == nil || c.err != nil:
-	case c.decree != 0 || c.hasReservation: // An error would claim that the write was not applied.
+	case c.decree != 0 || size <= c.reservedBytes: // An error would claim that the write was not applied.
 		memory.addBytes(size)
 		c.storeValue(index, response.Value)
 	case c.valueBytes+size > maxReplyBytes:

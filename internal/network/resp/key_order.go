@@ -71,9 +71,7 @@ func (p *pipeline) addKeyCommand(command *command) error {
 	if command.spec.reply == replyReceipt {
 		command.partition = model.PartitionForKey(command.arguments[0], p.server.cluster.Partitions)
 	}
-	if command.pendingKeyCount = keyCount; isGet && command.spec.operation.IsWrite() {
-		command.err = p.reserveReply(command)
-	}
+	command.pendingKeyCount = keyCount
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -130,6 +128,9 @@ func (q *keyQueue) startOperations(followsFailure bool) {
 
 func (q *keyQueue) submitRequest(followsFailure bool) (err error) {
 	p, command := q.pipeline, q.lastSubmitted.command
+	if err = p.reserveReply(command); err != nil {
+		return err
+	}
 	request := router.Request{Operation: command.spec.operation, Key: q.lastSubmitted.getKey(), Options: command.options, Observer: q}
 	if request.Operation == wire.OperationSet {
 		request.Value = command.arguments[1]
@@ -153,6 +154,11 @@ func (q *keyQueue) handleOutcome(response *wire.Response, err error) {
 	defer p.mutex.Unlock()
 	if err == nil {
 		p.progressTime = max(p.progressTime, q.submitTime)
+	}
+	if err == nil && response.Verdict == wire.VerdictValueTooLarge {
+		if err = q.resubmitWrite(response.ValueSize); err == nil {
+			return
+		}
 	}
 	q.finishRequest(response, err)
 	q.startOperations(err != nil)
@@ -178,9 +184,6 @@ func (q *keyQueue) HandleUnavailable() {
 	q.isSuspended = true
 	for current := q.first; current != q.lastSubmitted.next; current = current.next {
 		current.command.releaseValue(&p.memory)
-	}
-	if q.first.command.hasReservation && q.writeCall != nil && p.server.areReservationsScarce() {
-		go p.server.router.Stop(q.writeCall, router.ErrUnavailable) // Its outcome needs the mutex.
 	}
 	q.refuseWaitingOperations()
 	p.progress.Signal()

@@ -1,47 +1,52 @@
 package resp
 
-import (
-	"time"
+import "errors"
 
-	"github.com/pinecrest-freight/salvor/internal/model"
-)
+// The reply of an applied write cannot be refused, and the size of the value that it returns is unknown. So such a write reserves
+// an estimate, and the primary applies it only if the value fits. Otherwise the write is repeated with a larger reservation.
 
-// The reply of an applied write cannot be refused, and the size of the value that it returns is unknown. So such a write
-// reserves model.MaxValueSize before it starts. The reservations take at most half of the shared memory, and further writes
-// wait for their turn, since most values are small.
+const minReservedBytes = 512
 
-func newReservationSlots(sharedBytes int64) chan struct{} {
-	return make(chan struct{}, max(sharedBytes/2/model.MaxValueSize, 1))
-}
+var errValueReleased = errors.New("TRYAGAIN request not applied: its partition was unavailable")
 
-// areReservationsScarce reports whether writes to an unavailable partition must leave the rest to the others.
-func (s *Server) areReservationsScarce() bool {
-	return 2*len(s.reservationSlots) > cap(s.reservationSlots)
-}
+// SetReturnedSizeLimits takes whether the cluster has model.ReturnedSizeLimitVersion. Without it, a reply can exceed its reservation.
+func (s *Server) SetReturnedSizeLimits(isEnabled bool) { s.sendsReturnedSizeLimits.Store(isEnabled) }
 
-// reserveReply blocks for up to the request timeout. The caller does not hold the mutex.
+// reserveReply precedes each request of command. The first estimate is the size of the new value.
 func (p *pipeline) reserveReply(command *command) error {
-	select {
-	case p.server.reservationSlots <- struct{}{}:
-	default:
-		p.setCorked(false)
-		select {
-		case p.server.reservationSlots <- struct{}{}:
-		case <-time.After(command.arrivalTime + p.server.getRequestTimeout() - p.server.readClock()):
-			return errNoMemory
-		}
+	if command.options == nil || !command.options.ReturnsValue || command.reservedBytes > 0 {
+		return nil
 	}
-	if command.hasReservation = p.memory.reserveBytes(model.MaxValueSize); !command.hasReservation {
-		<-p.server.reservationSlots
+	return p.resizeReservation(command, command.argumentBytes)
+}
+
+// resizeReservation adds a margin to valueSize, so that a growing value causes few repetitions.
+func (p *pipeline) resizeReservation(command *command, valueSize int) error {
+	size := minReservedBytes + valueSize + valueSize/4
+	if !p.memory.reserveBytes(size - command.reservedBytes) {
 		return errNoMemory
+	}
+	if command.reservedBytes = size; p.server.sendsReturnedSizeLimits.Load() {
+		command.options = new(*command.options) // The router may still encode an earlier attempt.
+		command.options.ReturnedSizeLimit = size
 	}
 	return nil
 }
 
+// resubmitWrite follows wire.VerdictValueTooLarge, after which no attempt of the earlier request is applied.
+func (q *keyQueue) resubmitWrite(valueSize int) error {
+	if q.first.command.options == nil {
+		return errValueReleased
+	}
+	if err := q.pipeline.resizeReservation(q.first.command, valueSize); err != nil {
+		return err
+	}
+	return q.submitRequest(false)
+}
+
 func (p *pipeline) releaseReservation(command *command) {
-	if command.hasReservation {
-		command.hasReservation = false
-		p.memory.addBytes(-model.MaxValueSize)
-		<-p.server.reservationSlots
+	if command.reservedBytes > 0 {
+		p.memory.addBytes(-command.reservedBytes)
+		command.reservedBytes = 0
 	}
 }

@@ -12,30 +12,51 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-func TestWriteStartsOnlyWithMemoryForItsReply(t *testing.T) {
-	f := startServer(t, routertest.Start(t, 6), defaultLimits)
-	client := f.dialServer()
-	f.server.sharedBytes.Add(defaultLimits.sharedBytes)
-	client.sendInput("SET key value GET\n")
-	client.requireLines("-TRYAGAIN.*")
-	require.Zero(t, f.cluster.GetApplyCount([]byte("key")))
-	f.server.sharedBytes.Add(-defaultLimits.sharedBytes)
-	client.sendInput("SET key value GET\n")
-	client.requireLines(`\$-1`)
+// startServerWithPreviousValue returns a fixture in which each key of node 0 has the value previous before a write.
+func startServerWithPreviousValue(t *testing.T, previous string) *fixture {
+	f := startFixture(t)
+	f.server.SetReturnedSizeLimits(true)
+	f.cluster.Nodes[0].Intercept(func(request *wire.Request) *wire.Response {
+		if request.Options == nil {
+			return f.cluster.ApplyRequest(request)
+		}
+		if limit := request.Options.ReturnedSizeLimit; 0 < limit && limit < len(previous) {
+			return &wire.Response{Found: true, Verdict: wire.VerdictValueTooLarge, ValueSize: len(previous)}
+		}
+		response := f.cluster.ApplyRequest(request)
+		response.Found, response.Value = true, []byte(previous)
+		return response
+	})
+	return f
 }
 
-func TestWritesToADeadPartitionLeaveReservationsToOthers(t *testing.T) {
+func TestWriteStartsOnlyWithMemoryForItsReply(t *testing.T) {
+	f := startServerWithPreviousValue(t, strings.Repeat("p", 100_000))
+	client, key := f.dialServer(), f.cluster.FindKey(0)
+	f.server.sharedBytes.Add(defaultLimits.sharedBytes)
+	client.sendInput("SET %s value GET\n", key)
+	client.requireLines("-TRYAGAIN.*")
+	require.Zero(t, f.cluster.GetApplyCount(key))
+	f.server.sharedBytes.Add(-defaultLimits.sharedBytes)
+
+	client.sendInput("SET %[1]s first GET\nSET %[1]s second\nGET %[1]s\n", key)
+	client.requireLines(`\$100000`, "p+", `\+OK`, `\$6`, "second")
+	require.Equal(t, 2, f.cluster.GetApplyCount(key))
+}
+
+func TestWritesToASilentNodeLeaveReservationsToOthers(t *testing.T) {
+	const connectionCount = 8
 	limits := defaultLimits
 	limits.sharedBytes, limits.requestTimeout = 8*model.MaxValueSize, time.Hour
 	f := startServer(t, routertest.Start(t, 6), limits)
-	f.cluster.Nodes[0].Intercept(func(*wire.Request) *wire.Response { return nil })
-	for range cap(f.server.reservationSlots) {
+	f.server.SetReturnedSizeLimits(true)
+	f.cluster.Nodes[0].IgnoreRequests()
+	for range connectionCount {
 		f.dialServer().sendInput("SET %s value GET\n", f.cluster.FindKey(0))
 	}
-	f.cluster.Nodes[0].WaitForRequests(int64(cap(f.server.reservationSlots)))
+	f.cluster.Nodes[0].WaitForRequests(connectionCount)
 	client := f.dialServer()
 	client.sendInput("%s", strings.Repeat("SET "+string(f.cluster.FindKey(1))+" value XX GET\n", 50))
-	f.cluster.SetRoute(0, wire.RouteUnavailable, 0)
 	for range 50 {
 		client.requireLines(`\$-1`)
 	}

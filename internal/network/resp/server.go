@@ -81,8 +81,8 @@ type Server struct {
 	refusalLimiter *rate.Limiter
 	// sharedBytes is the memory of all connections beyond their privateBytes.
 	sharedBytes atomic.Int64
-	// reservationSlots has an element for each command with hasReservation.
-	reservationSlots chan struct{}
+	// sendsReturnedSizeLimits is the argument of SetReturnedSizeLimits.
+	sendsReturnedSizeLimits atomic.Bool
 	// readAheadBytes is the size of all inputQueues.
 	readAheadBytes atomic.Int64
 	// lease is the argument of SetLease, or 0.
@@ -110,7 +110,6 @@ func newServer(cluster *config.Cluster, endpoint *transport.Endpoint, nodeName s
 	server.router = router.New(cluster, endpoint, router.Config{
 		Timeout: limits.requestTimeout, MaxPendingRequests: 1 << 17, MaxPendingBytes: int(limits.sharedBytes), YieldsBeforeBatch: true,
 	})
-	server.reservationSlots = newReservationSlots(limits.sharedBytes)
 	server.refusalLimiter = rate.NewLimiter(refusedBytesPerSecond, 2*maxCommandBytes)
 	server.cursors.handleBits = cursorBits - bits.Len(uint(cluster.Partitions-1))
 	server.readCtx, server.stopReading = context.WithCancel(context.Background())

@@ -35,3 +35,14 @@ func TestPreviousValueCountsInTheSizeOfTheLog(t *testing.T) {
 	require.Len(t, r.log.entries[1].Previous, model.MaxValueSize)
 	require.Greater(t, r.log.getSize(1, 2), int64(model.MaxValueSize))
 }
+
+func TestWriteIsNotAppliedIfThePreviousValueExceedsTheReturnedSizeLimit(t *testing.T) {
+	r := newPrimary(t)
+	for _, limit := range []int{0, 99, 100} {
+		request := r.newRequest(wire.OperationSet)
+		request.Value, request.Options = make([]byte, 100), &wire.Options{ReturnsValue: true, ReturnedSizeLimit: limit}
+		lastDecree := r.GetLastDecree()
+		r.sendRequest(request)
+		require.Equal(t, limit != 99, r.GetLastDecree() > lastDecree, "limit %d", limit)
+	}
+}

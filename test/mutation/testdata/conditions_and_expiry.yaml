@@ -40,7 +40,7 @@
   test: TestCongestionDoesNotReportAnAppliedWriteAsRefused
 - name: resp_memory_refuses_no_applied_write
   file: network/resp/command.go
-  text: 'case c.decree != 0 || c.hasReservation:'
+  text: 'case c.decree != 0 || size <= c.reservedBytes:'
   replacement: 'case false:'
   package: network/resp
   test: TestAppliedWriteReturnsItsPreviousValueWithoutFreeMemory
@@ -125,3 +125,15 @@
   replacement: 'n.time.lag = 0'
   package: testing/incident
   test: TestEndOfASlightlySlowVoteShortensNoTTL
+- name: resp_sends_the_returned_size_limit
+  file: network/resp/reply_reservation.go
+  text: 'command.options.ReturnedSizeLimit = size'
+  replacement: ''
+  package: network/resp
+  test: TestWriteStartsOnlyWithMemoryForItsReply
+- name: write_checks_the_returned_size_limit
+  file: kv/write.go
+  text: '0 < options.ReturnedSizeLimit &&'
+  replacement: 'false &&'
+  package: node/replica
+  test: TestWriteIsNotAppliedIfThePreviousValueExceedsTheReturnedSizeLimit
