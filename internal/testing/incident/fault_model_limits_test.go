@@ -29,9 +29,11 @@ func TestRestoredMembersWithOneNodeAcknowledgeNoWrite(t *testing.T) {
 
 // U1. The spare has only held the entry that dropped c: it gets no assignment, and the power fails right after the write.
 func TestAnyHolderOfALostEntryHaltsRestoredMembers(t *testing.T) {
-	runVariants(t, sim.Options{Nodes: 9}, map[string]int{"primary": 0, "backup": 1, "spare": 2}, func(s *scenario, holderIndex int) {
+	runVariants(t, sim.Options{Nodes: 9, Configure: disableMarks}, map[string]int{"primary": 0, "backup": 1, "spare": 2}, func(s *scenario, holderIndex int) {
 		spares := s.listNodesExcept(s.a, s.b, s.c)
-		length := s.backUpAndKill(append(spares[1:], s.c)...)
+		s.killNodes(spares[1:]...)
+		length := s.backUpMetadata(restoreVariant{})
+		s.killNodes(s.c)
 		interceptMessages[*wire.Assignment](s, sim.Meta, spares[0].Address(), sim.Drop, nil)
 		s.waitForWriteSet(s.a, s.b)
 		write := s.writeKey()

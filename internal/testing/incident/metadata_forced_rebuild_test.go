@@ -271,3 +271,18 @@ func TestUnheardNodeThatKeepsRunningIsAWitnessOfLaterWriteSets(t *testing.T) {
 		s.requireValues(writes...)
 	})
 }
+
+// The first rebuild keeps the branch of a and b, and reports from the fork. The second hears only those two.
+func TestSecondForcedRebuildReportsFromTheForkOfTheFirst(t *testing.T) {
+	runScript(t, quickReplacement, func(s *scenario) {
+		gone := s.writeOnTwoBranches().peers
+		s.haltMetadata(restoreVariant{})
+		_, err := s.RunMetaRebuild(api.MetaRebuildRequest{Force: true, Keep: getName(s.a)})
+		require.NoError(s.t, err)
+		s.Run(time.Second)
+		first := s.diagnosePartition(0).Loss
+		require.LessOrEqual(s.t, first.FirstDecree, model.Decree(initialWriteCount+1))
+		require.Equal(s.t, first.FirstDecree, s.rebuildWithout(gone...).FirstDecree)
+		s.restoreService()
+	})
+}

@@ -62,6 +62,16 @@ var forkedHistories = map[string]faultHistory{
 		groups.hasReusedDecrees = true
 		return groups
 	}},
+	"decrees of the common ballot reused": {quickReplacement, func(s *scenario) diskGroups {
+		suspects := s.listNodesExcept(s.a, s.b)
+		length := s.backUpAndKill(suspects...)
+		s.writeWithTwoMembers()
+		s.forkMetadata(length, suspects...)
+		s.waitUntil("a and b are replaced", func() bool { return !s.GetRecord(0).Sealed && !slices.Contains(s.getWriteSet(), s.a) })
+		s.Run(quietPeriod)
+		s.writeKeys(5)
+		return diskGroups{suspects: suspects, peers: []*sim.Node{s.a, s.b}, hasReusedDecrees: true}
+	}},
 	"removed nodes took over": {sim.Options{Nodes: 6}, func(s *scenario) diskGroups {
 		spares, length := s.listNodesExcept(s.a, s.b, s.c), s.backUpMetadata(restoreVariant{})
 		images := snapshotDisks(spares...)

@@ -12,8 +12,11 @@ import (
 var outdatedHistories = map[string]faultHistory{
 	"images of two members": {sim.Options{}, func(s *scenario) diskGroups {
 		suspects := []*sim.Node{s.a, s.b}
-		images, _ := s.writeAfterImages(0, suspects, s.c)
-		s.startNodes(s.c)
+		s.DeposeLeader(0)
+		s.stopNodes(suspects...)
+		images := snapshotDisks(suspects...)
+		s.ElectLeader()
+		s.startNodes(suspects...)
 		s.waitUntilHealthy()
 		if s.seed%2 == 1 { // c ends with a sealed record.
 			s.stopNodes(s.a, s.b)
