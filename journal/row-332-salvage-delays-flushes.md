@@ -13,3 +13,6 @@ lost blocks from its own disk again, and still repairs a block that fails after 
 `TestSalvageMakesNoGapOfABlockThatAHolderSupplies` shows that the last repair still runs, and kills two mutants.
 
 **Cost.** A salvage reads each table that it rewrites once more. That was not timed. The flush of a deletion [had the same wait](row-430-deletion-delays-flushes.md).
+
+**A request during the salvage's own flush** was dropped, as if it repeated the request for that flush. The node repeats its requests, so only
+`TestFlushesContinueDuringASalvageFromASlowStore` showed it, in one of about 1,000 flushes. Such a request now outlasts the flush of a salvage or a deletion.

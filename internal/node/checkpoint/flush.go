@@ -5,19 +5,22 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/node/component"
 )
 
-// RequestFlush asks for the committed entries to be flushed, unless a flush runs.
+// RequestFlush asks for the committed entries to be flushed. While a requested flush runs, it counts as a repetition of that request.
 func (s *Scheduler) RequestFlush() {
 	if s.flush == nil {
 		s.requested = true
 		s.AdvanceJobs()
+	} else if !s.flush.isRequested {
+		s.requested = true
 	}
 }
 
-// StartRequestedFlush serves a request while a repair holds the other jobs back.
+// StartRequestedFlush serves a request. A repair calls it while it holds the other jobs back.
 func (s *Scheduler) StartRequestedFlush() {
 	if s.requested && s.flush == nil {
 		if s.requested = false; s.hasUnflushedWrites() {
 			s.StartFlush(s.replica.GetManifest())
+			s.flush.isRequested = true
 		}
 	}
 }

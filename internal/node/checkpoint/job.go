@@ -17,6 +17,8 @@ type tableJob struct {
 	// offer has no Manifest while the tables are being written.
 	offer     wire.Offer
 	offeredAt time.Duration
+	// isRequested is set for a flush that serves RequestFlush, and not a repair.
+	isRequested bool
 	// base is the manifest whose tables a flush's output may keep.
 	base *model.Manifest
 	// compaction is the result of a compaction.

@@ -94,9 +94,7 @@ func (s *Scheduler) AdvanceJobs() {
 		if s.merges.mayBeDue && s.compaction == nil {
 			s.maybeStartCompaction()
 		}
-		if s.requested && s.hasUnflushedWrites() {
-			s.StartFlush(s.replica.GetManifest())
-		}
-		s.requested, s.merges.mayBeDue = false, false
+		s.StartRequestedFlush()
+		s.merges.mayBeDue = false
 	}
 }
