@@ -42,14 +42,16 @@ func newMetaRebuildCommand() *cobra.Command {
 }
 
 func printMetaRebuild(output io.Writer, result *api.MetaRebuild, isDryRun bool) {
-	heading, proof := "Rebuilt the metadata", "with a proof"
+	heading := "Rebuilt the metadata"
 	if isDryRun {
-		heading = "Nothing was changed. The metadata would be rebuilt"
+		heading = "Nothing was changed. After this rebuild"
 	}
-	if !result.Proven {
-		proof = "WITHOUT a proof"
+	fmt.Fprintf(output, "%s: %s can be proven, %d need an approval.\n", heading, formatCount(result.Complete, "partition"), result.Incomplete)
+	if result.Proven {
+		fmt.Fprintln(output, "The metadata log is proven complete.")
+	} else {
+		fmt.Fprintln(output, "The rebuild is FORCED: the metadata log may lack entries.")
 	}
-	fmt.Fprintf(output, "%s %s: %s can be proven, %d need an approval.\n", heading, proof, formatCount(result.Complete, "partition"), result.Incomplete)
 	for _, clause := range result.ExplainProblems() {
 		fmt.Fprintf(output, "  - %s\n", clause)
 	}
