@@ -81,6 +81,9 @@ func (l *Leader) handleCommitted(position model.Revision, data []byte) error {
 		l.commits.runs[request.Address.Name] = started
 		l.commits.tracker.ForgetRun(request.Address.Name)
 	}
+	if l.now = l.driver.Now(); l.mayUseHolders() {
+		l.commits.tracker.Advance(l.now) // A busy leader handles many more events before its next flush.
+	}
 	return nil
 }
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
 
 // A member reveals the loss of an entry only if it has saved that the entry was committed (fork.go), and any member may
@@ -18,6 +20,8 @@ const (
 	commitSaveTimeout = 500 * time.Millisecond
 	// firstCommitSaveTimeout replaces it for the first entry of a term, which all leases await. The former leader may be frozen.
 	firstCommitSaveTimeout = 50 * time.Millisecond
+	// A pause of savePauseFactor times its duration follows a save that no entry awaits, and leaves the disk to the log.
+	savePauseFactor = 7
 	// saveCommitTag marks an append that asks for a save of its previous entry.
 	saveCommitTag = "save commit"
 )
@@ -33,6 +37,8 @@ type commitBarrier struct {
 	// required is the commit to save, and timeout bounds the next wait.
 	required position
 	timeout  time.Duration
+	// isSkipped is set once no entry awaits the saves.
+	isSkipped bool
 	// members is indexed as Config.Members.
 	members []saveProgress
 }
@@ -83,7 +89,7 @@ func (a *machineAdapter) passBarrier(leading *leadership, entry position) bool {
 	b := leading.barrier
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.required = getLaterPosition(entry, b.required)
+	b.required, b.isSkipped = getLaterPosition(entry, b.required), true
 	b.changed.Broadcast()
 	return b.ctx.Err() == nil
 }
@@ -118,7 +124,7 @@ func (b *commitBarrier) runSaves(member *saveProgress, save func(position) (isSa
 		for b.ctx.Err() == nil && member.savedIndex >= b.required.Index {
 			b.changed.Wait()
 		}
-		required := b.required
+		required, isSkipped, requiredAt := b.required, b.isSkipped, time.Now()
 		b.mutex.Unlock()
 		retryUntil(b.ctx, backgroundRetryDelay, func() bool {
 			if b.ctx.Err() != nil {
@@ -136,6 +142,9 @@ func (b *commitBarrier) runSaves(member *saveProgress, save func(position) (isSa
 			b.changed.Broadcast()
 			return member.savedIndex == required.Index
 		})
+		if isSkipped {
+			_ = sleep.ForDuration(b.ctx, min(savePauseFactor*time.Since(requiredAt), commitSaveTimeout))
+		}
 	}
 }
 

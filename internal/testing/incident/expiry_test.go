@@ -68,6 +68,11 @@ func TestExpiredKeyNeverReturnsWhenAllClocksGoBack(t *testing.T) {
 			s.rebuildMetadata()
 			s.waitUntilHealthy()
 		},
+		"forced metadata rebuild": func(s *scenario) {
+			s.cutPower(s.Nodes...)
+			s.approveLoss(0, s.rebuildWithout(s.c))
+			s.waitForWriteSet(s.a, s.b)
+		},
 	}
 	runVariants(t, sim.Options{}, variants, func(s *scenario, disturb func(*scenario)) {
 		write := s.writeExpiringKey(time.Second)
