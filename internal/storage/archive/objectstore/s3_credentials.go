@@ -78,6 +78,9 @@ func (c *credentialCache) runLookup(done chan struct{}) {
 	value := c.lookUp()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if value.SignerType.IsAnonymous() && time.Until(c.value.Expiration) > 0 {
+		value = c.value // The credential_process has failed, and its last result is still valid.
+	}
 	if c.value, c.isUsable = value, !value.SignerType.IsAnonymous(); c.lookupDone == done {
 		c.lookupDone = nil
 	}

@@ -86,3 +86,23 @@ func TestSlowCredentialLookupFailsOneRequestAndServesTheNext(t *testing.T) {
 		require.Equal(t, "key", value.AccessKeyID)
 	})
 }
+
+func TestFailedLookupKeepsCredentialsUntilTheyExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasAnswered atomic.Bool
+		cache := &credentialCache{lookUp: func() credentials.Value {
+			if hasAnswered.Swap(true) {
+				return credentials.Value{SignerType: credentials.SignatureAnonymous}
+			}
+			return credentials.Value{AccessKeyID: "key", SignerType: credentials.SignatureV4, Expiration: time.Now().Add(time.Hour)}
+		}}
+		for range 60 {
+			value, err := cache.waitForCredentials(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, "key", value.AccessKeyID)
+			time.Sleep(time.Minute)
+		}
+		_, err := cache.waitForCredentials(t.Context())
+		require.ErrorIs(t, err, errNoCredentials)
+	})
+}
