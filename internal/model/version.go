@@ -39,6 +39,8 @@ const (
 	TableVerificationVersion ClusterVersion = 4
 	// MarkEvidenceVersion permits Record.DiskProofs, and keeps each remote mark while a record needs it.
 	MarkEvidenceVersion ClusterVersion = 4
+	// WriteTimeoutVersion permits wire.Request.TimeoutMilliseconds. No request is stored, so a router compares it with the node's Software.Max.
+	WriteTimeoutVersion ClusterVersion = 4
 	// ExitReportVersion permits wire.ExitReport.
 	ExitReportVersion ClusterVersion = 4
 	// DeletionPartsVersion permits Deletion.Parts.

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/pinecrest-freight/salvor/internal/model"
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
 
 //msgp:vartuple Request Refusals RequestBatch Response ResponseBatch RoutingRequest Route RoutingReply
 
@@ -73,6 +77,28 @@ type Request struct {
 	Retry *model.Retry
 	// Options is nil for a plain request.
 	Options *Options
+	// TimeoutMilliseconds is how much longer the client awaits the outcome of a write, or 0 if it does not tell. It needs a node
+	// whose program supports model.WriteTimeoutVersion.
+	TimeoutMilliseconds uint32
+}
+
+const (
+	// assumedTimeout is the default timeout of the Go clients that send none.
+	assumedTimeout = 5 * time.Second
+	maxTimeout     = 24 * time.Hour
+)
+
+// SetTimeout sets TimeoutMilliseconds.
+func (r *Request) SetTimeout(timeout time.Duration) {
+	r.TimeoutMilliseconds = uint32(max(1, min(timeout, maxTimeout).Milliseconds()))
+}
+
+// GetTimeout returns how much longer the client awaits the outcome of a write.
+func (r *Request) GetTimeout() time.Duration {
+	if r.TimeoutMilliseconds == 0 {
+		return assumedTimeout
+	}
+	return time.Duration(r.TimeoutMilliseconds) * time.Millisecond
 }
 
 // Refusals counts the writes to a read-only partition that a client has refused by itself since its last report.

@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"storage/scrub"},
 	{"storage/engine"},
 	{"kv"},
-	{"node/component"},
+	{"node/component", "node/admission"},
 	{"node/install", "node/lostblocks", "node/receipts"},
 	{"node/deletion"},
 	{"node/checkpoint"},

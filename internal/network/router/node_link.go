@@ -72,6 +72,8 @@ type connection struct {
 	inFlight      map[uint64]*Call
 	inFlightBytes int
 	clock         ClockBound
+	// acceptsTimeout is set if the node's program supports model.WriteTimeoutVersion.
+	acceptsTimeout bool
 	// responseDue is when the first batch after the last response should have been answered, or 0.
 	responseDue time.Duration
 	// awaitsReading is true from an empty batch until the next response. Writes wait meanwhile.
@@ -198,12 +200,14 @@ func (l *nodeLink) dialNode() {
 		l.dialStartedAt, l.cancelDial = clock.Now(), cancel
 		router.unlockAndNotify()
 		endpoint := *router.endpoint
+		var nodeSoftware model.Software
+		endpoint.OnDial = func(_ string, software model.Software) { nodeSoftware = software }
 		socket, err := endpoint.Dial(ctx, name, address, transport.ChannelClient)
 		cancel()
 		router.mutex.Lock()
 		l.dialErr, l.dialStartedAt, l.cancelDial = err, 0, nil
 		if err == nil {
-			l.connection = &connection{socket: socket, inFlight: make(map[uint64]*Call)}
+			l.connection = &connection{socket: socket, inFlight: make(map[uint64]*Call), acceptsTimeout: nodeSoftware.Max >= model.WriteTimeoutVersion}
 			l.serving.failingSince = 0
 			go l.receiveResponses(l.connection)
 			return
@@ -257,6 +261,9 @@ func (r *Router) startAttempt(call *Call, connection *connection, now time.Durat
 	request := &call.request
 	route := &r.routes[request.Partition]
 	request.Write.Writer, request.Lag = r.writer, request.Write.Sequence-route.calls.head.call.request.Write.Sequence
+	if request.TimeoutMilliseconds = 0; connection.acceptsTimeout {
+		request.SetTimeout(call.deadline - now)
+	}
 	limit := call.decreeDeadline
 	if now >= call.link.lateUntil {
 		limit = min(limit, now+AttemptDuration+connection.getTransferTime())

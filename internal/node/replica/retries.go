@@ -67,6 +67,6 @@ func (r *Replica) resolveRetry(caller Caller, request *wire.Request) (finding mo
 	if r.primary == nil && receipt.Decree > r.getReplicatedPosition().Decree {
 		return model.FindingNone, false // The receipt waits until the partition opens with a second copy.
 	}
-	r.awaitCommit(pendingWrite{caller, receipt.Ballot, receipt.Decree, receipt.Existed, receipt.Previous, request.Write, 0})
+	r.awaitCommit(pendingWrite{caller, receipt.Ballot, receipt.Decree, receipt.Existed, receipt.Previous})
 	return model.FindingNone, true
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/kv"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/admission"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -15,6 +16,8 @@ type waitingWrite struct {
 	kv.Write
 	caller   Caller
 	deadline model.Deadline
+	// timesOutAt is when the client stops waiting for the outcome.
+	timesOutAt time.Duration
 	// finding accompanies a refusal.
 	finding model.Finding
 	// mayBeRevived is set if an earlier attempt is void only by a seal that fewer than two disks are known to hold.
@@ -35,9 +38,6 @@ type pendingWrite struct {
 	decree   model.Decree
 	existed  bool
 	previous string
-	id       model.WriteID
-	// startedAt is when the write joined writeQueue.pending.
-	startedAt time.Duration
 }
 
 // writeQueue holds a primary's unanswered writes. The node bounds their total size.
@@ -49,7 +49,7 @@ type writeQueue struct {
 	// expiryBarrier is the last decree whose write found a key with an expiry present. Until that is committed, the
 	// committed state must not show the key as expired.
 	expiryBarrier model.Decree
-	backlog       backlogLimit
+	admission     admission.Controller
 }
 
 // HandleRequest starts a valid client request. Host.Respond is called exactly once for caller.
@@ -98,12 +98,11 @@ func (r *Replica) refuseWrite(write *waitingWrite, refusal wire.Response) {
 }
 
 func (r *Replica) startWrite(caller Caller, request *wire.Request) {
-	r.primary.writes.recordAwaitedSequence(request.Write, request.Lag)
 	finding, isAnswered := r.resolveRetry(caller, request)
 	if isAnswered {
 		return
 	}
-	write := waitingWrite{caller: caller, deadline: request.Deadline, finding: finding}
+	write := waitingWrite{caller: caller, deadline: request.Deadline, timesOutAt: r.env.Now() + request.GetTimeout(), finding: finding}
 	if request.Retry != nil && finding != model.FindingAbsent {
 		r.refuseWrite(&write, wire.Response{Status: wire.StatusTryAgain, Detail: "the primary cannot tell the fate of an earlier attempt"})
 		return
@@ -124,14 +123,14 @@ func (r *Replica) advanceWrite(write *waitingWrite) {
 		r.refuseWrite(write, wire.Response{Status: wire.StatusWrongNode, Detail: "the primary changed"})
 		return
 	}
-	switch queue := &r.primary.writes; {
-	case write.hasExpired(r.env.Now()):
+	switch queue, now := &r.primary.writes, r.env.Now(); {
+	case write.hasExpired(now):
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Expired: true, Detail: "the write's deadline has passed"})
 	case r.env.retries.isSuperseded(retryKey{r.partition, write.Entry.Write}, write.caller.ID):
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "a later attempt of the write has arrived"})
 	case r.env.IsUnconfirmed:
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: unconfirmedDetail})
-	case queue.isAtBacklogLimit():
+	case !queue.admission.AdmitWrite(getEntrySize(&write.Entry), write.timesOutAt-now, now):
 		// Response.Overloaded would shrink the client's window for the node's other partitions too.
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the partition is overloaded: earlier writes await their commit"})
 	case len(queue.blocked) > 0 || !r.canAssignDecree():
@@ -149,7 +148,8 @@ func (w *waitingWrite) hasExpired(now time.Duration) bool { return int64(now) >=
 // appendWrite gives the final entry of write its decree.
 func (r *Replica) appendWrite(write *waitingWrite) model.Decree {
 	queue, decree := &r.primary.writes, r.assignDecree(write.Entry)
-	queue.pending = append(queue.pending, pendingWrite{write.caller, r.grantBallot, decree, write.Entry.Existed, write.Entry.Previous, write.Entry.Write, r.env.Now()})
+	queue.pending = append(queue.pending, pendingWrite{write.caller, r.grantBallot, decree, write.Entry.Existed, write.Entry.Previous})
+	queue.admission.AddWrite(decree, getEntrySize(&write.Entry), r.env.Now())
 	return decree
 }
 
@@ -190,7 +190,6 @@ func (r *Replica) awaitCommit(write pendingWrite) {
 	index, _ := slices.BinarySearchFunc(queue.pending, write.decree, func(other pendingWrite, decree model.Decree) int {
 		return cmp.Compare(other.decree, decree)
 	})
-	write.startedAt = r.env.Now()
 	queue.pending = slices.Insert(queue.pending, index, write)
 }
 
@@ -215,7 +214,7 @@ func (r *Replica) acknowledgeWrites(through model.Decree) {
 		}
 	}
 	queue.pending = slices.Delete(queue.pending, 0, count)
-	queue.backlog.commitCount += float64(count)
+	queue.admission.CommitWrites(through, r.env.Now())
 }
 
 // endRequests answers the requests of a primary that loses its role. The successor knows the pending writes' fates.
@@ -236,7 +235,7 @@ func (r *Replica) endRequests() {
 func (r *Replica) expireWrites(now time.Duration) {
 	queue := &r.primary.writes
 	r.env.retries.expireAttempts(now)
-	queue.tickBacklogLimit(now)
+	queue.admission.Tick(now)
 	queue.blocked = slices.DeleteFunc(queue.blocked, func(write waitingWrite) bool {
 		if write.hasExpired(now) {
 			r.refuseWrite(&write, wire.Response{

@@ -74,12 +74,7 @@ func (l *Log) planStep() (step commitStep, requiredSectorCount int, err error) {
 	if l.failed.segment != nil {
 		return l.failed, 0, nil
 	}
-	if l.unwritten.recordCount == 0 && l.incoming.recordCount > 0 {
-		l.outgoing.clearRecords()
-		l.incoming, l.outgoing = l.outgoing, l.incoming
-		l.unwritten = l.outgoing
-		l.peakBatchSectorCount = max(l.peakBatchSectorCount, l.outgoing.countRequiredSectors())
-	}
+	l.takeIncomingRecords()
 	if l.active != nil && l.unopened == nil {
 		step.records = l.unwritten.getPrefix(l.applyRotation(), l.active.unallocated.countUsableSectors())
 	}
@@ -95,6 +90,25 @@ func (l *Log) planStep() (step commitStep, requiredSectorCount int, err error) {
 		requiredSectorCount = firstRecord.countRequiredSectors() + regionGap
 	}
 	return step, requiredSectorCount, nil
+}
+
+// takeIncomingRecords makes the appended records unwritten. They join the rest of a split batch if both fit one frame, since a
+// frame for that rest alone would delay them by one sync. It requires l.mutex.
+func (l *Log) takeIncomingRecords() {
+	hasRest := l.unwritten.recordCount > 0
+	if l.incoming.recordCount == 0 || hasRest && l.unwritten.getLength()+l.incoming.getLength() > maxFrameLength {
+		return
+	}
+	l.peakBatchSectorCount = max(l.peakBatchSectorCount, l.incoming.countRequiredSectors())
+	l.outgoing.clearRecords()
+	if hasRest {
+		l.outgoing.addRecords(l.unwritten)
+		l.outgoing.addRecords(l.incoming)
+		l.incoming.clearRecords()
+	} else {
+		l.incoming, l.outgoing = l.outgoing, l.incoming
+	}
+	l.unwritten = l.outgoing
 }
 
 // applyRotation returns how many more records the active segment may receive. It requires l.mutex.

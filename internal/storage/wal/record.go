@@ -85,6 +85,12 @@ func (b *batch) addRecord(record Record) {
 	b.recordCount++
 }
 
+// addRecords appends the records of other, which may be a suffix of b's former content.
+func (b *batch) addRecords(other batch) {
+	b.table, b.payloads = append(b.table, other.table...), append(b.payloads, other.payloads...)
+	b.recordCount += other.recordCount
+}
+
 // growBuffer makes room for count more bytes by doubling. append grows a large buffer by a quarter, and so
 // copies it five times as often.
 func growBuffer(buffer []byte, count int) []byte {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -36,33 +35,19 @@ func (s *scenario) setDiskLatencies(latency time.Duration) {
 	}
 }
 
-// countAcknowledgedInOverload sends more writes per timeout than the disks commit.
-func (s *scenario) countAcknowledgedInOverload() int {
-	const batchSize, batchCount = 400, 8
-	s.SetValueSize(1 << 10)
-	s.setDiskLatencies(400 * time.Millisecond)
-	s.runWriteBatch(batchSize, respTimeout)
-	s.runWriteBatch(batchSize, respTimeout)
-	acknowledgedCount := 0
-	for range batchCount {
-		acknowledgedCount += s.runWriteBatch(batchSize, respTimeout)
-	}
-	return acknowledgedCount
-}
-
+// The client sends more writes per timeout than the disks commit.
 func TestTimedOutWritesDoNotStarveLaterOnes(t *testing.T) {
-	options := sim.Options{Configure: func(settings *config.Settings) {
-		backlogOptions.Configure(settings)
-		disableMarks(settings)
-	}}
-	runScript(t, options, func(s *scenario) { require.Greater(s.t, s.countAcknowledgedInOverload(), 64) })
-}
-
-// A mark waits behind the backlog of its holder's log.
-func TestTimedOutWritesStarveLaterOnesWithMarkHolders(t *testing.T) {
-	t.Parallel()
-	runScenario(t, backlogOptions, func(s *scenario) {
-		knownbug.ExpectSymptom(s.t, 441, s.countAcknowledgedInOverload() <= 64, "almost every write times out")
+	runScript(t, backlogOptions, func(s *scenario) {
+		const batchSize, batchCount = 400, 8
+		s.SetValueSize(1 << 10)
+		s.setDiskLatencies(400 * time.Millisecond)
+		s.runWriteBatch(batchSize, respTimeout)
+		s.runWriteBatch(batchSize, respTimeout)
+		acknowledgedCount := 0
+		for range batchCount {
+			acknowledgedCount += s.runWriteBatch(batchSize, respTimeout)
+		}
+		require.Greater(s.t, acknowledgedCount, 64, "acknowledged writes of %d batches", batchCount)
 	})
 }
 
@@ -81,8 +66,7 @@ func TestBacklogLimitEndsAfterAStall(t *testing.T) {
 	})
 }
 
-// The backlog limit counts writes, and not their sizes.
-func TestLargeTimedOutWritesStarveLaterOnes(t *testing.T) {
+func TestLargeTimedOutWritesDoNotStarveLaterOnes(t *testing.T) {
 	runScript(t, backlogOptions, func(s *scenario) {
 		const batchSize, batchCount = 32, 4
 		s.SetValueSize(16 << 10)
@@ -94,7 +78,7 @@ func TestLargeTimedOutWritesStarveLaterOnes(t *testing.T) {
 		for range batchCount {
 			acknowledgedCount += s.runWriteBatch(batchSize, respTimeout)
 		}
-		knownbug.ExpectSymptom(s.t, 441, acknowledgedCount == 0, "every write times out behind abandoned ones")
+		require.Positive(s.t, acknowledgedCount, "acknowledged writes of %d batches", batchCount)
 	})
 }
 

@@ -56,6 +56,7 @@ func (c *Cluster) advanceWrite(call *Call) {
 		return
 	case route.State == wire.RouteWritable:
 		c.startAttempt(call, run, max(route.Ballot, call.Response.Ballot), call.deadline)
+		call.request.SetTimeout(call.deadline - c.now)
 	default:
 		call.attempts.StartQuery(&call.request)
 	}
