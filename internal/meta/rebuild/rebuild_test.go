@@ -59,6 +59,23 @@ func TestAssignedCopiesLeaveRoomForLiveWrites(t *testing.T) {
 	require.Equal(t, 5, nodes[0].CopyCount)
 }
 
+func TestHeadroomDelaysNoSecondCopy(t *testing.T) {
+	nodes, second := newCluster("a", "b"), newRequest(SecondCopy, 0, 10<<30)
+	nodes[0].StoredBytes, nodes[0].FreeBytes = 70<<30, 30<<30
+	nodes[1].StoredBytes, nodes[1].FreeBytes = 90<<30, 10<<30
+	_, obstacle := nodes.PickTarget(newRequest(ThirdCopy, 0, 100))
+	require.Equal(t, ObstacleNoRoom, obstacle)
+	target, obstacle := nodes.PickTarget(second)
+	require.Equal(t, ObstacleNone, obstacle)
+	require.EqualValues(t, 0, target)
+	_, obstacle = nodes.PickTarget(newRequest(SecondCopy, 0, 29<<30))
+	require.Equal(t, ObstacleNoRoom, obstacle, "a copy that would fill the disk")
+
+	nodes[1].FreeBytes = 100 << 30
+	target, _ = nodes.PickTarget(second)
+	require.EqualValues(t, 1, target, "a node with headroom comes first")
+}
+
 func TestTargetIsAPeerUnlessThatIsFarMoreLoaded(t *testing.T) {
 	for extraCount, expected := range map[int]model.NodeID{5: 2, 20: 1} {
 		nodes := newCluster("a", "b", "b")

@@ -12,7 +12,7 @@ const (
 	// copyOverhead is added to each copy's size, so that empty partitions spread evenly too.
 	copyOverhead = 64 << 10
 	// A target keeps 1/growthDivisor of its data free, because overwritten values stay until a merge. A node that only
-	// gets its own copies back keeps 1/refillGrowthDivisor.
+	// gets its own copies back, or takes a second copy, keeps 1/refillGrowthDivisor.
 	growthDivisor, refillGrowthDivisor = 2, 10
 	// Backups leave a node whose free space is below 1/shortageDivisor of its data.
 	shortageDivisor = 8
@@ -67,6 +67,11 @@ func (n *Node) isShortOfSpace() bool {
 // hasRoom reports whether a further copy of size bytes leaves the space that live writes need.
 func (n *Node) hasRoom(size int64) bool {
 	return n.FreeBytes-n.IncomingBytes-size >= (n.StoredBytes+size)/growthDivisor+max(n.largestSize, size)
+}
+
+// hasRoomForSecondCopy is hasRoom for a partition that refuses writes until it has the copy.
+func (n *Node) hasRoomForSecondCopy(size int64) bool {
+	return n.FreeBytes-n.IncomingBytes-size >= (n.StoredBytes+size)/refillGrowthDivisor
 }
 
 // hasRoomToRefill is hasRoom for a copy that the node has held before, and that StoredBytes and IncomingBytes count.
@@ -146,7 +151,7 @@ const (
 )
 
 // targetScore orders the candidates for a copy, lexicographically. Lower is better.
-type targetScore [8]int64
+type targetScore [9]int64
 
 func toInteger(flag bool) int64 {
 	if flag {
@@ -163,6 +168,7 @@ func (c Cluster) scoreTarget(target model.NodeID, request *Request, meanSize int
 	load := int64(node.CopyCount)*meanSize + node.StoredBytes + node.IncomingBytes
 	return targetScore{
 		toInteger(node.HasStalledCopy),
+		toInteger(request.Kind == SecondCopy && !node.hasRoom(request.Size)),
 		// A partition that refuses writes does not wait for the best location.
 		toInteger(isBusy && request.Kind == SecondCopy),
 		toInteger(node.CopyCount >= node.maxCopyCount),
@@ -204,7 +210,7 @@ func (c Cluster) PickTarget(request *Request) (target model.NodeID, obstacle Obs
 		meanSize := c.getMeanSize()
 		for index := range c {
 			if candidate := model.NodeID(index); c[index].Available && !slices.Contains(request.Excluded, candidate) {
-				consider(candidate, c[index].hasRoom(request.Size), meanSize)
+				consider(candidate, c[index].hasRoom(request.Size) || request.Kind == SecondCopy && c[index].hasRoomForSecondCopy(request.Size), meanSize)
 			}
 		}
 	}
