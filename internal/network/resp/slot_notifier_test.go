@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // node-redis 6.4 takes the host of an address in SMIGRATED to end at the first colon.
@@ -22,5 +21,5 @@ func TestNodeRedisMisreadsTheIPv6HostOfAMigration(t *testing.T) {
 	}
 	require.Equal(t, "127.0.0.1", parseSourceHost("127.0.0.1:4"))
 	require.Equal(t, "n0.example", parseSourceHost("n0.example:4"))
-	knownbug.ExpectSymptom(t, 463, parseSourceHost("[::1]:4") != "::1", "node-redis matches no node with the source of a migration")
+	require.Equal(t, "[", parseSourceHost("[::1]:4"), "the reason for --allow-ipv6-client-address")
 }

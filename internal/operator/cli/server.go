@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"net/netip"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -25,6 +26,7 @@ func newNodeCommand() *cobra.Command {
 	trustFsync := command.Flags().Bool("trust-fsync", false,
 		"let this node alone prove a recovery after a power cut; only for drives with power-loss protection")
 	prefersLatency := command.Flags().Bool("prefer-latency", false, "send each message at once, at up to twice the CPU time of batching them")
+	allowsIPv6 := command.Flags().Bool("allow-ipv6-client-address", false, "accept an IPv6 literal as client_address, with which node-redis cannot fail over")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		cluster, err := loadCluster(command)
 		if err != nil {
@@ -35,6 +37,10 @@ func newNodeCommand() *cobra.Command {
 			return newUsageError("the cluster file has no node %q", flags.name)
 		}
 		node := cluster.Nodes[id]
+		if address, err := netip.ParseAddrPort(node.ClientAddress); err == nil && address.Addr().Is6() && !*allowsIPv6 {
+			return newUsageError("client_address %s is an IPv6 literal, with which node-redis keeps sending to a dead node; "+
+				"use a host name or IPv4, or pass --allow-ipv6-client-address", node.ClientAddress)
+		}
 		directory := cmp.Or(*sharedMemoryDirectory, filepath.Join(config.GetSharedMemoryDirectory(cluster.ID), node.Name))
 		return flags.runProcess(command, cluster, credentials.RoleNode, node.Address, node.ClientAddress,
 			func(ctx context.Context, process server.Process, clientListener net.Listener) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
@@ -40,6 +41,25 @@ func TestServerRefusesAnUnknownNameAndALockedDirectory(t *testing.T) {
 	result := runCommandLine(t, "node", "--name", "n0", "--data-dir", directory)
 	require.Equal(t, exitFailed, result.exitCode)
 	require.Contains(t, result.stderr, filepath.Base(directory))
+}
+
+func TestNodeRefusesAnIPv6ClientAddressUnlessAllowed(t *testing.T) {
+	cluster, directory := config.NewCluster(1), t.TempDir()
+	cluster.AddLoopbackProcesses(1, 3, 3, func(index int) int { return defaultBasePort + index })
+	cluster.Nodes[0].ClientAddress = "[::1]:6379"
+	path := filepath.Join(t.TempDir(), defaultClusterFile)
+	require.NoError(t, cluster.Save(path))
+	lock, err := vfs.LockDirectory(directory) // It ends a start that passes the check.
+	require.NoError(t, err)
+	defer lock.Close()
+
+	arguments := []string{"node", "--cluster", path, "--name", "n0", "--data-dir", directory}
+	result := runCommandLine(t, arguments...)
+	require.Equal(t, exitUsage, result.exitCode)
+	require.Contains(t, result.stderr, "client_address [::1]:6379 is an IPv6 literal")
+	result = runCommandLine(t, append(arguments, "--allow-ipv6-client-address")...)
+	require.Equal(t, exitFailed, result.exitCode)
+	require.Contains(t, result.stderr, directory)
 }
 
 func TestServerRefusesTheDirectoryOfTheOtherRole(t *testing.T) {
