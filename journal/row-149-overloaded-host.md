@@ -40,9 +40,10 @@ it passed on two cores beside six busy loops.
 `mass_recovery`, `single_node_faults`, `partial_cuts_of_one_node` and `expiry_after_approval` had each failed on an overloaded machine. Before these fixes,
 each passed once on three cores beside nine busy loops, at a load average of 120. Their causes are unknown.
 
-**Open.** From about 3 s for each operation, a group commit takes 6 s, so every disk counts as stalled. The partition then still reopens repeatedly, with that alarm.
-`TestPartitionReopensRepeatedlyWhileEveryDiskCountsAsStalled` shows it. A node judges its own disk, against a fixed time. A fix must keep such a node in its write sets
-while its peers are as slow, and still remove one whose disk hangs. None was tried.
+**Fixed timeouts.** From about 3 s for each operation, a group commit took 6 s, so every disk counted as stalled at every commit. A disk now stalls only after three times
+its last group commit, of which 30 s count. That alone still gave 6 new ballots in 300 simulated seconds for one seed, because a primary waited at most 9 s for a backup. That wait now
+follows the last group commit too, and each of four seeds has 4 (`TestEquallySlowDisksCauseNoRepeatedReopening`): two for the test's restart, and one further reopening.
+A disk that hangs directly after a slow commit is found up to 90 s later. This was not run on real processes.
 
 **Cost.** After a slow sync of its own, a primary waits up to 9 s for a backup, and less with each second. A node that is slow for under three seconds in eight gets its
 roles back. Up to three idle nodes sync a few times a second for each impaired one.

@@ -17,6 +17,9 @@ const (
 	logRetryInterval = time.Second
 	// tableSpaceRetryInterval is how long the disk counts as full after a table found no space.
 	tableSpaceRetryInterval = 5 * time.Second
+	// A slow disk is stalled after stalledCommitCount times its last group commit, of which maxSlowCommitDuration counts.
+	stalledCommitCount    = 3
+	maxSlowCommitDuration = 30 * time.Second
 )
 
 // syncWaiter is a callback that awaits a log record.
@@ -84,9 +87,10 @@ func (n *Node) isDiskUnusable() bool {
 }
 
 // isDiskStalled reports whether the disk has finished no group commit for two stall timeouts, while one or a check of the
-// files was pending.
+// files was pending. A disk that keeps its pace is only slow, and the metadata leader compares it with the others.
 func (n *Node) isDiskStalled() bool {
-	return time.Duration(max(n.log.stalledTickCount, n.files.stalledTickCount))*TickInterval > 2*n.env.StallTimeout
+	timeout := max(2*n.env.StallTimeout, stalledCommitCount*n.env.LastCommitDuration)
+	return time.Duration(max(n.log.stalledTickCount, n.files.stalledTickCount))*TickInterval > timeout
 }
 
 func (n *Node) requestSync() {
@@ -118,6 +122,7 @@ func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 	}
 	// The mark precedes every acknowledgement of these records.
 	n.storeMark(n.identity.current.Run, prepared)
+	n.env.LastCommitDuration = min(time.Duration(log.stalledTickCount)*TickInterval, maxSlowCommitDuration)
 	log.durable, log.stalledTickCount, n.files.stalledTickCount = prepared, 0, 0
 	n.releaseRecords()
 	for len(log.waiters) > 0 && log.waiters[0].lsn <= prepared {

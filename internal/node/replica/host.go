@@ -67,6 +67,8 @@ type Environment struct {
 	component.Shared
 	// StallTimeout is how long a primary waits for a follower's progress before it asks to drop it.
 	StallTimeout time.Duration
+	// LastCommitDuration is how long the node's last group commit was awaited, in whole ticks and with an upper bound.
+	LastCommitDuration time.Duration
 
 	// Confirmed is the revision of the newest confirmed assignment. IsUnconfirmed is set from a later one until the node has synced
 	// that it is confirmed too. Meanwhile no replica accepts, acknowledges or commits a write.

@@ -29,7 +29,8 @@ type syncTimer struct {
 	wait, peak time.Duration
 }
 
-// updateSyncWait follows each tick of a primary. It returns the longest recent wait, up to Environment.StallTimeout.
+// updateSyncWait follows each tick of a primary. It returns the longest recent wait, up to Environment.StallTimeout. A
+// longer one counts until the next group commit ends.
 func (r *Replica) updateSyncWait(now time.Duration) time.Duration {
 	timer := &r.primary.syncs
 	elapsed := now - cmp.Or(timer.tickedAt, now)
@@ -38,5 +39,5 @@ func (r *Replica) updateSyncWait(now time.Duration) time.Duration {
 	}
 	timer.prepared, timer.tickedAt = r.prepared, now
 	timer.peak = max(timer.peak-elapsed/syncDecayDivisor, min(timer.wait, r.env.StallTimeout))
-	return timer.peak
+	return max(timer.peak, r.env.LastCommitDuration)
 }

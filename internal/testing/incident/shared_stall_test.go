@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -49,11 +48,10 @@ func TestPartitionRecoversFromSyncsThatOutlastTheStallTimeout(t *testing.T) {
 	})
 }
 
-// With 4 s for each operation, a group commit outlasts the 6 s after which a disk counts as stalled. Each metadata entry
-// waits for those disks too, so the reopenings are tens of seconds apart.
-func TestPartitionReopensRepeatedlyWhileEveryDiskCountsAsStalled(t *testing.T) {
+// With 4 s for each operation, a group commit outlasts the 6 s after which a formerly fast disk counts as stalled.
+func TestEquallySlowDisksCauseNoRepeatedReopening(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		knownbug.ExpectSymptom(s.t, 149, s.countBallotsWithSlowDisks(4*time.Second, 3000) > 4, "a partition whose disks are all very slow reopens repeatedly")
+		require.LessOrEqual(s.t, s.countBallotsWithSlowDisks(4*time.Second, 3000), 4, "a partition whose disks are all very slow reopens repeatedly")
 		s.Run(8 * time.Second) // The slow operations in flight may cause one more stall.
 		s.verifyLosslessRecovery()
 	})
