@@ -17,7 +17,7 @@ The next took the oldest run for the live data. An independent test then found t
 longer fitted. The primary now sends its estimate of the live data (`TestCopyOfAGrowingPartitionAsksForNoMerge`). At first it also sent that
 to nodes of the previous release, which reject it. `TestRollingUpgrade` showed this.
 
-**Still open (row 200).** A copy whose tables a merge has replaced needs space for both sets, and otherwise stays out with an alarm
+**Row 200.** Another node with room gets the copy after `replace_after` (`TestCopyWithoutSpaceForItsMergedTablesIsRebuiltOnAnotherNode`). On its own node, a copy whose tables a merge has replaced needs space for both sets, and otherwise stays out with an alarm
 (`TestCopyWithoutSpaceForItsMergedTablesRaisesAnAlarm`). The growing partition passed in four of five runs on real processes. In the fifth, on an overloaded
 machine, the target's disk filled. The cause was not traced; a [missed merge](missed-merge-fills-learner.md) may have been it.
 With less space the copy would have to delete tables before it is a member again. That breaks the promise that a former copy stays until three members have verified theirs, so it
