@@ -15,7 +15,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // lossyProxy replaces the reply to the first SET by the end of its connection.
@@ -113,7 +112,7 @@ func TestDocumentedSettingsPreventResends(t *testing.T) {
 				}
 				result := c.sendWriteWithLostReply(t, variant, mode, "off")
 				if variant.name == "redis-py" && mode == "pipeline" {
-					knownbug.ExpectSymptom(t, 381, result == "success after 2 SET", "the synchronous cluster pipeline of redis-py resends without retries")
+					require.Equal(t, "success after 2 SET", result, "the documented exception: redis-py's synchronous cluster pipeline")
 					return
 				}
 				require.Equal(t, "error after 1 SET", result)

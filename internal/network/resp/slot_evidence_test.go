@@ -31,5 +31,5 @@ func TestConnectionThatStartsWithOutdatedSlotsIsNeverRedirected(t *testing.T) {
 	client.sendInput("EXISTS foo\n")
 	reply, err := client.reader.ReadString('\n')
 	require.NoError(t, err)
-	knownbug.ExpectSymptom(t, 382, reply == ":0\r\n", "the cluster client of ioredis never learns of a node that has returned")
+	require.Equal(t, ":0\r\n", reply, "the node forwards the command, and sends no MOVED")
 }

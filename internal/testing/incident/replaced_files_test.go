@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
@@ -212,7 +211,7 @@ func (s *scenario) overwriteFrames(older []fileTree, key string) {
 	}
 }
 
-func TestInterruptedOverwriteBetweenTwoWritesIsMissed(t *testing.T) {
+func TestInterruptedOverwriteBetweenTwoWritesIsReported(t *testing.T) {
 	runScript(t, withoutRemoteMarks, func(s *scenario) {
 		s.Run(fileCheckPeriod)
 		older := []fileTree{s.readTree(s.Nodes[0]), s.readTree(s.Nodes[1]), s.readTree(s.Nodes[2])}
@@ -224,6 +223,9 @@ func TestInterruptedOverwriteBetweenTwoWritesIsMissed(t *testing.T) {
 		s.cutPower(s.Nodes...)
 		s.startNodes(s.Nodes...)
 		s.Run(time.Second)
-		knownbug.ExpectSymptom(s.t, 222, s.diagnosePartition(0).Loss != nil, "no node has rewritten its log")
+		loss := s.diagnosePartition(0).Loss
+		require.NotNil(s.t, loss, "every copy has lost the write")
+		require.LessOrEqual(s.t, loss.FirstDecree, write.Response.Decree)
+		require.GreaterOrEqual(s.t, loss.LastDecree, write.Response.Decree)
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -130,7 +129,7 @@ func TestSlowClockOfTwoServesNoExpiredKey(t *testing.T) {
 		expired := s.restartWithTwoClocks(isPrimarySlow)
 		read := s.Request(s.getServer().ID, wire.OperationGet, expired.Key)
 		require.False(s.t, read.Response.Found)
-		knownbug.ExpectSymptom(s.t, 170, !read.IsOK(), "a key whose expiry is between the only two wall clocks cannot be read")
+		require.Equal(s.t, wire.StatusTryAgain, read.Response.Status, "a key whose expiry is between the only two wall clocks")
 		s.startNodes(s.c)
 		s.Run(observationPeriod)
 		s.requireAbsent(expired)
