@@ -1,6 +1,6 @@
 - name: write_deadline
   file: node/replica/writes.go
-  text: 'case write.hasExpired(r.env.Now()):'
+  text: 'case write.hasExpired(now):'
   replacement: 'case false:'
   package: testing/incident
   test: TestIncident56UnknownWriteNeverOverwritesALaterOne
