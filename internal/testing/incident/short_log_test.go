@@ -170,6 +170,7 @@ func TestShortLogIsUnheardInARebuildAfterAnyRestart(t *testing.T) {
 		}
 		result := s.rebuildMetadata()
 		require.ElementsMatch(s.t, getNames(s.a, s.b), result.Unheard)
+		require.Zero(s.t, s.getGeneration(s.a), "the short log continues a generation")
 		s.requireNeedsApproval(result)
 	})
 }
