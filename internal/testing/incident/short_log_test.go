@@ -152,6 +152,7 @@ func TestLongerLogWithoutTheLastRunIsRefused(t *testing.T) {
 func TestShortLogIsUnheardInARebuildAfterAnyRestart(t *testing.T) {
 	runVariants(t, withoutRemoteMarks, allShutdowns, func(s *scenario, shutDown shutdown) {
 		s.waitForIdleDisks()
+		generation := s.getGeneration(s.a)
 		images := []fault.Image{s.a.Disk.Snapshot(), s.b.Disk.Snapshot()}
 		s.dropReplica(s.c)
 		s.writeKey()
@@ -170,7 +171,7 @@ func TestShortLogIsUnheardInARebuildAfterAnyRestart(t *testing.T) {
 		}
 		result := s.rebuildMetadata()
 		require.ElementsMatch(s.t, getNames(s.a, s.b), result.Unheard)
-		require.Zero(s.t, s.getGeneration(s.a), "the short log continues a generation")
+		require.Greater(s.t, s.getGeneration(s.a), generation, "the short log continues its generation")
 		s.requireNeedsApproval(result)
 	})
 }
