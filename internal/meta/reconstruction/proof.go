@@ -69,6 +69,8 @@ func (e *evidence) findUnheardCause(name string, registered *metastate.NodeRecor
 		return api.UnheardEmptyDisk
 	case len(held.Runs) == 0 || cmp.Or(held.listing.Loss, held.failure) != "":
 		return api.UnheardDiskFault
+	case registered.Address.Run == 0 && held.Generation == 0: // The node has found its log short.
+		return api.UnheardOtherDisk
 	case registered.Address.Run != 0 && !held.continuesRun(registered.Address.Run) && !held.continuesRun(registered.UnchangedDisk.LastRun):
 		return api.UnheardOtherDisk
 	default:

@@ -345,3 +345,17 @@ func TestProvenRebuildOutlastsTheLeaseOfAnUnheardLoneReader(t *testing.T) {
 		require.False(s.t, s.Request(s.c.ID, wire.OperationGet, key).IsOK(), "the lone reader serves an overwritten value")
 	})
 }
+
+// The log of the forced rebuild has no run of c to compare its disk with.
+func TestShortLogWithoutARegisteredRunIsUnheard(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.waitForIdleDisks()
+		image := s.c.Disk.Snapshot()
+		s.writeKey()
+		s.c.Restore(image)
+		s.haltMetadata(restoreVariant{isWiped: true}, s.c)
+		s.restoreService(s.c)
+		s.haltMetadata(restoreVariant{isWiped: true})
+		require.Equal(s.t, getNames(s.c), s.rebuildMetadata().Unheard)
+	})
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -18,6 +19,9 @@ func TestRebuildKeepsEveryAcknowledgedWrite(t *testing.T) {
 		s.faults = []func(*schedule, *Node){(*schedule).killNode, (*schedule).cutPower, (*schedule).isolateNode, (*schedule).stopNode}
 		require.NoError(t, s.SetSettings("recovery=auto"))
 		require.True(t, s.RunUntil(time.Minute, s.IsHealthy))
+		s.finalizeUpgrade() // Cluster version 3 has no proof.
+		s.Run(time.Second)
+		s.faultsEnd += time.Second
 		length := s.GetLogLength() * int(seed%2)
 		s.Nodes[0].Kill()
 		s.Nodes[0].Start()
@@ -32,7 +36,7 @@ func TestRebuildKeepsEveryAcknowledgedWrite(t *testing.T) {
 			node.Start()
 		}
 		s.ElectLeader()
-		require.True(t, s.RunUntil(time.Minute, func() bool { return s.GetState().Rollback != "" }), "seed %d: %v", seed, s.Err())
+		require.True(t, s.RunUntil(time.Minute, s.IsHalted), "seed %d: %v", seed, s.Err())
 		s.Run(time.Second)
 		result, err := s.RebuildMeta()
 		require.NoError(t, err, "seed %d", seed)
@@ -59,10 +63,11 @@ func TestRebuildNeedsEveryNodeAndAnApprovalForALostOne(t *testing.T) {
 	c.Nodes[3].Wipe()
 	c.ElectLeader()
 	_, err = c.RebuildMeta()
-	require.ErrorContains(t, err, "n3 did not answer")
-	result, err := c.RebuildMeta("n3")
+	require.ErrorIs(t, err, api.ErrNoProof)
+	require.ErrorContains(t, err, "n3")
+	result, err := c.RunMetaRebuild(api.MetaRebuildRequest{Gone: []string{"n3"}, Force: true})
 	require.NoError(t, err)
-	require.Zero(t, result.Complete, "only n3 could expose an image among the copies of the two other partitions")
+	require.Zero(t, result.Complete)
 	require.Equal(t, 8, result.Incomplete)
 
 	c.Run(10 * time.Second)
@@ -77,6 +82,7 @@ func TestRebuildNeedsEveryNodeAndAnApprovalForALostOne(t *testing.T) {
 		}
 	}
 	require.Zero(t, result.Incomplete)
+	c.Nodes[3].Start()
 	require.True(t, c.RunUntil(time.Minute, c.IsHealthy))
 	history, err := c.VerifyHistory()
 	require.NoError(t, err)

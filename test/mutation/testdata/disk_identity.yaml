@@ -33,7 +33,7 @@
   text: 'identity.Generation = 0 //'
   replacement: '//'
   package: testing/incident
-  test: TestShortLogIsUnheardInARebuildAfterAnyRestart
+  test: TestShortLogWithoutARegisteredRunIsUnheard
 - name: commit_checks_the_segment_name
   file: storage/wal/commit.go
   text: 'l.restoreSegmentName(step.segment)'

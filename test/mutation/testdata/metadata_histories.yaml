@@ -88,3 +88,9 @@
   replacement: ''
   package: testing/incident
   test: TestReportAfterARebuildCoversTheDecreesThatALostSealHasReused
+- name: proof_hears_no_short_log_without_a_registered_run
+  file: meta/reconstruction/proof.go
+  text: 'registered.Address.Run == 0 && held.Generation == 0'
+  replacement: 'false'
+  package: testing/incident
+  test: TestShortLogWithoutARegisteredRunIsUnheard
