@@ -18,7 +18,7 @@ import (
 )
 
 type checkFlags struct {
-	lossReports              []string
+	lossReports, replays     []string
 	clockSkew, timeout, wait time.Duration
 	isOffline                bool
 }
@@ -34,7 +34,8 @@ receipts and per-key linearizability. The exit code is 1 if the check fails or i
 With --cluster or $SALVOR_CLUSTER it makes new final reads, and a key that cannot be read is inconclusive. They need
 client.pem in the credentials directory. --offline checks the recorded reads only.
 
-With --loss-report, losses inside the report are tolerated, and the writes to send again are listed.`,
+With --loss-report, losses inside the report are tolerated, and the writes to send again are listed. A lost
+write that returns fails the check, unless --replay shows that it was replayed.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error { return runCheck(command, paths, flags) },
 	}
@@ -45,6 +46,7 @@ With --loss-report, losses inside the report are tolerated, and the writes to se
 	set.DurationVar(&flags.wait, "wait", 10*time.Second, "with a cluster, how long to retry failed final reads")
 	set.StringArrayVar(&flags.lossReports, "loss-report", nil,
 		"`FILE` with the JSON of 'salvor diagnose' or 'salvor history'; may be repeated")
+	set.StringArrayVar(&flags.replays, "replay", nil, "`FILE` with the JSON of 'salvor quarantine replay'; may be repeated")
 	set.DurationVar(&flags.clockSkew, "clock-skew", 100*time.Millisecond,
 		"largest difference between the wall clocks of machines that share keys")
 	set.DurationVar(&flags.timeout, "timeout", 10*time.Minute, "time after which unchecked keys are inconclusive; 0 is no limit")
@@ -56,6 +58,10 @@ func runCheck(command *cobra.Command, paths []string, flags checkFlags) error {
 		return newUsageError("--clock-skew, --timeout and --wait must not be negative")
 	}
 	losses, err := loadLosses(flags.lossReports)
+	if err != nil {
+		return err
+	}
+	replayCounts, err := loadReplayCounts(flags.replays)
 	if err != nil {
 		return err
 	}
@@ -84,7 +90,9 @@ func runCheck(command *cobra.Command, paths []string, flags checkFlags) error {
 	if len(operations) == 0 {
 		return errors.New("the histories hold no operation")
 	}
-	options := history.Options{Losses: losses, PartitionCount: files[0].PartitionCount, Timeout: flags.timeout, RequiresFinalReads: hasCluster}
+	options := history.Options{
+		Losses: losses, ReplayCounts: replayCounts, PartitionCount: files[0].PartitionCount, Timeout: flags.timeout, RequiresFinalReads: hasCluster,
+	}
 	if hasOpenReport := slices.ContainsFunc(losses, func(loss history.Loss) bool { return loss.Report.IsOpen() }); hasOpenReport && hasCluster {
 		if options.Lineage, err = fetchLineage(command); err != nil {
 			return fmt.Errorf("the report of a forced rebuild needs the cluster's lineage: %w", err)

@@ -47,6 +47,22 @@ func TestCheckListsTheWritesToSendAgain(t *testing.T) {
 	requireOutput(t, runCommandLine(t, "check", path, "--loss-report", later), exitFailed, "1 lost write")
 }
 
+func TestCheckPassesAReturnedValueOnlyWithItsReplay(t *testing.T) {
+	path := writeInputFile(t, twoPutsHistory+`{"call":3,"op":"get","key":"parcel:1","time":30}
+{"return":3,"outcome":"ok","time":31,"value":"a1.1"}
+{"call":4,"op":"get","key":"parcel:1","time":40,"final":true}
+{"return":4,"outcome":"ok","time":41,"value":"a1.2"}`)
+	report := writeInputFile(t, `{"partitions":[{"id":0,"loss":{"first_decree":5,"last_decree":9}}]}`)
+	requireOutput(t, runCommandLine(t, "check", path, "--loss-report", report), exitFailed, "not_linearizable")
+	for ending, expectedCode := range map[string]int{
+		`"applied"}]}`: exitDone, `"already_present"}],"dry_run":true}`: exitDone, `"applied"}],"dry_run":true}`: exitFailed, `"unproven"}]}`: exitFailed,
+	} {
+		replayed := writeInputFile(t, `{"in_flight":{},"writes":[{"key":"parcel:1","decree":5,"outcome":`+ending)
+		require.Equal(t, expectedCode, runCommandLine(t, "check", path, "--loss-report", report, "--replay", replayed).exitCode, ending)
+	}
+	require.Contains(t, runCommandLine(t, "check", path, "--replay", report).stderr, "expected the output of `salvor quarantine replay")
+}
+
 func TestCheckRefusesInputWithoutOperations(t *testing.T) {
 	header, _, _ := strings.Cut(twoPutsHistory, "\n")
 	for content, expected := range map[string]string{header: "hold no operation", "version: 1\n": "not a history file"} {

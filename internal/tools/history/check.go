@@ -18,6 +18,8 @@ type Options struct {
 	// Losses lists the reports whose losses are tolerated. It requires PartitionCount.
 	Losses         []Loss
 	PartitionCount int
+	// ReplayCounts has, by key, the number of lost writes that a replay has applied. Only that brings a lost write back.
+	ReplayCounts map[string]int
 	// Timeout makes the keys whose check has not begun by then inconclusive. With 0 there is no timeout,
 	// and the result depends only on the arguments.
 	Timeout time.Duration
@@ -55,7 +57,7 @@ func Check(operations []Operation, options Options) *Result {
 	keys := slices.Sorted(maps.Keys(operationsByKey))
 	keyResults := make([]keyResult, len(keys))
 	runOnWorkers(len(keys), func(index int) {
-		check := keyCheck{key: keys[index], operations: operationsByKey[keys[index]], writers: writers}
+		check := keyCheck{key: keys[index], operations: operationsByKey[keys[index]], writers: writers, replayCount: options.ReplayCounts[keys[index]]}
 		if options.Timeout != 0 && time.Now().After(deadline) {
 			keyResults[index].finding = newFinding(CheckTimeout, check.operations[0])
 			return

@@ -4,9 +4,10 @@ import "slices"
 
 // keyCheck holds one key's writes, successful gets and failed final reads.
 type keyCheck struct {
-	key        string
-	operations []*Operation
-	losses     partitionLosses
+	key         string
+	operations  []*Operation
+	losses      partitionLosses
+	replayCount int
 	// writers holds the Writer of every put in the history.
 	writers map[uint64]bool
 }
@@ -50,7 +51,7 @@ func (c *keyCheck) checkPlainOperations() keyResult {
 	}
 	operations := c.operations
 	if len(c.losses) > 0 {
-		if conflict := c.losses.findRepeatedLoss(c.key, operations); conflict != nil {
+		if conflict := c.losses.findRevivedWrite(c.key, operations, c.replayCount); conflict != nil {
 			result.finding = newFinding(NotLinearizable, conflict...)
 			return result
 		}

@@ -151,9 +151,34 @@ func TestOneLossReportLosesAValueOnlyOnce(t *testing.T) {
 	operations := []Operation{
 		setDecree(newPut(1, 10, 11), 9), setDecree(newPut(2, 20, 21), 10), newGet(1, 30, 31), newGet(2, 32, 33), newFinalGet(1, 50),
 	}
-	options := Options{PartitionCount: 1, Losses: []Loss{{Report: api.Loss{FirstDecree: 10, LastDecree: 20}}}}
+	options := Options{PartitionCount: 1, Losses: []Loss{{Report: api.Loss{FirstDecree: 10, LastDecree: 20}}}, ReplayCounts: map[string]int{testKey: 1}}
 	require.ErrorContains(t, Check(operations, options).GetError(), NotLinearizable)
-	require.NoError(t, Check(append(operations[:4:4], newFinalGet(2, 50)), options).GetError(), "the value was replayed")
+	options.Losses = append(options.Losses, options.Losses[0], Loss{Report: api.Loss{FirstDecree: 2, LastDecree: 5}})
+	require.ErrorContains(t, Check(operations, options).GetError(), NotLinearizable, "a repeated or earlier report loses no replay")
 	options.Losses = append(options.Losses, Loss{Report: api.Loss{FirstDecree: 21, LastDecree: 30}})
 	require.NoError(t, Check(operations, options).GetError(), "a second report has lost the replay")
+}
+
+func TestOnlyAReplayBringsALostWriteBack(t *testing.T) {
+	kept, lostPut, lostDelete := setDecree(newPut(1, 10, 11), 9), setDecree(newPut(2, 20, 21), 10), setDecree(newDelete(20, 21), 10)
+	laterDelete := setDecree(newDelete(40, 41), 21)
+	options := Options{PartitionCount: 1, Losses: []Loss{{Report: api.Loss{FirstDecree: 10, LastDecree: 20}}}}
+	replayed := options
+	replayed.ReplayCounts = map[string]int{testKey: 1}
+	for name, operations := range map[string][]Operation{
+		"put":            {kept, lostPut, newGet(1, 30, 31), newFinalGet(2, 50)},
+		"first put":      {lostPut, newGet(0, 30, 31), newGet(2, 32, 33), laterDelete},
+		"unanswered put": {kept, setOutcome(newPut(2, 20, 21), NoReply), newGet(2, 22, 23), newGet(1, 30, 31), newFinalGet(2, 50)},
+		"delete":         {kept, lostDelete, newGet(1, 30, 31), newFinalGet(0, 50)},
+	} {
+		require.ErrorContains(t, Check(operations, options).GetError(), NotLinearizable, name)
+		require.NoError(t, Check(operations, replayed).GetError(), name)
+	}
+	for name, operations := range map[string][]Operation{
+		"concurrent reads": {kept, lostPut, newGet(1, 30, 31), newGet(2, 22, 33)},
+		"later delete":     {kept, lostDelete, newGet(1, 30, 31), laterDelete, newFinalGet(0, 50)},
+		"late put":         {kept, setOutcome(newPut(2, 20, 21), NoReply), newGet(1, 30, 31), newFinalGet(2, 50)},
+	} {
+		require.NoError(t, Check(operations, options).GetError(), name)
+	}
 }

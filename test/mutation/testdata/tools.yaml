@@ -36,7 +36,13 @@
   test: TestIncident66CheckpointNamesPartitionsThatItCannotFlush
 - name: check_finds_a_value_that_is_lost_twice
   file: tools/history/lost_values.go
-  text: 'len(chain)/2 > len(l)'
-  replacement: 'false'
+  text: 'lossCount > l.countReportsFrom(write.Receipt.Decree)'
+  replacement: 'lossCount > len(l)'
   package: tools/history
   test: TestOneLossReportLosesAValueOnlyOnce
+- name: check_finds_a_lost_write_that_returns
+  file: tools/history/lost_values.go
+  text: 'returnCount > replayCount'
+  replacement: 'returnCount > replayCount+1'
+  package: tools/history
+  test: TestOnlyAReplayBringsALostWriteBack
