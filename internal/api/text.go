@@ -14,7 +14,7 @@ type Text []byte
 // String returns the escaped form.
 func (t Text) String() string {
 	quoted := strconv.Quote(string(t))
-	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+	return strings.ReplaceAll(strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`), string(utf8.RuneError), `\ufffd`)
 }
 
 // MarshalText returns the escaped form.

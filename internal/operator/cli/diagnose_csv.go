@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
@@ -71,8 +69,8 @@ func formatReportRow(partition *api.PartitionDiagnosis, suggest suggester) []str
 		fmt.Sprint(loss.CountDecrees(loss.LikelyLastDecree)), fmt.Sprint(loss.CountDecrees(loss.LastDecree)), seconds,
 		fmt.Sprint(len(loss.KeyRanges)), fmt.Sprint(loss.FirstDecree), fmt.Sprint(loss.LastDecree),
 		formatTimeCell(loss.FromTime), formatTimeCell(loss.LikelyToTime), formatTimeCell(loss.ToTime),
-		formatTextCell(api.Text(strings.Join(partition.WaitingFor, " "))), partition.Verdict,
-		formatTextCell(api.Text(strings.ReplaceAll(reason, ";", ","))), loss.Token, command,
+		triage.FormatTextCell(api.Text(strings.Join(partition.WaitingFor, " "))), partition.Verdict,
+		triage.FormatTextCell(api.Text(strings.ReplaceAll(reason, ";", ","))), loss.Token, command,
 	}
 }
 
@@ -81,17 +79,4 @@ func formatTimeCell(moment time.Time) string {
 		return ""
 	}
 	return triage.FormatTime(moment)
-}
-
-// formatTextCell escapes text so that no spreadsheet takes it, or a part after a semicolon, for a formula. The result
-// is still the escaped form of text.
-func formatTextCell(text api.Text) string {
-	var prefix string
-	if first, size := utf8.DecodeRune(text); !unicode.IsLetter(first) && !unicode.IsDigit(first) {
-		for _, code := range text[:size] {
-			prefix += fmt.Sprintf(`\x%02x`, code)
-		}
-		text = text[size:]
-	}
-	return prefix + strings.ReplaceAll(text.String(), ";", `\x3b`)
 }

@@ -157,7 +157,7 @@ func printKeyTable(output io.Writer, risks iter.Seq[triage.KeyRisk]) error {
 			ballot, decree = fmt.Sprint(risk.Receipt.Ballot), fmt.Sprint(risk.Receipt.Decree)
 		}
 		_ = table.Write([]string{
-			formatTextCell(risk.Key), fmt.Sprint(risk.Partition), ballot, decree, fmt.Sprint(risk.AtRisk), risk.Match.String(),
+			triage.FormatTextCell(risk.Key), fmt.Sprint(risk.Partition), ballot, decree, fmt.Sprint(risk.AtRisk), risk.Match.String(),
 			formatTimeCell(risk.FromTime), formatTimeCell(risk.ToTime), fmt.Sprint(risk.Approved),
 		})
 	}

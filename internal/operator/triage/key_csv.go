@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 )
@@ -64,11 +65,8 @@ func (f KeyFile) parseRow(header, row []string) (KeyQuery, error) {
 	numbers := map[string]**uint64{"partition": &record.Partition, "ballot": &record.Ballot, "decree": &record.Decree}
 	for index, name := range header {
 		switch cell := strings.TrimSpace(row[index]); {
-		case name == "key" && (cell != row[index] || strings.ContainsFunc(cell, unicode.IsControl) || roundedNumber.MatchString(cell)):
-			return KeyQuery{}, fmt.Errorf(`the key "%s" has outer spaces or a control character, or is a number that a spreadsheet has rounded; `+
-				"if it is right, pass --escaped and use a Go escape", api.Text(row[index]))
 		case name == "key":
-			record.Key = cell
+			record.Key = row[index]
 		case name == "at_risk":
 			f.Escaping = EscapingGo
 		case numbers[name] != nil && cell != "":
@@ -79,5 +77,26 @@ func (f KeyFile) parseRow(header, row []string) (KeyQuery, error) {
 			*numbers[name] = &number
 		}
 	}
+	if strings.TrimSpace(record.Key) != record.Key || hasUnprintableCharacter(record.Key) || spreadsheetArtifact.MatchString(record.Key) {
+		return KeyQuery{}, fmt.Errorf(`the key "%s" has outer spaces or an unprintable character, or is a spreadsheet's rounded number or formula; `+
+			"if it is right, pass --escaped and use a Go escape", api.Text(record.Key))
+	}
 	return f.newQuery(record)
+}
+
+// FormatTextCell escapes text so that no spreadsheet takes it, or a part after a semicolon, for a formula. The result
+// is still the escaped form of text.
+func FormatTextCell(text api.Text) string {
+	var prefix string
+	if first, size := utf8.DecodeRune(text); !unicode.IsLetter(first) && !unicode.IsDigit(first) || spreadsheetArtifact.Match(text) {
+		for _, code := range text[:size] {
+			prefix += fmt.Sprintf(`\x%02x`, code)
+		}
+		text = text[size:]
+	}
+	cell, endsInSpace := strings.CutSuffix(prefix+strings.ReplaceAll(text.String(), ";", `\x3b`), " ")
+	if endsInSpace {
+		cell += `\x20`
+	}
+	return cell
 }

@@ -72,15 +72,19 @@ func findAmbiguity(key string, hasReceipt bool) string {
 	switch first, _ := utf8.DecodeRuneInString(key); {
 	case strings.Contains(key, `"`) || unicode.Is(unicode.Quotation_Mark, first) || first == '[' || first == '`':
 		return "a quote or a bracket"
-	case strings.ContainsFunc(key, func(character rune) bool { return !unicode.IsPrint(character) }):
+	case hasUnprintableCharacter(key):
 		return "an unprintable character"
 	case !hasReceipt && strings.ContainsAny(key, " ,;|"):
 		return "a separator without a valid receipt"
-	case roundedNumber.MatchString(key):
+	case spreadsheetArtifact.MatchString(key):
 		return "the form of a number that a spreadsheet has rounded"
 	default:
 		return ""
 	}
+}
+
+func hasUnprintableCharacter(key string) bool {
+	return strings.ContainsFunc(key, func(character rune) bool { return !unicode.IsPrint(character) })
 }
 
 // cutReceipt splits the last three numbers off line, if they can be a receipt and a key precedes them.

@@ -1,6 +1,8 @@
 package triage
 
 import (
+	"encoding/csv"
+	"encoding/json"
 	"strings"
 	"testing"
 
@@ -44,11 +46,26 @@ func TestKeyFileReadsCSVAndJSON(t *testing.T) {
 	}
 }
 
+func TestPrintedKeysReadBack(t *testing.T) {
+	for _, key := range []string{"a ", " ", "a  ", "1.2E+11", "a\uFFFD", "a\xff", "a\u200b", `="1"`, `a\ `} {
+		var output strings.Builder
+		require.NoError(t, csv.NewWriter(&output).WriteAll([][]string{{"key", "at_risk"}, {FormatTextCell(api.Text(key)), "true"}}))
+		document, err := json.Marshal(KeyRisk{KeyQuery: KeyQuery{Key: api.Text(key)}})
+		require.NoError(t, err)
+		for format, content := range map[KeyFormat]string{FormatCSV: output.String(), FormatJSON: string(document)} {
+			queries, err := KeyFile{PartitionCount: 1, Format: format}.ReadQueries(strings.NewReader(content))
+			require.NoError(t, err, content)
+			require.Equal(t, []KeyQuery{{Key: api.Text(key)}}, queries)
+		}
+	}
+}
+
 func TestCSVAndJSONErrorsNameTheLine(t *testing.T) {
 	for format, contents := range map[KeyFormat][]string{
 		FormatCSV: {
 			"\na,delivered", "\nkey;status", "\nkey,status\ra,b\r", "key\nZ\xfcrich", "key\na,b", "key\n a", "key\na\x00",
-			"key\n1.2E+11", "key\n\"a", "key\na\\x00",
+			"key\n1.2E+11", "key\n1E+11", "key\n1.2e+11", "key\n\uFEFFa", "key\na\u200b", "key\n" + `"=""0012"""`,
+			"key\n\"a", "key\na\\x00",
 			"key,ballot,decree\na,\"2,000,001\",5", "key,ballot,decree\na,2000001.0,5", "key,ballot\na,2000001", "key,partition\na,64", "key,status\n,lost",
 		},
 		FormatJSON: {"[\n17]", "[\nnull]", "[\n\"Z\xfcrich\"]", "[\n{\"id\": \"a\"}]", "\"a\"\nb", "[\"a\",\n\"b\"", "{\"keys\": [\n{\"key\": \"a\", \"partition\": 64}]}"},

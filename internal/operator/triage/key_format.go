@@ -43,8 +43,9 @@ const (
 )
 
 var (
-	roundedNumber   = regexp.MustCompile(`^\d[.,]\d+E\+\d+$`)
-	ownJSONDocument = regexp.MustCompile(`^\{\s*"keys":\s*\[`)
+	// spreadsheetArtifact matches a rounded number, and the formula that keeps leading zeros.
+	spreadsheetArtifact = regexp.MustCompile(`^(\d([.,]\d+)?[Ee]\+\d+|=".*")$`)
+	ownJSONDocument     = regexp.MustCompile(`^\{\s*"keys":\s*\[`)
 )
 
 // KeyQuery is one key of a key file.

@@ -33,6 +33,16 @@ func TestKeyFileReadsTheSameHoweverItWasSaved(t *testing.T) {
 			actual, err := KeyFile{PartitionCount: 64, Format: FormatText}.ReadQueries(iotest.OneByteReader(strings.NewReader(content)))
 			require.NoError(t, err)
 			require.Equal(t, expected, actual, "%q", content)
+			_, err = testKeyFile.ReadQueries(strings.NewReader(content))
+			require.ErrorContains(t, err, "a separator without a valid receipt")
+		}
+		text = strings.Replace(text, `a\b 1 2 3`, "", 1)
+		wide, err = unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+		require.NoError(t, err)
+		for _, unambiguous := range []string{text, wide} {
+			actual, err := testKeyFile.ReadQueries(iotest.OneByteReader(strings.NewReader(unambiguous)))
+			require.NoError(t, err)
+			require.Equal(t, expected[1:], actual, "%q", unambiguous)
 		}
 	}
 }
