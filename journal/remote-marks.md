@@ -188,3 +188,6 @@ sync wait, and while most holders are late. All 27 stay in the same test.
 
 This has a cost. In a simulation with syncs of 400 ms and twice the writes that the disks commit, the dropped holders had let over 64 of 3,200 writes succeed. Now none
 does, because a mark waits behind its holder's backlog. That needs admission by the commit rate (known issue 441).
+
+**A bound is no finding.** The range from a refuted proof ends at the decree limit, so it contained the writes of any copy that returned later, and the report dropped their keys and committed
+decrees. The tests of incident 65 showed that, but had been changed to run without marks. In the other direction, the approval of a returned copy's shorter range hid the marks. Neither covers the other now.

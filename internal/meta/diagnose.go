@@ -95,6 +95,10 @@ func (l *Leader) evaluateEvidence(record *model.Record, savedCommitted model.Dec
 		decision.WaitingFor = slices.DeleteFunc(decision.WaitingFor, func(node model.NodeID) bool {
 			return l.getSession(node).isLive() && l.explainUnaskedCopy(server.Node, node) == ""
 		})
+		if decision.Loss != nil && len(decision.Loss.Blocks) > 0 && len(l.state.GetNode(server.Node).FormerDisks) > 0 {
+			decision.WaitingFor = append(decision.WaitingFor, server.Node)
+			slices.Sort(decision.WaitingFor)
+		}
 	}
 	return decision
 }

@@ -51,8 +51,11 @@ func (r *Record) IsStopped() bool {
 // outside an approved one.
 func (r *Record) HasContradiction(found *Contradiction) bool {
 	return slices.ContainsFunc(r.Contradictions, func(known Contradiction) bool {
+		if known.IsFromMarks && !known.Approved && !found.IsFromMarks {
+			return false // found adds keys and committed decrees.
+		}
 		return known.Last.Ballot == found.Last.Ballot && known.First <= found.First &&
-			(found.Last.Decree <= known.Last.Decree || known.Approved && found.Committed <= known.Last.Decree)
+			(found.Last.Decree <= known.Last.Decree || !found.IsFromMarks && known.Approved && found.Committed <= known.Last.Decree)
 	})
 }
 

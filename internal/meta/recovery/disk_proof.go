@@ -9,11 +9,12 @@ import (
 // NewDiskProof returns what a later mark needs to refute decision, which seals record at the wall time sealTime. It returns nil if no
 // mark can, or if no decree would be at risk.
 func NewDiskProof(record *model.Record, decision *Decision, sealTime int64) *model.DiskProof {
-	if !decision.IsFromDisks || decision.Problem != ProblemNone || record.Sealed || record.Rebuilt || decision.Point.Decree >= record.DecreeLimit {
+	first := max(decision.Point.Decree, record.LostThrough) + 1
+	if !decision.IsFromDisks || decision.Problem != ProblemNone || record.Sealed || record.Rebuilt || first > record.DecreeLimit {
 		return nil
 	}
 	proof := &model.DiskProof{
-		Ballot: record.Ballot, Decrees: model.DecreeRange{First: decision.Point.Decree + 1, Last: record.DecreeLimit}, ToTime: sealTime,
+		Ballot: record.Ballot, Decrees: model.DecreeRange{First: first, Last: record.DecreeLimit}, ToTime: sealTime,
 	}
 	for index := range decision.Survivors {
 		survivor := &decision.Survivors[index]

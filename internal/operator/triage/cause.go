@@ -17,7 +17,7 @@ type Cause struct {
 var (
 	causeLostBlock     = Cause{"lost_block", recovery.VerdictDamaged, "a table block is bad on every reachable copy; other keys are intact"}
 	causeDamagedEntry  = Cause{"damaged_entry", recovery.VerdictDamaged, "a needed log entry is bad on every reachable copy"}
-	causeContradicted  = Cause{"contradicted", recovery.VerdictUnproven, "a copy returned with committed writes that the partition lacks"}
+	causeContradicted  = Cause{"contradicted", recovery.VerdictUnproven, "a returned copy or mark shows writes that the partition may lack"}
 	causeShortLog      = Cause{"short_log", recovery.VerdictUnproven, "the reachable logs end before a seal or a committed write"}
 	causeMissingCopy   = Cause{"missing_copy", recovery.VerdictUnproven, "the metadata was rebuilt, and a copy has not answered"}
 	causeNoWitness     = Cause{"no_witness", recovery.VerdictUnproven, "only stale or wiped copies are reachable"}

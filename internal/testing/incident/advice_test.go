@@ -25,6 +25,19 @@ func TestAdviceAwaitsNoRunningNodeWithAWipedDisk(t *testing.T) {
 	})
 }
 
+func TestAdviceNamesTheFormerDiskOfTheServer(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeTable(20)
+		for _, node := range s.Nodes {
+			node.Wipe()
+			s.startNodes(node)
+			s.waitUntilHealthy()
+		}
+		s.loseBlock(1)
+		require.ElementsMatch(s.t, getNames(s.a, s.b, s.c), s.diagnosePartition(0).ReplacedDisks)
+	})
+}
+
 func TestStatusShowsTheErrorThatEndedANode(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		s.b.Disk.Fail()

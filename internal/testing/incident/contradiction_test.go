@@ -43,20 +43,30 @@ func (s *scenario) requireStopped(writes []*sim.Call) *api.Loss {
 	require.ElementsMatch(s.t, keys, diagnosis.Loss.Keys)
 	alarms := s.listOtherAlarms()
 	require.Len(s.t, alarms, 1)
-	require.Contains(s.t, alarms[0], getName(s.c)+": partition 0 is stopped")
+	if contradictions := s.GetRecord(0).Contradictions; contradictions[len(contradictions)-1].IsFromMarks {
+		require.Contains(s.t, alarms[0], "partition 0 is stopped, because it was recovered from logs that end below")
+	} else {
+		require.Contains(s.t, alarms[0], getName(s.c)+": partition 0 is stopped")
+	}
 	return diagnosis.Loss
 }
 
-// requireReportedDecrees requires that loss is exactly the decrees of writes.
+// requireReportedDecrees requires that loss is exactly the decrees of writes. A stop by marks extends it to the former decree limit.
 func (s *scenario) requireReportedDecrees(loss *api.Loss, writes []*sim.Call) {
 	s.t.Helper()
 	first, last := writes[0].Response, writes[len(writes)-1].Response
-	require.Equal(s.t, []any{first.Decree, last.Decree - 1, last.Decree, last.Ballot, recovery.SourceWitness},
+	end, source := last.Decree, recovery.SourceWitness
+	for _, found := range s.GetRecord(0).Contradictions {
+		if found.IsFromMarks && s.hasMarks() {
+			end, source = max(end, found.Last.Decree), recovery.SourceDecreeLimit
+		}
+	}
+	require.Equal(s.t, []any{first.Decree, last.Decree - 1, end, last.Ballot, source},
 		[]any{loss.FirstDecree, loss.CommittedThrough, loss.LastDecree, loss.LastBallot, loss.LastDecreeSource})
 }
 
 func TestIncident65ReturningCommittedWritesStopThePartition(t *testing.T) {
-	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
+	runWithAndWithoutMarks(t, func(s *scenario, _ bool) {
 		lost := s.loseWritesOnTwoDisks()
 		later := s.writeKeys(5)
 		s.startNodes(s.c)
@@ -83,11 +93,13 @@ func TestIncident65ReturningCommittedWritesStopThePartition(t *testing.T) {
 }
 
 func TestIncident65ContradictionOutlastsACrashBeforeItsReport(t *testing.T) {
-	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
+	runWithAndWithoutMarks(t, func(s *scenario, _ bool) {
 		lost := s.loseWritesOnTwoDisks()
 		interceptMessages(s, s.c.Address(), sim.Meta, sim.Drop, func(heartbeat *wire.Heartbeat) bool { return len(heartbeat.Contradictions) > 0 })
 		s.startNodes(s.c)
-		s.waitUntilHealthy()
+		if s.waitForWriteSet(s.a, s.b, s.c); !s.hasMarks() { // The marks on c stop the partition.
+			s.waitUntilHealthy()
+		}
 		s.cutPower(s.c)
 		s.restoreNetwork()
 		s.startNodes(s.c)
@@ -117,7 +129,7 @@ func TestIncident65DigestConflictStopsThePartitionAfterItsSealIsPruned(t *testin
 }
 
 func TestIncident65EarlierApprovalCoversNoLaterLoss(t *testing.T) {
-	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
+	runWithAndWithoutMarks(t, func(s *scenario, _ bool) {
 		s.cutPowerWithLostWrite(s.a)
 		s.startNodes(s.a)
 		s.approveLoss(0, s.requireUnproven(s.b, s.c).Loss)

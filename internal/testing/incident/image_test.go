@@ -93,7 +93,7 @@ func TestIncident48EmptyMountPointKeepsTheMarkOfTheDisk(t *testing.T) {
 
 // The disk of b lies after b has rejoined as a new generation. That is the one lie of that write set.
 func TestImageThatLosesItsCatchUpIsStillAWitness(t *testing.T) {
-	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
+	runWithAndWithoutMarks(t, func(s *scenario, _ bool) {
 		s.waitForIdleDisks()
 		image, generation := s.b.Disk.Snapshot(), s.getGeneration(s.b)
 		s.writeKey()
@@ -110,8 +110,7 @@ func TestImageThatLosesItsCatchUpIsStillAWitness(t *testing.T) {
 		s.cutPower(s.a, s.c)
 
 		s.startNodes(s.a, s.b)
-		s.waitForWriteSet(s.a, s.b)
-		s.requireSealAt(recovery.RuleTwoWitnesses, write)
+		s.recoverBesideRejoinedNode(s.b, write)
 		s.startNodes(s.c)
 		s.verifyLosslessRecovery()
 	})

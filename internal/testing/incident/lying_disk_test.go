@@ -1,10 +1,13 @@
 package incident
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
@@ -20,6 +23,41 @@ func (s *scenario) requireLoneWitness(node *sim.Node, write *sim.Call, waitingFo
 	require.False(s.t, witness.TailVerified)
 	require.Equal(s.t, write.Response.Decree-1, witness.Prepared)
 	s.requireUnboundedLoss(diagnosis.Loss, write.Response.Decree)
+}
+
+func (s *scenario) hasMarks() bool { return s.Config.Settings.MarkHolders > 0 }
+
+// requireSealBesideShortLogs requires a seal at write. Marks disqualify the lossy nodes, so the intact witness then needs its own.
+func (s *scenario) requireSealBesideShortLogs(write *sim.Call, lossy ...*sim.Node) api.Event {
+	s.t.Helper()
+	rule := recovery.RuleTwoWitnesses
+	if s.hasMarks() {
+		rule = recovery.RuleRemoteMark
+	}
+	seal := s.requireSealAt(rule, write)
+	for _, node := range lossy {
+		require.Equal(s.t, !s.hasMarks(), s.findSurvivor(seal.Evidence, node).Witness)
+	}
+	return seal
+}
+
+// recoverBesideRejoinedNode requires a seal at write, while a and b run. lossy had rejoined just before write, perhaps still without a
+// mark holder. If a mark disqualifies it, it may have lost the other's mark too, so c is started.
+func (s *scenario) recoverBesideRejoinedNode(lossy *sim.Node, write *sim.Call) {
+	s.t.Helper()
+	if s.hasMarks() {
+		s.Run(3 * time.Second)
+	}
+	if !slices.ContainsFunc(s.listAlarms(), lossy.HasMarkAlarm) {
+		s.waitForWriteSet(s.a, s.b)
+		s.requireSealAt(recovery.RuleTwoWitnesses, write)
+		return
+	}
+	s.startNodes(s.c)
+	s.waitUntilHealthy()
+	seal := s.getLastSeal()
+	require.Equal(s.t, getReceipt(write), *seal.RecoveryPoint)
+	require.False(s.t, s.findSurvivor(seal.Evidence, lossy).Witness)
 }
 
 func TestIncident02LastReplicaWithLostTailTruncatesNobody(t *testing.T) {
@@ -74,7 +112,7 @@ func TestIncident16NewGenerationIsNoSecondWitness(t *testing.T) {
 		"wiped":                      func(node *sim.Node, _ fault.Image) { node.Wipe() },
 		"restored from an older run": (*sim.Node).Restore,
 	}
-	runVariants(t, sim.Options{Configure: disableMarks}, replacements, func(s *scenario, replaceDisk func(*sim.Node, fault.Image)) {
+	runVariantsWithAndWithoutMarks(t, sim.Options{}, replacements, func(s *scenario, replaceDisk func(*sim.Node, fault.Image)) {
 		s.dropReplica(s.b)
 		image := s.b.Disk.Snapshot()
 		s.startNodes(s.b)
@@ -92,13 +130,13 @@ func TestIncident16NewGenerationIsNoSecondWitness(t *testing.T) {
 
 		s.startNodes(s.c)
 		s.waitUntilHealthy()
-		require.False(s.t, s.findSurvivor(s.requireSealAt(recovery.RuleTwoWitnesses, write).Evidence, s.b).Witness)
+		require.False(s.t, s.findSurvivor(s.requireSealBesideShortLogs(write, s.a).Evidence, s.b).Witness)
 		s.verifyLosslessRecovery()
 	})
 }
 
 func TestIncident24TailStaysUnverifiedAcrossRestarts(t *testing.T) {
-	runVariants(t, sim.Options{Configure: disableMarks}, verifiedShutdowns, func(s *scenario, shutDown shutdown) {
+	runVariantsWithAndWithoutMarks(t, sim.Options{}, verifiedShutdowns, func(s *scenario, shutDown shutdown) {
 		write := s.cutPowerWithLostWrite(s.a)
 		s.startNodes(s.a)
 		for range 2 {
@@ -110,15 +148,14 @@ func TestIncident24TailStaysUnverifiedAcrossRestarts(t *testing.T) {
 
 		s.startNodes(s.b)
 		s.waitForWriteSet(s.a, s.b)
-		s.requireSealAt(recovery.RuleTwoWitnesses, write)
+		s.requireSealBesideShortLogs(write, s.a)
 		// The assembly has verified the tail again.
 		s.verifySoleCopy(s.a)
 	})
 }
 
 func TestIncident25SealVoidsEntriesOfLostTruncation(t *testing.T) {
-	// A mark above its log would make a no witness, whatever the seal voids.
-	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
+	runWithAndWithoutMarks(t, func(s *scenario, _ bool) {
 		s.Isolate(s.a.Address())
 		voidWrites := []*sim.Call{s.sendWrite(s.a), s.sendWrite(s.a), s.sendWrite(s.a)}
 		beforeTruncation := s.waitForIdleDisks()
@@ -138,8 +175,7 @@ func TestIncident25SealVoidsEntriesOfLostTruncation(t *testing.T) {
 		s.startNodes(s.a)
 		s.requireLoneWitness(s.a, write, s.b, s.c)
 		s.startNodes(s.b)
-		s.waitForWriteSet(s.a, s.b)
-		s.requireSealAt(recovery.RuleTwoWitnesses, write)
+		s.recoverBesideRejoinedNode(s.a, write)
 		s.requireAbsent(voidWrites...)
 		s.requireDiscardedAtFailover(s.a, voidWrites...)
 		s.verifySoleCopy(s.a)
@@ -149,7 +185,7 @@ func TestIncident25SealVoidsEntriesOfLostTruncation(t *testing.T) {
 func TestIncident32LongestWitnessWins(t *testing.T) {
 	// Manual mode delays the recovery until all three have registered.
 	variants := map[string]bool{"answering first": false, "answering last": true}
-	runVariants(t, sim.Options{Manual: true, Configure: disableMarks}, variants, func(s *scenario, answersLast bool) {
+	runVariantsWithAndWithoutMarks(t, sim.Options{Manual: true}, variants, func(s *scenario, answersLast bool) {
 		write := s.cutPowerWithLostWrite(s.a, s.b)
 		s.requireStaysDead()
 		s.startNodes(s.a, s.b, s.c)
@@ -167,7 +203,7 @@ func TestIncident32LongestWitnessWins(t *testing.T) {
 		s.restoreNetwork()
 
 		s.waitForTool(tool)
-		seal := s.requireSealAt(recovery.RuleTwoWitnesses, write)
+		seal := s.requireSealBesideShortLogs(write, s.a, s.b)
 		for _, lossyNode := range []*sim.Node{s.a, s.b} {
 			require.Equal(s.t, write.Response.Decree-1, s.findSurvivor(seal.Evidence, lossyNode).Prepared)
 		}

@@ -72,6 +72,15 @@ func runVariants[Variant any](t *testing.T, options sim.Options, variants map[st
 	}
 }
 
+// runVariantsWithAndWithoutMarks is runVariants with the default mark holders, and with none. It sets options.Configure.
+func runVariantsWithAndWithoutMarks[Variant any](t *testing.T, options sim.Options, variants map[string]Variant, script func(*scenario, Variant)) {
+	t.Parallel()
+	for hasMarks, configure := range map[bool]func(*config.Settings){true: nil, false: disableMarks} {
+		options.Configure = configure
+		t.Run(fmt.Sprint("marks=", hasMarks), func(t *testing.T) { runVariants(t, options, variants, script) })
+	}
+}
+
 // runWithAndWithoutMarks is runScript with the default mark holders, and with none.
 func runWithAndWithoutMarks(t *testing.T, script func(s *scenario, hasMarks bool)) {
 	t.Parallel()

@@ -137,3 +137,20 @@ func TestMarkThatReturnsAfterTheSealStopsThePartition(t *testing.T) {
 		s.requireValues(later)
 	})
 }
+
+func TestApprovalOfAReturnedCopyCoversNoLaterMark(t *testing.T) {
+	runUndetectableRestores(t, markOptions, 3, func(s *scenario, writes []*sim.Call) {
+		s.serveWithoutWrite(writes[0])
+		interceptMessages(s, sim.Meta, s.c.Address(), sim.Deliver, func(sent *wire.Assignment) bool {
+			sent.Marks.Queries = nil
+			return false
+		})
+		s.startNodes(s.c)
+		approved := s.requireStopped(writes)
+		s.approveLoss(0, approved)
+		s.startNodes(s.findOutsider())
+		s.waitUntil("the partition is stopped", func() bool { return s.GetRecord(0).IsStopped() })
+		s.Run(quietPeriod)
+		require.Greater(s.t, s.diagnosePartition(0).Loss.LastDecree, approved.LastDecree)
+	})
+}

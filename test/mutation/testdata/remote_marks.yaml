@@ -166,3 +166,15 @@
   replacement: 'false'
   package: testing/incident
   test: TestGeneralOverloadRemovesNoMarkHolder
+- name: returned_writes_add_to_a_report_from_marks
+  file: model/contradiction.go
+  text: 'known.IsFromMarks && !known.Approved'
+  replacement: 'false && !known.Approved'
+  package: testing/incident
+  test: TestIncident65ReturningCommittedWritesStopThePartition
+- name: narrower_approval_covers_no_mark
+  file: model/contradiction.go
+  text: '!found.IsFromMarks && known.Approved'
+  replacement: 'known.Approved'
+  package: testing/incident
+  test: TestApprovalOfAReturnedCopyCoversNoLaterMark
