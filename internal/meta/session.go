@@ -143,6 +143,10 @@ func (l *Leader) HandleNodeMessage(connection Connection, message wire.Message) 
 		if isRegistered {
 			l.handleCommitReport(message)
 		}
+	case *wire.DeletionQuery:
+		if isRegistered {
+			l.answerDeletionQuery(session, message)
+		}
 	case *wire.ExitReport:
 		if isRegistered {
 			session.exit = *message

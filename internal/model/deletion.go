@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-//msgp:vartuple Deletion DeletionPart FilterSegment DeletedKeySet
+//msgp:vartuple Deletion FilterSegment DeletedKeySet
 
 // Deletion makes the keys of approved lost blocks absent. It is part of the record, so it binds every copy, however
 // stale, until the copy's checkpoint includes it.
@@ -31,19 +31,6 @@ type Deletion struct {
 	AppliesByFile bool
 	// KeySets tells any other checkpoint which keys are deleted. It lacks the files whose set was unreadable or too large.
 	KeySets []DeletedKeySet
-	// Parts lists the newest deletions that a summary replaces, with consecutive sequences. It needs DeletionPartsVersion.
-	Parts []DeletionPart
-}
-
-// DeletionPart is a Deletion without keys. A copy that has the tables of its blocks finds those in its own indexes.
-type DeletionPart struct {
-	Sequence       uint64
-	Blocks         []LostBlock
-	Checkpoint     Digest
-	Through        Decree
-	UsesFilter     bool
-	FilterSegments []FilterSegment
-	AppliesByFile  bool
 }
 
 // DeletedKeySet describes the keys that a deletion makes absent within the ranges of its blocks of File: those that Filter may
@@ -87,17 +74,11 @@ func (r *Record) ListApprovalsWithoutDeletion() []LostBlock {
 // IsSummary reports whether the deletion replaces several others.
 func (d Deletion) IsSummary() bool { return d.Checkpoint == Digest{} && !d.IsRetroactive }
 
-// ListPartsAfter returns the Parts of a summary that follow sequence, or nil if it lacks one of them.
-func (d Deletion) ListPartsAfter(sequence uint64) (deletions []Deletion) {
-	for _, part := range d.Parts {
-		if part.Sequence == sequence+1+uint64(len(deletions)) {
-			deletions = append(deletions, Deletion{
-				Sequence: part.Sequence, Blocks: part.Blocks, Checkpoint: part.Checkpoint, Through: part.Through,
-				UsesFilter: part.UsesFilter, FilterSegments: part.FilterSegments, AppliesByFile: part.AppliesByFile,
-			})
-		}
-	}
-	return deletions
+// ListUndescribedBlocks returns a copy of Blocks without those whose file has a key set.
+func (d Deletion) ListUndescribedBlocks() []LostBlock {
+	return slices.DeleteFunc(slices.Clone(d.Blocks), func(block LostBlock) bool {
+		return slices.ContainsFunc(d.KeySets, func(set DeletedKeySet) bool { return set.File == block.File })
+	})
 }
 
 // AddUpperBound returns the same keys as a range that has an End.

@@ -91,8 +91,8 @@ func (z *DeletedKeySet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
 	for za0001 := range z.Blocks {
@@ -124,14 +124,6 @@ func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.KeySets[za0004].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "KeySets", za0004)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
-	for za0005 := range z.Parts {
-		o, err = z.Parts[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Parts", za0005)
 			return
 		}
 	}
@@ -296,27 +288,6 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Parts")
-			return
-		}
-		if cap(z.Parts) >= int(zb0007) {
-			z.Parts = (z.Parts)[:zb0007]
-		} else {
-			z.Parts = make([]DeletionPart, zb0007)
-		}
-		for za0005 := range z.Parts {
-			bts, err = z.Parts[za0005].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Parts", za0005)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -343,198 +314,6 @@ func (z *Deletion) Msgsize() (s int) {
 	for za0004 := range z.KeySets {
 		s += z.KeySets[za0004].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Parts {
-		s += z.Parts[za0005].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *DeletionPart) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendUint64(o, z.Sequence)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
-	for za0001 := range z.Blocks {
-		o, err = z.Blocks[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Blocks", za0001)
-			return
-		}
-	}
-	o = msgp.AppendBytes(o, (z.Checkpoint)[:])
-	o = msgp.AppendUint64(o, uint64(z.Through))
-	o = msgp.AppendBool(o, z.UsesFilter)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.FilterSegments)))
-	for za0003 := range z.FilterSegments {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.FilterSegments[za0003].File.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "FilterSegments", za0003, "File")
-			return
-		}
-		o = msgp.AppendInt64(o, z.FilterSegments[za0003].Index)
-		o = msgp.AppendBytes(o, z.FilterSegments[za0003].Data)
-	}
-	o = msgp.AppendBool(o, z.AppliesByFile)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *DeletionPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sequence")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Blocks")
-			return
-		}
-		if cap(z.Blocks) >= int(zb0002) {
-			z.Blocks = (z.Blocks)[:zb0002]
-		} else {
-			z.Blocks = make([]LostBlock, zb0002)
-		}
-		for za0001 := range z.Blocks {
-			bts, err = z.Blocks[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Blocks", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = msgp.ReadExactBytes(bts, (z.Checkpoint)[:])
-		if err != nil {
-			err = msgp.WrapError(err, "Checkpoint")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Through")
-				return
-			}
-			z.Through = Decree(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.UsesFilter, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "UsesFilter")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FilterSegments")
-			return
-		}
-		if cap(z.FilterSegments) >= int(zb0004) {
-			z.FilterSegments = (z.FilterSegments)[:zb0004]
-		} else {
-			z.FilterSegments = make([]FilterSegment, zb0004)
-		}
-		for za0003 := range z.FilterSegments {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "FilterSegments", za0003)
-				return
-			}
-			for zb0005 > 0 {
-				bts, err = z.FilterSegments[za0003].File.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FilterSegments", za0003, "File")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.FilterSegments[za0003].Index, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FilterSegments", za0003, "Index")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.FilterSegments[za0003].Data, bts, err = msgp.ReadBytesBytes(bts, z.FilterSegments[za0003].Data)
-				if err != nil {
-					err = msgp.WrapError(err, "FilterSegments", za0003, "Data")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = SkipZeroField(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.AppliesByFile, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "AppliesByFile")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = SkipZeroField(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *DeletionPart) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Blocks {
-		s += z.Blocks[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0003 := range z.FilterSegments {
-		s += 1 + z.FilterSegments[za0003].File.Msgsize() + msgp.Int64Size + msgp.BytesPrefixSize + len(z.FilterSegments[za0003].Data)
-	}
-	s += msgp.BoolSize
 	return
 }
 

@@ -43,8 +43,8 @@ const (
 	WriteTimeoutVersion ClusterVersion = 4
 	// ExitReportVersion permits wire.ExitReport.
 	ExitReportVersion ClusterVersion = 4
-	// DeletionPartsVersion permits Deletion.Parts.
-	DeletionPartsVersion ClusterVersion = 4
+	// DeletionQueryVersion permits wire.DeletionQuery, and the metadata's copy of the deletions that a record has reduced.
+	DeletionQueryVersion ClusterVersion = 4
 )
 
 // Gates of released versions, which remain because they decide how stored data is read.

@@ -95,6 +95,8 @@ func (n *Node) HandleMetaMessage(message wire.Message) {
 		n.handleTask(message)
 	case *wire.SealedEnds:
 		n.handleSealedEnds(message)
+	case *wire.DeletionReply:
+		n.getOrEmptyReplica(message.Query.Partition).GetDeletions().HandleReply(message)
 	case *wire.VerifyTables:
 		n.getTableVerifier().RequestPartitions(message.Partitions, message.IsUrgent)
 	}

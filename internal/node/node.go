@@ -238,6 +238,9 @@ func (n *Node) Tick() {
 		n.env.MemoryShare = int(n.options.Settings.MemoryTableSize) / max(len(n.replicas), 1)
 		for _, r := range n.replicas {
 			r.Tick(now)
+			if query := r.GetDeletions().TakeQuery(now); query != nil {
+				n.driver.SendMeta(query)
+			}
 		}
 		n.tickMarks()
 		n.tickBudget(now)

@@ -37,6 +37,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[VerifyTables](), reflect.TypeFor[ExitReport](), reflect.TypeFor[SealedEnds](),
 	reflect.TypeFor[ArchiveProgress](),
 	reflect.TypeFor[HoldRequest](), reflect.TypeFor[HoldReply](), reflect.TypeFor[HeldLogRequest](), reflect.TypeFor[HeldLogReply](),
+	reflect.TypeFor[DeletionQuery](), reflect.TypeFor[DeletionReply](),
 }
 
 // preencoded is a message with the result of AppendMessage.

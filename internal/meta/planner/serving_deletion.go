@@ -13,8 +13,6 @@ import (
 const (
 	maxEarlierDeletionSize = 1 << 20
 	maxEarlierKeySetSize   = 256 << 10
-	// maxPartsSize bounds Deletion.Parts, at about 30,000 blocks.
-	maxPartsSize = 512 << 10
 )
 
 // maxReportedKeySize bounds the keys that a retroactive deletion takes from the history.
@@ -29,9 +27,6 @@ func (p *Planner) planDeletion(record *model.Record, primary *model.Copy) bool {
 	}
 	next := metastate.NewEpoch(record)
 	next.Deletions = append(summarizeDeletions(record.Deletions), *request.Deletion)
-	if summary := &next.Deletions[0]; summary.IsSummary() && p.Definition.HasVersion(model.DeletionPartsVersion) {
-		summary.Parts = listSummaryParts(record.Deletions, summary.Sequence)
-	}
 	if added := &next.Deletions[len(next.Deletions)-1]; added.IsRetroactive {
 		added.Blocks = addReportedKeys(added.Blocks, p.State.Partitions[record.Partition].GetEvents())
 	}
@@ -73,7 +68,7 @@ func (p *Planner) planApprovalEnd(record *model.Record) {
 }
 
 // summarizeDeletions returns a copy of deletions in which one summary replaces the oldest, if they are too large. Only a copy
-// that has missed one of those reads the summary, and for it the whole range of the summary is a lost block.
+// that has missed one of those reads the summary, and its whole range is a lost block unless the copy can fetch them.
 func summarizeDeletions(deletions []model.Deletion) []model.Deletion {
 	deletions = slices.Clone(deletions)
 	count := len(deletions)
@@ -100,27 +95,4 @@ func summarizeDeletions(deletions []model.Deletion) []model.Deletion {
 	covering.Keys = covering.Keys.AddUpperBound()
 	summary.Blocks = []model.LostBlock{covering}
 	return append([]model.Deletion{summary}, deletions[count:]...)
-}
-
-// listSummaryParts returns the Parts of a summary of deletions through lastSequence. Their sequences are consecutive.
-func listSummaryParts(deletions []model.Deletion, lastSequence uint64) (parts []model.DeletionPart) {
-	for _, part := range deletions {
-		switch {
-		case part.Sequence > lastSequence:
-		case part.IsSummary() || part.IsRetroactive:
-			parts = slices.Clone(part.Parts)
-		default:
-			parts = append(parts, model.DeletionPart{
-				Sequence: part.Sequence, Blocks: AcceptBlocks(&model.Record{}, part.Blocks), Checkpoint: part.Checkpoint, Through: part.Through,
-				UsesFilter: part.UsesFilter, FilterSegments: part.FilterSegments, AppliesByFile: part.AppliesByFile,
-			})
-		}
-	}
-	size := 0
-	for index := range slices.Backward(parts) {
-		if size += len(model.Append(nil, &parts[index])); size > maxPartsSize {
-			return parts[index+1:]
-		}
-	}
-	return parts
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // AddUnreadableKeys adds to loss, the report of decision or nil, what else its approval may leave unreadable: unverified tables, and
-// the range of a summary of deletions. The approval of a contradiction changes no data.
+// the ranges of the missed deletions that have no key set in record. The approval of a contradiction changes no data.
 func AddUnreadableKeys(loss *api.Loss, record *model.Record, decision *recovery.Decision) {
 	if loss == nil || decision.Loss.IsContradiction() {
 		return
@@ -17,9 +17,12 @@ func AddUnreadableKeys(loss *api.Loss, record *model.Record, decision *recovery.
 	loss.Tables = &api.TableVerification{
 		State: string(decision.TableState), TotalBytes: decision.Tables.TotalBytes, VerifiedBytes: decision.Tables.VerifiedBytes,
 	}
+	if decision.Problem == recovery.ProblemNone || !mayLackDeletions(record, decision) {
+		return
+	}
 	for _, deletion := range record.Deletions {
-		if deletion.IsSummary() && decision.Problem != recovery.ProblemNone && mayLackDeletions(record, decision) {
-			loss.KeyRanges = append(loss.KeyRanges, describeBlock(deletion.Blocks[0]))
+		for _, block := range deletion.ListUndescribedBlocks() {
+			loss.KeyRanges = append(loss.KeyRanges, describeBlock(block))
 		}
 	}
 }

@@ -103,7 +103,7 @@ func (r Reporter) ExplainDecision(record *model.Record, decision *recovery.Decis
 		reason += "; an approval restarts the partition EMPTY"
 	} else if slices.ContainsFunc(record.Deletions, model.Deletion.IsSummary) && mayLackDeletion {
 		reason += "; the best copy may have missed more deletions of approved blocks than the record lists, " +
-			"and unless it has their tables, the keys between those blocks would answer DAMAGED, with their values in quarantine"
+			"and unless the metadata has kept them, the keys between those blocks would answer DAMAGED, with their values in quarantine"
 	} else if record.HasApprovalWithoutDeletion() && mayLackDeletion {
 		reason += "; the decrees at risk may include the deletion of approved lost blocks, " +
 			"whose keys would then RETURN with their values in the best copy"

@@ -177,6 +177,9 @@ func (s *State) applyChange(change Change) {
 	}
 	partition := &s.Partitions[record.Partition]
 	if partition.Record != nil {
+		if s.Definition.HasVersion(model.DeletionQueryVersion) {
+			partition.keepEarlierDeletions(record)
+		}
 		for _, holder := range partition.Record.Copies {
 			// A run that registered after the previous record has never held a role in the partition.
 			node := s.GetNode(holder.Node)

@@ -90,6 +90,9 @@ type Partition struct {
 	History   History
 	// Donations lists the newest, oldest first.
 	Donations []model.Donation
+	// EarlierDeletions holds the deletions that Record has summarized, or whose key sets it has dropped. Any former disk may have
+	// missed them. It needs model.DeletionQueryVersion.
+	EarlierDeletions []model.Deletion
 }
 
 // SummarizeSurvivors returns what the history keeps of survivors.

@@ -298,8 +298,8 @@ func (z EventKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Partition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	if z.Record == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -320,6 +320,14 @@ func (z *Partition) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Donations[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Donations", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierDeletions)))
+	for za0002 := range z.EarlierDeletions {
+		o, err = z.EarlierDeletions[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierDeletions", za0002)
 			return
 		}
 	}
@@ -395,6 +403,27 @@ func (z *Partition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierDeletions")
+			return
+		}
+		if cap(z.EarlierDeletions) >= int(zb0004) {
+			z.EarlierDeletions = (z.EarlierDeletions)[:zb0004]
+		} else {
+			z.EarlierDeletions = make([]model.Deletion, zb0004)
+		}
+		for za0002 := range z.EarlierDeletions {
+			bts, err = z.EarlierDeletions[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierDeletions", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -418,6 +447,10 @@ func (z *Partition) Msgsize() (s int) {
 	s += msgp.Uint64Size + z.History.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Donations {
 		s += z.Donations[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.EarlierDeletions {
+		s += z.EarlierDeletions[za0002].Msgsize()
 	}
 	return
 }

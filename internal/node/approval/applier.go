@@ -98,7 +98,7 @@ func (a *Applier) advancePhase() bool {
 			a.phase = phaseIdle
 		}
 		return false
-	case a.checkpoints.IsInBackoff() || a.installer.IsSwitching():
+	case a.checkpoints.IsInBackoff() || a.installer.IsSwitching() || a.deletions.IsFetching():
 	case hasDeletions && !a.deletions.HasInapplicableDeletion():
 		a.checkpoints.StartFlush(a.replica.GetManifest())
 	case hasDeletions || a.installer.HasPending():

@@ -27,10 +27,9 @@ func (s *Set) ApplyDeletions(request *engine.BuildRequest) {
 }
 
 func (s *Set) addMissedDeletion(request *engine.BuildRequest, pending deletion) {
-	undescribed := slices.Clone(pending.blocks)
+	undescribed := model.Deletion{Blocks: pending.blocks, KeySets: pending.keySets}.ListUndescribedBlocks()
 	for _, set := range pending.keySets {
 		blocks := slices.DeleteFunc(slices.Clone(pending.blocks), func(block model.LostBlock) bool { return block.File != set.File })
-		undescribed = slices.DeleteFunc(undescribed, func(block model.LostBlock) bool { return block.File == set.File })
 		if request.Readable == nil {
 			request.Readable = s.GetReadManifest()
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 )
 
-// maxDeletionSize bounds the encoding of one deletion, which stays in the record, and maxKeySetSize that of its key sets.
+// maxDeletionSize bounds the encoding of one deletion, which stays in the record, and maxKeySetSize separately that of its key sets.
 const maxDeletionSize, maxKeySetSize = 256 << 10, 128 << 10
 
 // PrepareDeletion calls done with a deletion of blocks from the present checkpoint. It may be nil if that checkpoint changes meanwhile.
@@ -20,8 +20,7 @@ func (s *Set) PrepareDeletion(blocks []model.LostBlock, done func(*model.Deletio
 		}
 		deletion := s.newDeletion(blocks, segments)
 		readable := table.HideLostBlocks(manifest, deletion.Blocks, getGapKind(deletion), deletion.FilterSegments...)
-		maxSize := min(maxKeySetSize, maxDeletionSize-len(model.Append(nil, deletion)))
-		s.env.Tables.DescribeDeletedKeys(s.partition, readable, deletion.Blocks, maxSize, func(sets []model.DeletedKeySet) {
+		s.env.Tables.DescribeDeletedKeys(s.partition, readable, deletion.Blocks, maxKeySetSize, func(sets []model.DeletedKeySet) {
 			deletion.KeySets = sets
 			done(deletion, nil)
 		})

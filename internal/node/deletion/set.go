@@ -6,6 +6,8 @@
 // A replica whose checkpoint lacks the block's file refuses the keys of the deletion's key set while it fetches the tables of its
 // pending install. If it has none, or no copy supplies them, its flush deletes those keys. Without a key set it refuses the
 // block's whole range, and its flush makes that a new lost block.
+//
+// A record holds only the newest deletions whole. A server that has missed others first fetches them from the metadata leader.
 package deletion
 
 import (
@@ -26,6 +28,7 @@ type Set struct {
 	replica   component.View
 	installer *install.Installer
 	cache     deletionCache
+	fetch     fetchState
 }
 
 // NewSet returns the set of replica.
@@ -68,6 +71,8 @@ type deletionCache struct {
 	record    *model.Record
 	manifest  *model.Manifest
 	deletions []deletion
+	// unansweredSequence is the first deletion to fetch, or 0.
+	unansweredSequence uint64
 	// readable, unless it is nil, is the result of GetReadManifest while FindCommittedInstall returns installed.
 	readable, installed *model.Manifest
 }
@@ -77,9 +82,14 @@ func (s *Set) listDeletions() []deletion {
 	cache, record, own := &s.cache, s.replica.GetRecord(), s.replica.GetManifest()
 	if cache.record != record || cache.manifest != own {
 		*cache = deletionCache{record: record, manifest: own}
+		if s.fetch.answers != nil && (s.fetch.ballot != record.Ballot || own.DeletionSequence+1 >= record.GetNextDeletionSequence()) {
+			s.fetch = fetchState{}
+		}
 		for _, stored := range record.Deletions {
 			if stored.Sequence > own.DeletionSequence {
-				cache.deletions = s.appendDeletion(cache.deletions, &stored)
+				for _, missed := range s.expandDeletion(&stored) {
+					cache.deletions = s.appendDeletion(cache.deletions, &missed)
+				}
 			}
 		}
 	}
@@ -93,18 +103,10 @@ func (s *Set) appendDeletion(deletions []deletion, stored *model.Deletion) []del
 	if stored.IsRetroactive {
 		return s.appendUnrecordedDeletions(deletions, stored.Blocks, stored.Through)
 	}
-	missed, bounds := []model.Deletion{*stored}, model.KeyRange{}
-	if parts := stored.ListPartsAfter(s.replica.GetManifest().DeletionSequence); parts != nil &&
-		!slices.ContainsFunc(parts, func(part model.Deletion) bool { return !s.isApplicable(&part) }) {
-		missed, bounds = parts, stored.Blocks[0].Keys
-	}
-	for _, part := range missed {
-		deletions = append(deletions, deletion{
-			blocks: part.Blocks, through: part.Through, isApplicable: s.isApplicable(&part), kind: getGapKind(&part), bounds: bounds,
-			segments: part.FilterSegments, keySets: part.KeySets,
-		})
-	}
-	return deletions
+	return append(deletions, deletion{
+		blocks: stored.Blocks, through: stored.Through, isApplicable: s.isApplicable(stored), kind: getGapKind(stored),
+		segments: stored.FilterSegments, keySets: stored.KeySets,
+	})
 }
 
 // isApplicable reports whether the checkpoint shows which keys stored deletes.

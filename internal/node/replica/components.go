@@ -7,6 +7,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/approval"
 	"github.com/pinecrest-freight/salvor/internal/node/checkpoint"
+	"github.com/pinecrest-freight/salvor/internal/node/deletion"
 	"github.com/pinecrest-freight/salvor/internal/node/salvage"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
@@ -119,3 +120,6 @@ func (o owner) RequestSalvageEntries(donor model.NodeID, after, through model.De
 
 func (o owner) ScheduleChanges() { o.env.ScheduleChanges(o.Replica) }
 func (o owner) IsDeleting() bool { return o.primary != nil && o.primary.applier.IsDeleting() }
+
+// GetDeletions returns the deletions that the checkpoint does not include.
+func (r *Replica) GetDeletions() *deletion.Set { return &r.deletions }

@@ -33,17 +33,32 @@ func (s *scenario) missSummarizedDeletions(hasTables bool) (damagedCount int) {
 	s.approveLostBlocks()
 	s.Run(20 * time.Second)
 	require.True(s.t, s.GetRecord(0).Deletions[0].IsSummary())
+
+	// C becomes the primary before it gets an answer.
+	s.ElectLeader()
+	replyCount := 0
+	interceptMessages(s, sim.Meta, s.c.Address(), sim.Drop, func(*wire.DeletionReply) bool {
+		if !s.GetRecord(0).Sealed {
+			replyCount++
+		}
+		return replyCount <= 2
+	})
 	return s.requireNoWrongAnswerFromC(writes)
 }
 
 func TestCopyBehindASummaryOfDeletionsServesEveryIntactKey(t *testing.T) {
 	t.Parallel()
-	runScenario(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) { require.Zero(s.t, s.missSummarizedDeletions(true)) })
+	for _, hasTables := range []bool{false, true} {
+		runScenario(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+			require.Zero(s.t, s.missSummarizedDeletions(hasTables), "hasTables=%v", hasTables)
+			require.Nil(s.t, s.diagnosePartition(0).Loss)
+		})
+	}
 }
 
 func TestCopyBehindASummaryOfDeletionsAnswersNothingWrong(t *testing.T) {
 	t.Parallel()
-	runScenario(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+	runScenario(t, sim.Options{Configure: keepEntriesInLog, Version: model.DeletionQueryVersion - 1}, func(s *scenario) {
 		knownbug.ExpectSymptom(s.t, 154, s.missSummarizedDeletions(false) > 0, "intact keys in the range of a summary of deletions answer DAMAGED")
 	})
 }
@@ -63,6 +78,7 @@ func (s *scenario) requireNoWrongAnswerFromC(writes []*sim.Call) (damagedCount i
 	require.Contains(s.t, diagnosis.Reason, "would answer DAMAGED")
 	s.approveLoss(0, diagnosis.Loss)
 	s.waitUntilHealthy()
+	s.waitUntil("C has every deletion", func() bool { return !s.c.GetReplica(0).GetDeletions().IsFetching() })
 	s.Run(2 * observationPeriod)
 	for _, write := range absent {
 		require.False(s.t, s.Get(write.Key).Response.Found)

@@ -46,15 +46,21 @@
   replacement: 'false'
   package: operator/triage
   test: TestKeyFileWithoutAFormatRefusesOtherFormats
-- name: copy_applies_the_parts_of_a_summary
-  file: meta/planner/serving_deletion.go
-  text: 'summary.Parts = listSummaryParts(record.Deletions, summary.Sequence)'
+- name: metadata_keeps_summarized_deletions
+  file: meta/state/state.go
+  text: 'partition.keepEarlierDeletions(record)'
+  replacement: ''
+  package: testing/incident
+  test: TestCopyBehindASummaryOfDeletionsServesEveryIntactKey
+- name: flush_awaits_fetched_deletions
+  file: node/approval/applier.go
+  text: ' || a.deletions.IsFetching()'
   replacement: ''
   package: testing/incident
   test: TestCopyBehindASummaryOfDeletionsServesEveryIntactKey
 - name: report_covers_a_summary_of_deletions
   file: meta/report/damage.go
-  text: 'deletion.IsSummary() && decision.Problem'
-  replacement: 'false && decision.Problem'
+  text: '!mayLackDeletions(record, decision)'
+  replacement: 'true'
   package: testing/incident
   test: TestCopyBehindASummaryOfDeletionsAnswersNothingWrong

@@ -8,16 +8,17 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/node/component"
 )
 
-// View is a component.View of partition 0, without a role.
+// View is a component.View of partition 0.
 type View struct {
 	Record    *model.Record
 	Manifest  *model.Manifest
 	Entries   []model.Entry
 	Committed model.Decree
+	Grant     model.Copy
 }
 
 func (*View) GetPartition() model.PartitionID    { return 0 }
-func (*View) GetGrant() model.Copy               { return model.Copy{} }
+func (v *View) GetGrant() model.Copy             { return v.Grant }
 func (*View) GetBallot() model.Ballot            { return 0 }
 func (v *View) GetRecord() *model.Record         { return v.Record }
 func (v *View) GetManifest() *model.Manifest     { return v.Manifest }

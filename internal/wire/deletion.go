@@ -1,0 +1,21 @@
+package wire
+
+import "github.com/pinecrest-freight/salvor/internal/model"
+
+//msgp:vartuple DeletionQuery DeletionReply
+
+// DeletionQuery asks the metadata leader for a deletion that the record has summarized, or whose key sets it has dropped. It needs
+// model.DeletionQueryVersion.
+type DeletionQuery struct {
+	Partition model.PartitionID
+	Sequence  uint64
+	// Ballot is that of the node's record. A forced rebuild can use a Sequence again, under a later ballot.
+	Ballot model.Ballot
+}
+
+// DeletionReply answers Query.
+type DeletionReply struct {
+	Query DeletionQuery
+	// Deletion is nil if the metadata has no more than the record.
+	Deletion *model.Deletion
+}
