@@ -45,6 +45,21 @@ func TestKeyExpiresOnTime(t *testing.T) {
 	})
 }
 
+// A forced rebuild may hear none of the holders of the entry with the time.
+func TestKeyExpiresOnlyByATimeOnTheDiskOfItsServer(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write := s.writeExpiringKey(time.Second)
+		s.waitForIdleDisks()
+		s.a.StallDisk(3 * time.Second)
+		s.Run(1500 * time.Millisecond)
+		read := s.Send(s.a.ID, wire.OperationGet, write.Key)
+		s.requireNever(time.Second, "the read shows the expiry", read.IsOK)
+		require.NotZero(s.t, s.GetState().Time)
+		s.Run(time.Second)
+		s.requireAbsent(write)
+	})
+}
+
 func TestExpiredKeyNeverReturnsWhenAllClocksGoBack(t *testing.T) {
 	variants := map[string]func(*scenario){
 		"same primary": func(s *scenario) { s.Run(2 * observationPeriod) },

@@ -56,7 +56,7 @@
   text: 'min(state.received, state.durable)'
   replacement: 'state.received'
   package: testing/incident
-  test: TestExpiredKeyNeverReturnsWhenAllClocksGoBack
+  test: TestKeyExpiresOnlyByATimeOnTheDiskOfItsServer
 - name: due_key_awaits_the_time
   file: kv/expiry.go
   text: 'if expiresAt == 0 || committed.HasPassed(expiresAt) {'
