@@ -102,6 +102,7 @@ func TestDrainedPrimaryGivesWayToADecommissionedBackup(t *testing.T) {
 		for _, node := range s.Nodes {
 			if s.GetRecord(0).FindCopy(node.ID) == nil {
 				node.Kill() // No new copy joins.
+				s.waitUntil("the node is down", func() bool { return !s.GetLeader().GetStatus().Nodes[node.ID].Alive })
 			}
 		}
 		s.decommissionNode(s.b)
