@@ -191,3 +191,7 @@ does, because a mark waits behind its holder's backlog. That needs admission by 
 
 **A bound is no finding.** The range from a refuted proof ends at the decree limit, so it contained the writes of any copy that returned later, and the report dropped their keys and committed
 decrees. The tests of incident 65 showed that, but had been changed to run without marks. In the other direction, the approval of a returned copy's shorter range hid the marks. Neither covers the other now.
+
+**Holders differ.** A random schedule stopped a partition inside the fault model. A lying disk ended at record 155, and its three marks were 142, 155 and 156. Each acknowledgement awaits every
+holder, so the seal from the first was right. The proof of a lone witness now also lists the holders whose marks it reached, and falls only if their logs have missed a mark too.
+If such a holder is rolled back and no mark shows that, the evidence equals that of a slow holder, and only a returning copy stops the partition.

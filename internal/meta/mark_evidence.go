@@ -19,6 +19,7 @@ type markQuery struct {
 	run        *model.MarkedRun
 	holder     model.Member
 	isAnswered bool
+	verdict    recovery.MarkVerdict
 }
 
 // markEvidence holds what the mark holders have told this leader.
@@ -34,6 +35,10 @@ const grantListInterval = 10 * time.Second
 
 func (e *markEvidence) isAnswered(grant model.GrantID) bool {
 	return e.queries[grant] != nil && e.queries[grant].isAnswered
+}
+
+func (e *markEvidence) isReached(grant model.GrantID) bool {
+	return e.queries[grant] != nil && e.queries[grant].verdict == recovery.MarkReached
 }
 
 // forgetRemovedRuns deletes the answers about the runs that state no longer has.
@@ -112,8 +117,8 @@ func (l *Leader) handleMarkAnswers(session *session, answers []model.RemoteMark)
 		if query == nil || query.holder.Node != session.node || !l.state.HasGeneration(query.holder) {
 			continue
 		}
-		query.isAnswered = true
 		verdict := recovery.JudgeMark(query.run, mark)
+		query.isAnswered, query.verdict = true, verdict
 		if verdict <= l.marks.verdicts[query.run.Run] {
 			continue
 		}

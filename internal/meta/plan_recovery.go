@@ -13,7 +13,8 @@ func (l *Leader) newPlanner() planner.Planner {
 	return planner.Planner{Cluster: planner.Cluster{
 		Clock: l.driver, GetCorrectedWallTime: l.getCorrectedWallTime, State: l.state, StartedAt: l.startedAt, GetBallotBase: l.getBallotBase,
 		IsImpaired: l.isImpaired, IsCutOff: l.detector.IsCutOff, CanStoreEntries: l.canStoreEntries, MayBePrimary: l.mayBePrimary,
-		LacksCopy: l.lacksCopy, IsNewCopy: l.isNewCopy, ListUnheardHolders: l.listUnheardHolders, MayMissMark: l.mayMissMark,
+		LacksCopy: l.lacksCopy, IsNewCopy: l.isNewCopy, ListUnheardHolders: l.listUnheardHolders,
+		MayMissMark: l.mayMissMark, IsMarkReached: l.marks.isReached,
 		MayRecover: l.mayRecover, IsRecoveringMany: l.isRecoveringMany,
 		GrantRole: l.grantRole, PlanNewCopy: l.planNewCopy, PlanLearners: l.planLearners, IsDraining: l.isDraining, FindRunFailure: l.findRunFailure,
 		DescribeImpairment: func(node model.NodeID) string { return l.DescribeImpairment(l.detector.GetVerdict(node)) },

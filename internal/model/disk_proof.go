@@ -4,6 +4,7 @@ package model
 
 // DiskProof describes a seal whose witnesses had all restarted, for as long as remote marks may disqualify each of them.
 type DiskProof struct {
+	// Witnesses has, after a lone witness, the holders of the marks that its log has reached.
 	Witnesses []WitnessRun
 	// Decrees is what the primary of Ballot was allowed to assign after the sealed position, between FromTime and ToTime.
 	Ballot           Ballot

@@ -12,9 +12,29 @@ func (p *Planner) addDiskProof(record, next *model.Record, decision *recovery.De
 	if !p.Definition.HasVersion(model.MarkEvidenceVersion) {
 		return
 	}
-	if proof := recovery.NewDiskProof(record, decision, next.LastSeal().Time); proof != nil && p.mayBeRefuted(proof) {
+	proof := recovery.NewDiskProof(record, decision, next.LastSeal().Time)
+	if proof == nil {
+		return
+	}
+	if len(proof.Witnesses) == 1 {
+		proof.Witnesses = append(proof.Witnesses, p.listReachedHolders(proof.Witnesses[0])...)
+	}
+	if p.mayBeRefuted(proof) {
 		next.DiskProofs = append(slices.Clip(record.DiskProofs), *proof)
 	}
+}
+
+// listReachedHolders returns the runs that hold a mark which the log of witness reaches. Each acknowledgement has awaited them, so
+// a higher mark shows only unacknowledged writes to be lost, unless their disks have lost writes too.
+func (c *Cluster) listReachedHolders(witness model.WitnessRun) (runs []model.WitnessRun) {
+	if run := c.State.GetNode(witness.Node).FindMarkedRun(witness.Run); run != nil {
+		for _, holder := range run.Holders {
+			if c.IsMarkReached(holder.Grant) {
+				runs = append(runs, model.WitnessRun{Node: holder.Member.Node, Run: holder.Run})
+			}
+		}
+	}
+	return runs
 }
 
 // PruneDiskProofs removes from next the proofs that no mark can refute any more, and those that have stopped the partition.

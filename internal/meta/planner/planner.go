@@ -50,6 +50,7 @@ type Cluster struct {
 	DescribeImpairment func(model.NodeID) string
 	ListUnheardHolders func(*model.MarkedRun) []model.MarkHolder
 	MayMissMark        func(*model.MarkedRun) bool
+	IsMarkReached      func(model.GrantID) bool
 	// GrantRole gives role to the live copies that the rebuild admits. PlanNewCopy queues a request for a new copy with the
 	// rebuild, or adds the admitted one. Both report whether they changed next.
 	GrantRole   func(next *model.Record, role model.Role) bool

@@ -178,3 +178,9 @@
   replacement: 'known.Approved'
   package: testing/incident
   test: TestApprovalOfAReturnedCopyCoversNoLaterMark
+- name: reached_mark_outlasts_a_higher_one
+  file: meta/planner/3_seal_disk_proofs.go
+  text: 'c.IsMarkReached(holder.Grant)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestLateMarkOfAnUnacknowledgedWriteStopsNothing
