@@ -5,17 +5,21 @@ directory=$(mktemp -d)
 readonly directory
 export SALVOR_CLUSTER=$directory/cluster.yaml
 direct_pids=()
-trap '"$salvor" local down --dir "$directory" >/dev/null; kill "${direct_pids[@]}" 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
+trap 'run_local down; stop_processes; remove_directory' EXIT
+
+remove_directory() {
+	if mountpoint -q "$directory/volume"; then umount "$directory/volume"; fi
+	rm -rf "$directory"
+}
 
 # run_local COMMAND ARGUMENT... runs `salvor local` on the cluster.
 run_local() { "$salvor" local "$1" --dir "$directory" "${@:2}" >/dev/null; }
 
-# restart_without_fault_layer replaces the local cluster's processes by ones that this script starts. Nodes get NODE_FLAG.
-restart_without_fault_layer() {
-	run_local down
+# start_processes PATTERN starts the members and nodes whose names match the glob, without the fault layer. Nodes get NODE_FLAG.
+start_processes() {
 	local data name node_directories=("$directory"/n*/data)
 	local thread_count=${NODE_THREADS:-$(($(nproc) / ${#node_directories[@]}))}
-	for data in "$directory"/[mn]*/data; do
+	for data in "$directory"/$1/data; do
 		name=$(basename "$(dirname "$data")")
 		if [[ $name == m* ]]; then
 			"$salvor" meta --cluster "$SALVOR_CLUSTER" --name "$name" --data-dir "$data" &>>"$directory/$name/log" &
@@ -25,6 +29,19 @@ restart_without_fault_layer() {
 		fi
 		direct_pids+=($!)
 	done
+}
+
+# stop_processes ends the processes in direct_pids gracefully.
+stop_processes() {
+	kill "${direct_pids[@]}" 2>/dev/null || true
+	wait
+	direct_pids=()
+}
+
+# restart_without_fault_layer replaces the local cluster's processes by ones that this script starts.
+restart_without_fault_layer() {
+	run_local down
+	start_processes '[mn]*'
 	until "$salvor" status &>/dev/null; do sleep 0.1; done
 }
 
@@ -35,7 +52,7 @@ run_uniform_writes() {
 
 # wait_until_healthy PARTITIONS
 wait_until_healthy() {
-	until "$salvor" status --json | grep -q "\"healthy\":$1,"; do sleep 0.1; done
+	until "$salvor" status --json 2>/dev/null | grep -q "\"healthy\":$1,"; do sleep 0.1; done
 }
 
 # list_pids PATTERN prints the IDs of the cluster's processes whose names match PATTERN.

@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
-# Usage: bench/large-partition.sh MEGABYTES
-# Takes one partition of that size on three nodes through a power cut, a merge of damaged copies, a catch-up after
-# writes that make a merge due, and a rebuild. The rebuilt copy must have a recorded 2% of the writes.
-# The disk needs 6 times MEGABYTES. It needs redis-cli.
-source "$(dirname "$0")/cluster.sh"
+# Usage: [SALVOR=BINARY] bench/large-partition.sh MEGABYTES
+# Takes one partition of that size, on three nodes with TLS, through a full merge beside 2,250 writes/s, uncached reads, a power
+# cut, a merge of damaged copies, a catch-up after writes that make a merge due, and a rebuild. The partition starts with values
+# of 256 B. The missed writes have 16 KiB. The rebuilt copy must have a sample of the former and a recorded 2% of the latter.
+# No byte is shared, but the partition has the nodes' caches and memory tables to itself. The faults run over the fault layer.
+# The disk needs 4.5 times MEGABYTES. It needs redis-cli.
+source "$(dirname "$0")/dataset.sh"
 readonly megabytes=$1 value_size=16384 load_rate=${LOAD_MB_PER_SECOND:-100}
 load_count=0
 
@@ -21,18 +23,6 @@ write_megabytes() {
 	"$salvor" checkpoint >/dev/null
 }
 
-get_table_megabytes() { { du -sb "$directory/$1/data/tables" 2>/dev/null || true; } | awk '{size = $1} END {printf "%.0f", size / 1e6}'; }
-
-list_tables() { ls -s "$directory"/n*/data/tables 2>&1 || true; }
-
-wait_for_merges() {
-	local listing=
-	until [[ $listing == "$(list_tables)" ]]; do
-		listing=$(list_tables)
-		sleep 3
-	done
-}
-
 # get_copied_megabytes waits for the nodes' next reports.
 get_copied_megabytes() {
 	sleep 1
@@ -46,30 +36,31 @@ start_and_wait() {
 	local port start
 	port=$(get_port "$1") start=$(get_time)
 	run_local start "${@:2}"
-	until [[ $(redis-cli -p "$port" SET probe 1 2>/dev/null) == OK ]]; do sleep 0.01; done
+	until [[ $(redis-cli --tls --cacert "$directory/cluster-credentials/ca.crt" -p "$port" SET probe 1 2>/dev/null) == OK ]]; do sleep 0.01; done
 	calculate "$(get_time) - $start"
 }
 
-run_local up --nodes 3 --racks 3 --partitions 1
-write_megabytes "$((megabytes * 60 / 100))"
-wait_for_merges
-
-# n2 misses 25% of the data, and returns as the only second copy.
-run_local stop n2
-size_before=$(get_table_megabytes n0)
-write_megabytes "$((megabytes * 25 / 100))"
-wait_for_merges
-missed=$(($(get_table_megabytes n0) - size_before))
-run_local stop n1
-copied_before=$(get_copied_megabytes)
-seconds=$(start_and_wait n0 n2)
-echo "catch-up: missed $missed MB, moved $(calculate "$(get_copied_megabytes) - $copied_before" 0) MB, writable in $seconds s"
-run_local start n1
+create_cluster 3 1
+REDISCLI_AUTH=$(<"$directory/cluster-credentials/client.password")
+export REDISCLI_AUTH
+# The full merge drops the replaced records of the newer runs, which are 19% of the oldest.
+run_dataset generate -megabytes "$((megabytes * 119 / 100))" -merge-due
+install_private_tables -merge-due
+evict_tables
+start_processes '[mn]*'
 wait_until_healthy 1
-write_megabytes "$((megabytes * 15 / 100))"
+start_merges
+measure_load "SET in a full merge" -operation set -rate 2250 -cycles 1 -duration 30m
 wait_for_merges
 echo "tables: $(get_table_megabytes n0) MB on each node"
+measure_load "SET after it" -operation set -rate 2250
+evict_tables
+measure_load "GET, evicted tables" -rate 2000 -duration 5s
 
+stop_processes
+run_local start all
+wait_until_healthy 1
+run_dataset load -operation set -rate 2250 -duration 1s >/dev/null
 run_local power-cut nodes --torn
 echo "power cut: writable in $(start_and_wait n0 nodes) s"
 wait_until_healthy 1
@@ -82,6 +73,20 @@ start=$(get_time)
 result=$("$salvor" scrub 2>/dev/null)
 echo "damaged copies: writable in $seconds s, scrub in $(calculate "$(get_time) - $start") s: $result"
 
+# n2 misses 25% of the data, and returns as the only second copy.
+"$salvor" checkpoint >/dev/null
+run_local stop n2
+missed=$((megabytes * 25 / 100))
+write_megabytes "$missed"
+wait_for_merges
+run_local stop n1
+copied_before=$(get_copied_megabytes)
+seconds=$(start_and_wait n0 n2)
+echo "catch-up: missed $missed MB, moved $(calculate "$(get_copied_megabytes) - $copied_before" 0) MB, writable in $seconds s"
+run_local start n1
+wait_until_healthy 1
+wait_for_merges
+
 run_local kill n2
 run_local wipe n2
 copied_before=$(get_copied_megabytes) start=$(get_time)
@@ -93,3 +98,4 @@ echo "rebuild: moved $(calculate "$(get_copied_megabytes) - $copied_before" 0) M
 # The rebuilt copy answers the final reads.
 run_local stop n0 n1
 "$salvor" check "$directory"/history* --cluster "$SALVOR_CLUSTER" 2>/dev/null
+run_dataset load -duration 2s >/dev/null
