@@ -18,12 +18,13 @@ const (
 )
 
 // newQuorumSet returns the set of the nodes of definition that are not decommissioned, or are still leaving.
+// Only the former decide the quorum, so the latter may stop as soon as they have no copy.
 func (l *Leader) newQuorumSet(definition *model.Definition) model.QuorumSet {
 	proposedRacks := make(map[model.NodeID]string)
 	for _, address := range l.command.Addresses {
 		proposedRacks[address.Node] = address.Rack
 	}
-	var nodes []model.RosterNode
+	var nodes, staying []model.RosterNode
 	for index, name := range definition.NodeNames {
 		stored, rack := l.state.GetNode(model.NodeID(index)), proposedRacks[model.NodeID(index)]
 		if stored.Address.Name != "" {
@@ -31,9 +32,28 @@ func (l *Leader) newQuorumSet(definition *model.Definition) model.QuorumSet {
 		}
 		if name != "" && (!stored.Decommissioned || l.isLeaving(model.NodeID(index))) {
 			nodes = append(nodes, model.RosterNode{Name: name, Rack: rack})
+			if !stored.Decommissioned {
+				staying = append(staying, nodes[len(nodes)-1])
+			}
 		}
 	}
-	return model.NewQuorumSet(nodes, definition.Settings.ConfirmationQuorum)
+	return model.NewQuorumSet(staying, definition.Settings.ConfirmationQuorum).ReplaceNodes(nodes)
+}
+
+// newNextQuorumSet returns the successor of current. The default quorum rises, or gains a rack cap, only while most nodes run.
+// With fewer no rebuild could be proven, and the failure of one more node could stop the writes.
+func (l *Leader) newNextQuorumSet(current model.QuorumSet) model.QuorumSet {
+	next, liveCount := l.newQuorumSet(l.state.Definition), 0
+	for _, node := range next.Nodes {
+		if l.findSession(node.Name).isLive() {
+			liveCount++
+		}
+	}
+	isStricter := next.Quorum > current.Quorum || next.RackCap != 0 && current.RackCap == 0
+	if isStricter && 2*liveCount <= len(next.Nodes) && l.cluster.Settings.ConfirmationQuorum == 0 {
+		return current.ReplaceNodes(next.Nodes)
+	}
+	return next
 }
 
 // isLeaving reports whether a decommissioned node of the roster still runs and has a copy. Writes may then depend on it.
@@ -113,7 +133,7 @@ func (l *Leader) maintainRoster() {
 	}
 	next := &model.Roster{Current: stored.Current}
 	if stored.Former == nil {
-		next = &model.Roster{Current: l.newQuorumSet(l.state.Definition), Former: &stored.Current}
+		next = &model.Roster{Current: l.newNextQuorumSet(stored.Current), Former: &stored.Current}
 	}
 	if (next.Former == nil || !next.Current.IsEqual(next.Former)) && l.canConfirm(next) {
 		l.command.Roster = next

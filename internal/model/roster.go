@@ -50,8 +50,7 @@ func GetDefaultQuorum(nodeCount int) int {
 
 // NewQuorumSet returns the set of nodes. A nonzero override replaces the default quorum, and has no rack cap.
 func NewQuorumSet(nodes []RosterNode, override QuorumSize) QuorumSet {
-	set := QuorumSet{Quorum: GetDefaultQuorum(len(nodes))}
-	set.Nodes = slices.SortedFunc(slices.Values(nodes), func(a, b RosterNode) int { return cmp.Compare(a.Name, b.Name) })
+	set := QuorumSet{Quorum: GetDefaultQuorum(len(nodes))}.ReplaceNodes(nodes)
 	if override != 0 {
 		set.Quorum = max(MinQuorum, min(int(override), len(nodes)))
 		return set
@@ -66,6 +65,12 @@ func NewQuorumSet(nodes []RosterNode, override QuorumSize) QuorumSet {
 		set.Quorum, set.RackCap = 2*rackCap, rackCap
 	}
 	return set
+}
+
+// ReplaceNodes returns the set of nodes that has the quorum and the rack cap of s.
+func (s QuorumSet) ReplaceNodes(nodes []RosterNode) QuorumSet {
+	s.Nodes = slices.SortedFunc(slices.Values(nodes), func(a, b RosterNode) int { return cmp.Compare(a.Name, b.Name) })
+	return s
 }
 
 // FindRack returns the rack of the named node, and whether the set has that node.

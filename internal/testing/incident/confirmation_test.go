@@ -193,6 +193,35 @@ func TestQuorumRisesOnlyOnceEnoughNodesRun(t *testing.T) {
 	})
 }
 
+func TestDefaultQuorumRisesOnlyWhileMostNodesRun(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 9, Configure: disableMarks}, func(s *scenario) {
+		others := s.listNodesExcept(s.a, s.b, s.c)
+		s.killNodes(others...)
+		s.decommissionNode(others[0])
+		s.Run(2 * time.Second)
+		require.Equal(s.t, 2, s.GetState().Roster.Current.Quorum)
+		s.recommissionNodes(others[:1])
+		s.Run(time.Second)
+		require.Len(s.t, s.GetState().Roster.Current.Nodes, 9)
+		s.dropReplica(s.c)
+		s.writeKey()
+		s.startNodes(s.c, others[0], others[1])
+		s.waitUntil("the quorum is 3", func() bool { return s.GetState().Roster.Current.Quorum == 3 })
+	})
+}
+
+// The operator may stop decommissioned nodes as soon as their last copy has moved.
+func TestQuorumFallsBeforeDecommissionedNodesLoseTheirCopies(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 9, Configure: disableMarks}, func(s *scenario) {
+		s.killNodes(s.listNodesExcept(s.a, s.b, s.c)...)
+		s.decommissionNode(s.c)
+		s.Run(2 * time.Second)
+		require.Contains(s.t, s.GetState().Roster.ListNames(), getName(s.c))
+		s.dropReplica(s.c)
+		s.writeKey()
+	})
+}
+
 func TestReplacedOrDeletedHeldLogGetsASnapshot(t *testing.T) {
 	runVariants(t, sim.Options{}, map[string]string{"disk": ".", "directory": holder.Directory}, func(s *scenario, deleted string) {
 		s.Run(2 * time.Second)

@@ -142,3 +142,15 @@
   replacement: 'true'
   package: model
   test: TestCappedRackNeitherConfirmsNorPreventsAProof
+- name: leaving_nodes_raise_no_quorum
+  file: meta/roster.go
+  text: 'model.NewQuorumSet(staying,'
+  replacement: 'model.NewQuorumSet(nodes,'
+  package: testing/incident
+  test: TestQuorumFallsBeforeDecommissionedNodesLoseTheirCopies
+- name: default_quorum_rises_with_a_margin
+  file: meta/roster.go
+  text: '2*liveCount <= len(next.Nodes)'
+  replacement: 'liveCount == 0'
+  package: testing/incident
+  test: TestDefaultQuorumRisesOnlyWhileMostNodesRun
