@@ -168,6 +168,16 @@ a holder that returned after the seal raised only an alarm, so the loss of a las
 One holder's "reached" does not settle a proof, because two rolled-back nodes hold each other's marks. The price is a needless stop if a disk loses a synced
 record that only one holder had stored, and that was therefore never acknowledged.
 
+That price is paid inside the fault model: 5 of 16,800 random, restore and duplicate schedules on c4cfdf3 stopped a partition that had lost no acknowledged write.
+
+| Witnesses | Seed | Could other evidence have excluded a loss? |
+| --- | --- | --- |
+| A lying disk, and a bad sector in the other's last frame | Random 3159 | No: the third member's last frame was damaged too |
+| A lone image of the current run, or a lone copy of a running node's directory | Restore 893, Duplicate 1634 | Yes in 893: an intact member returned with no entry beyond the seal. The leader does not learn where a returning log ended before it was clipped |
+
+The simulation now permits such a stop only if each witness's log ended below a mark that its run had sent, and then checks the history after the approval. The second kind is open.
+A fix needs the returning member to report its end under the sealed ballot, and its run to join `DiskProof.Witnesses`.
+
 ## Bounded lists
 
 The state kept four runs with holders, so three restarts of a lone survivor erased its proof. Each bounded list of evidence was then checked:

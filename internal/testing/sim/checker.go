@@ -58,6 +58,8 @@ type partitionTruth struct {
 	hasDamagedTable bool
 	// reports holds every approved report, also one that a rebuild of the metadata has erased.
 	reports []api.Loss
+	// diskProofs holds those of every record so far.
+	diskProofs []model.DiskProof
 	// approvedRanges holds the keys of the approved blocks.
 	approvedRanges []model.KeyRange
 	safeKeys       safeKeyChecker
@@ -201,12 +203,13 @@ func (c *Cluster) checkRecords() {
 			continue
 		}
 		c.markAbandonedDecisions(record)
+		truth.diskProofs = append(truth.diskProofs, record.DiskProofs...)
 		c.tracef("record p%d epoch %d ballot %d sealed=%v at %d, write set %v, copies %v, holders %d", index, record.Epoch, record.Ballot,
 			record.Sealed, record.LastSeal().Position.Decree, record.WriteSet, describeCopies(record), len(record.LeaseHolders))
 		if !record.Sealed && len(record.WriteSet) < 2 {
 			c.failf("I1: partition %d is open with the write set %v", index, record.WriteSet)
 		}
-		if len(record.Contradictions) > 0 {
+		if slices.ContainsFunc(record.Contradictions, func(found model.Contradiction) bool { return !c.isRefutedByMarks(found) }) {
 			c.failf("partition %d was stopped inside the fault model: %+v", index, record.Contradictions)
 		}
 		for _, event := range partition.GetEvents() {

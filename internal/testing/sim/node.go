@@ -64,6 +64,8 @@ type nodeRun struct {
 	confirmedCommits map[model.PartitionID]model.Decree
 	// highestMark is the highest remote mark that the run has sent.
 	highestMark uint64
+	// hasLostMarkedFrame outlasts the registered end of the run, which was below highestMark.
+	hasLostMarkedFrame bool
 }
 
 // Address returns the node's network address.

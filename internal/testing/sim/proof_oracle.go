@@ -17,7 +17,7 @@ func (s *schedule) isLossExplained(partition model.PartitionID, loss *api.Loss) 
 	if loss.LastDecreeSource == recovery.SourceBlock {
 		return !slices.ContainsFunc(loss.KeyRanges, func(block api.KeyRange) bool { return !s.isBlockLost(record, block) })
 	}
-	if record.IsSuspended() || s.checker.isOutsideModel {
+	if record.IsSuspended() || record.IsStopped() || s.checker.isOutsideModel {
 		return true
 	}
 	if record.Sealed {
@@ -36,12 +36,15 @@ func (s *schedule) checkApprovalIsNeeded(previous *model.Record, approval *metas
 		s.recordBlockApprovals(previous, approval.Loss.Blocks)
 		return
 	}
+	if previous.IsStopped() && !s.GetRecord(previous.Partition).IsStopped() {
+		return // checkRecords has examined the stop.
+	}
 	if previous.Sealed {
 		s.checkSealIsLost(previous, approval)
 		return
 	}
 	intact := slices.DeleteFunc(slices.Clone(previous.WriteSet), func(member model.Member) bool {
-		return !s.isWitness(member) || !slices.ContainsFunc(approval.Evidence, func(survivor metastate.SurvivorSummary) bool {
+		return !s.isWitness(member) || s.hasMissedMark(previous, member) || !slices.ContainsFunc(approval.Evidence, func(survivor metastate.SurvivorSummary) bool {
 			return survivor.Node == member.Node && survivor.DamagedEntries == 0
 		})
 	})
@@ -52,6 +55,20 @@ func (s *schedule) checkApprovalIsNeeded(previous *model.Record, approval *metas
 	if !isDisputed && s.hasProof(previous, intact) {
 		s.failf("partition %d needed an approval, although the members %v prove it", previous.Partition, intact)
 	}
+}
+
+// isRefutedByMarks reports whether found concerns a seal of which each witness has really lost a frame that it had synced and marked.
+// Even one lying disk can cause that, beside a bad sector or alone, and the leader then cannot exclude a lost write.
+func (c *Cluster) isRefutedByMarks(found model.Contradiction) bool {
+	hasWholeLog := func(witness model.WitnessRun) bool {
+		marked := c.GetState().GetNode(witness.Node).FindMarkedRun(witness.Run)
+		run := c.runs[witness.Run]
+		run.hasLostMarkedFrame = run.hasLostMarkedFrame || marked != nil && marked.End != 0 && run.highestMark > marked.End
+		return !run.hasLostMarkedFrame
+	}
+	return found.IsFromMarks && slices.ContainsFunc(c.checker.partitions[found.Partition].diskProofs, func(proof model.DiskProof) bool {
+		return proof.Ballot == found.Last.Ballot && proof.Decrees.First == found.First && !slices.ContainsFunc(proof.Witnesses, hasWholeLog)
+	})
 }
 
 // checkSealIsLost requires that no copy that answered the fence of approval holds the seal of previous intact.

@@ -102,11 +102,15 @@ func (s *rollbackSchedule) advanceAlone(node *Node) {
 	s.Run(s.drawDuration(300*time.Millisecond, 800*time.Millisecond))
 }
 
-// observeCommit notes the gone nodes that have returned with a revision that a rebuild has lost. Their disks are no witnesses.
+// observeCommit notes the intact disks that start a new generation by design: those that a forced rebuild has not heard, and those of
+// gone nodes that return with a revision that a rebuild has lost.
 func (s *rollbackSchedule) observeCommit() {
 	s.revisions = append(s.revisions, s.GetState().Applied)
-	for _, node := range s.goneNodes {
-		if s.GetState().GetNode(node.ID).ForeignRevision != nil {
+	kind, isRebuild := s.findRebuildKind()
+	for _, node := range s.Nodes {
+		stored := s.GetState().GetNode(node.ID)
+		isUnheard := isRebuild && kind == model.LeadershipForcedRebuild && stored.Address.Run == 0
+		if isUnheard || stored.ForeignRevision != nil && slices.Contains(s.goneNodes, node) {
 			s.machines[node.ID].hasReplacedDisk = true
 		}
 	}
