@@ -59,6 +59,9 @@ const (
 // LoneReplicaDetail explains the StatusReadOnly of a lone reader, and RouteReadOnly.
 const LoneReplicaDetail = "every other replica is down or has a full disk; `salvor status` tells which"
 
+// OverloadedPartitionDetail explains the StatusTryAgain of a write that would not commit within its timeout.
+const OverloadedPartitionDetail = "the partition is overloaded: earlier writes await their commit"
+
 // Request is one client operation.
 type Request struct {
 	// ID is echoed in the Response. It rises from one attempt of a write to the next.

@@ -395,6 +395,8 @@ func (r *Router) handleRefusal(call *Call, response *wire.Response, now time.Dur
 	case response.Finding == model.FindingUndecidable:
 		call.detach()
 		r.stopCall(call, errUndecidable, now)
+	case response.Detail == wire.OverloadedPartitionDetail: // Quick resends of the value would take the bandwidth of the commits.
+		r.scheduleRetryAfter(call, cause, now, min(maxOverloadBackoff, (call.deadline-call.attemptsStart)/queueTimeDivisor))
 	default:
 		r.scheduleRetry(call, cause, now)
 	}

@@ -72,6 +72,10 @@ func (r *Router) armTimer(now time.Duration) {
 
 // scheduleRetry handles an attempt that was refused or lost.
 func (r *Router) scheduleRetry(call *Call, cause error, now time.Duration) {
+	r.scheduleRetryAfter(call, cause, now, computeBackoff(now-call.attemptsStart))
+}
+
+func (r *Router) scheduleRetryAfter(call *Call, cause error, now, backoff time.Duration) {
 	if call.stopCause != nil && !call.attempts.MayHaveEffect() {
 		r.abortCall(call, call.stopCause)
 		return
@@ -82,7 +86,7 @@ func (r *Router) scheduleRetry(call *Call, cause error, now time.Duration) {
 		return // The routes of a new leader start the next attempt.
 	}
 	// An attempt just before the deadline would turn a write that is certainly not applied into ErrUnknown.
-	if backoff := computeBackoff(now - call.attemptsStart); now+2*backoff < call.deadline {
+	if now+2*backoff < call.deadline {
 		r.setWakeTime(call, now+backoff, now)
 	}
 }

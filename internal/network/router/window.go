@@ -10,6 +10,8 @@ const (
 	windowGrowthDivisor = 16
 	// queueTimeDivisor is the inverse of the share of its timeout that a new call may expect to wait for the window.
 	queueTimeDivisor = 4
+	// maxOverloadBackoff bounds that share as the pause after an overloaded partition has refused a write.
+	maxOverloadBackoff = time.Second
 )
 
 // window bounds the calls in flight to a node that has reported an overload. Without it, the refusals and their

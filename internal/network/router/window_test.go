@@ -97,3 +97,20 @@ func TestWriteThatHasWaitedHalfItsTimeoutInAnOverloadIsNotSent(t *testing.T) {
 	require.ErrorIs(t, err, ErrOverloaded)
 	require.Zero(t, cluster.GetApplyCount(key))
 }
+
+func TestOverloadedPartitionGetsTheTimeoutAndFewResends(t *testing.T) {
+	cluster, router := startRouter(t)
+	timeouts := make(chan time.Duration, 2)
+	cluster.Nodes[0].Intercept(func(request *wire.Request) *wire.Response {
+		if timeouts <- request.GetTimeout(); len(timeouts) == 1 {
+			return &wire.Response{Status: wire.StatusTryAgain, Detail: wire.OverloadedPartitionDetail}
+		}
+		return cluster.ApplyRequest(request)
+	})
+	request := newSet(cluster.FindKey(0))
+	request.Timeout = time.Hour
+	require.NoError(t, executeRequest(t, router, request))
+	first, second := <-timeouts, <-timeouts
+	require.InDelta(t, time.Hour, first, float64(time.Minute))
+	require.GreaterOrEqual(t, first-second, maxOverloadBackoff)
+}

@@ -132,7 +132,7 @@ func (r *Replica) advanceWrite(write *waitingWrite) {
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: unconfirmedDetail})
 	case !queue.admission.AdmitWrite(getEntrySize(&write.Entry), write.timesOutAt-now, now):
 		// Response.Overloaded would shrink the client's window for the node's other partitions too.
-		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the partition is overloaded: earlier writes await their commit"})
+		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: wire.OverloadedPartitionDetail})
 	case len(queue.blocked) > 0 || !r.canAssignDecree():
 		queue.blocked = append(queue.blocked, write.copyForWait())
 	case write.IsBlind():
