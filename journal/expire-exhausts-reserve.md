@@ -21,9 +21,13 @@ With 8 partitions on disks of 200 MB, the share still took the room of one merge
 with 8 or 16 partitions, expiring half of the keys had finished in one run of four, and now did in all twelve. Such a disk holds about 12% less.
 `TestReserveOfASmallDiskHoldsTheRewrittenValuesAndTheirMerge` checks only the arithmetic: a simulation with one client did not show the bug.
 
-**Open.** On disks of 50 and 100 MB, six runs of eight still failed, and one of them filled two disks. `EXPIRE` then gets `TRYAGAIN` until keys are deleted
+**Row 180.** On disks of 50 and 100 MB, six runs of eight still failed, and one of them filled two disks. `EXPIRE` then gets `TRYAGAIN` until keys are deleted
 (`TestDeletesFreeAFullClusterThatHasNoRoomForAMerge`).
 In the failed run of the first case, every partition briefly became read-only, and one node stayed out with a full disk. The cause was not found.
+
+The share ignored the free space, and its first value could have any size. A primary now also refuses an `EXPIRE` unless its disk has room for the first step of a full merge beside
+twice the unflushed values. It does not know its backups' free space. The test above now requires that refusal. A new script on three real nodes with 8 partitions and values of 8 kB
+did not reproduce the bug: with 50, 100 and 200 MB it finished in 10, 38 and 32 s before this change, and in 10, 48 and 12 s after it, one run each.
 
 A further independent test found that the deletes' wait of 10 s began again after each flush, which enlarges their share. It now counts from the first
 time that the share is exceeded, until a full merge (`TestDeletesWaitOnlyOnceForAMerge`).

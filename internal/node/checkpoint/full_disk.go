@@ -62,8 +62,18 @@ func (s *Scheduler) getFlushedRewrittenSize() int64 {
 	return s.getRewrittenSize()
 }
 
-// AdmitRewrite reports whether the next entry may repeat a stored value of size bytes, and if so counts it.
+// AdmitRewrite reports whether the next entry may repeat a stored value of size bytes, and if so counts it. On a full disk, the
+// log records and tables of the unflushed rewrites must leave the space of the merge that frees them.
 func (s *Scheduler) AdmitRewrite(size int) bool {
+	if s.FindFullMember() == "" {
+		return true
+	}
+	unflushedSize := s.getRewrittenSize() - s.getFlushedRewrittenSize() + int64(size)
+	return s.env.Tables.HasSpaceForFullMerge(s.replica.GetManifest(), 2*unflushedSize) && s.takeRewriteShare(size)
+}
+
+// takeRewriteShare counts size bytes, unless a full disk's share is used up.
+func (s *Scheduler) takeRewriteShare(size int) bool {
 	if s.FindFullMember() == "" {
 		return true
 	}
@@ -89,7 +99,7 @@ const maxDeleteWait = 10 * time.Second
 
 // AdmitDelete is AdmitRewrite for a delete. One that frees far more than it takes never waits: it shrinks a merge that has no room.
 func (s *Scheduler) AdmitDelete(keySize, valueSize int) bool {
-	return valueSize >= minValueToKeyRatio*keySize || s.AdmitRewrite(keySize) ||
+	return valueSize >= minValueToKeyRatio*keySize || s.takeRewriteShare(keySize) ||
 		s.env.Now() > s.merges.rewrites.exceededAt+maxDeleteWait
 }
 

@@ -26,7 +26,7 @@ func (r *Replica) evaluateWrite(write *waitingWrite) {
 	case outcome == kv.OutcomeDelete && !r.primary.checkpoints.AdmitDelete(len(write.Entry.Key), result.StoredSize):
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the disks are full, and a merge must first apply the earlier deletes"})
 	case outcome == kv.OutcomeRewrite && !r.primary.checkpoints.AdmitRewrite(len(write.Entry.Key)+result.StoredSize):
-		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the disks are full, and a merge must first free the values of earlier expiries"})
+		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the disks are full, and a merge must first free the values of earlier expiries or deletes"})
 	default:
 		if write.caller.Size += result.AddedSize; result.AddedSize > 0 && !r.env.AddPendingBytes(result.AddedSize) {
 			r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: too many pending values"})

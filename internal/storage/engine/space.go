@@ -45,6 +45,14 @@ func (e *Engine) HasSpaceForMerge(size int64) bool {
 	return size+min(size, max(e.Store.GetCompleteBytes()/mergeMarginDivisor, minMergeMargin), maxMergeMargin) <= available
 }
 
+// HasSpaceForFullMerge reports whether a full merge of manifest could still start once addedSize more bytes are in use.
+func (e *Engine) HasSpaceForFullMerge(manifest *model.Manifest, addedSize int64) bool {
+	if full := e.Store.StartFullMerge(manifest); full != nil {
+		addedSize += full.EstimateStepSize()
+	}
+	return e.HasSpaceForMerge(addedSize)
+}
+
 // HasSpaceForCatchUp reports whether the disk can take size bytes of tables beside those that they replace. While other
 // copies are being fetched, it also leaves the space that their writes will need.
 func (e *Engine) HasSpaceForCatchUp(size int64) bool {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -49,7 +48,7 @@ func TestDeletesOfLongKeysWaitForAMergeOnAFullCluster(t *testing.T) {
 	})
 }
 
-// The expiries take space that no merge can then free. Only deletes, which make the merge's output smaller, end that.
+// An expiry would take space that no merge could then free. Deletes make the merge's output smaller.
 func TestDeletesFreeAFullClusterThatHasNoRoomForAMerge(t *testing.T) {
 	runScript(t, smallDiskOptions, func(s *scenario) {
 		s.SetValueSize(256 << 10)
@@ -57,20 +56,14 @@ func TestDeletesFreeAFullClusterThatHasNoRoomForAMerge(t *testing.T) {
 		s.flushAllEntries()
 		runWithFullDisks := func() { s.runWithFreeBytes(1<<20, 3*time.Second) }
 		runWithFullDisks()
-		expireKey := func(write *sim.Call) wire.Status {
-			return s.requestWith(history.Arguments{TTL: time.Hour}, wire.OperationExpire, write.Key).Response.Status
-		}
-		require.Equal(s.t, wire.StatusOK, expireKey(writes[0]))
-		runWithFullDisks()
-		status := expireKey(writes[1]) // The outcome is unknown if the client's timeout ends an attempt.
-		if status == wire.StatusUnknown {
-			s.WithArguments(history.Arguments{TTL: time.Hour}, func() {
-				attempt := s.Request(s.a.ID, wire.OperationExpire, writes[1].Key)
-				require.True(s.t, attempt.Answered, "the primary does not answer an EXPIRE")
-				status = attempt.Response.Status
-			})
-		}
-		knownbug.ExpectSymptom(s.t, 180, status == wire.StatusTryAgain, "EXPIRE waits for a merge that has no room")
+		tableSize := s.getManifest().GetSize()
+		s.WithArguments(history.Arguments{TTL: time.Hour}, func() {
+			for _, write := range writes[:2] {
+				require.Equal(s.t, wire.StatusTryAgain, s.Request(s.a.ID, wire.OperationExpire, write.Key).Response.Status)
+				runWithFullDisks()
+			}
+		})
+		require.Equal(s.t, tableSize, s.getManifest().GetSize())
 		s.runWithFreeBytes(1<<20, 8*time.Second)
 		read := s.requestWith(history.Arguments{}, wire.OperationTimeToLive, writes[1].Key)
 		require.True(s.t, read.IsOK() && read.Response.Found, "TTL answered %+v", read.Response)

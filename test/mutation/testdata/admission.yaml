@@ -22,3 +22,9 @@
   replacement: ''
   package: meta/rebuild
   test: TestHeadroomDelaysNoSecondCopy
+- name: expiry_leaves_the_space_of_its_merge
+  file: node/checkpoint/full_disk.go
+  text: 's.env.Tables.HasSpaceForFullMerge(s.replica.GetManifest(), 2*unflushedSize)'
+  replacement: 'unflushedSize > 0'
+  package: testing/incident
+  test: TestDeletesFreeAFullClusterThatHasNoRoomForAMerge
