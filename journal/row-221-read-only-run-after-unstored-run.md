@@ -1,13 +1,16 @@
 # A read-only run after an unstored run gets a new generation
 
-**Found by** a review of [unstored runs](row-128-full-xfs-shared-blocks.md), and shown in the simulation. **Open.**
+**Found by** a review of [unstored runs](row-128-full-xfs-shared-blocks.md), and shown in the simulation. **Open after a power cut.**
 
 **Symptom.** A node runs on a disk that takes no write, and at its next start most of a log file is unreadable. The disk gets a new generation, so
 it is no witness when the sectors return.
 
 **Cause.** A disk continues an unstored run only if it shows that its log is as long as before. A read-only run does not know its log's end.
 
-**Not tried.** The registration could carry the lower bound that the identity and the mark give. That changes the rule for generations, so it needs the Spin
-model first, and it would not cover a power cut.
+**Fix.** Its registration carries the lower bound that the identity and the mark give. The run's own identity stores that bound, so a later start with a shorter log
+gets a new generation. The disk continues the unstored run if the bound reaches the recorded end, or is the marker of a clean stop. A first version compared the marker
+too, and failed: a clean stop logs one record after it. The Spin model does not cover this rule.
 
-**Test.** `TestReadOnlyRunAfterAnUnstoredRun`, an expected failure.
+**Open.** After a power cut, the disk has no such bound. The metadata service would have to keep the recorded end until a start has read the whole log.
+
+**Tests.** `TestReadOnlyRunAfterAnUnstoredRun`, `TestReadOnlyRunLetsNoShorterLogContinueAnUnstoredRun`, and the expected failure `TestReadOnlyRunAfterAPowerCutAndAnUnstoredRun`.

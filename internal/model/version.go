@@ -41,6 +41,8 @@ const (
 	MarkEvidenceVersion ClusterVersion = 4
 	// WriteTimeoutVersion permits wire.Request.TimeoutMilliseconds. No request is stored, so a router compares it with the node's Software.Max.
 	WriteTimeoutVersion ClusterVersion = 4
+	// RunEndBoundVersion permits wire.Register.MinLastRunEnd.
+	RunEndBoundVersion ClusterVersion = 4
 	// ExitReportVersion permits wire.ExitReport.
 	ExitReportVersion ClusterVersion = 4
 	// DeletionQueryVersion permits wire.DeletionQuery, and the metadata's copy of the deletions that a record has reduced.

@@ -3,8 +3,9 @@
 package wire
 
 import (
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/tinylib/msgp/msgp"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -160,8 +161,8 @@ func (z Redirect) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -221,6 +222,7 @@ func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.MinLastRunEnd)
 	return
 }
 
@@ -409,6 +411,14 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MinLastRunEnd, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinLastRunEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -434,6 +444,7 @@ func (z *Register) Msgsize() (s int) {
 	} else {
 		s += z.ForeignRevision.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

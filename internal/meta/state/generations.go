@@ -20,6 +20,8 @@ func (n *NodeRecord) GetGeneration(request *wire.Register) (generation model.Gen
 		return n.Generation, false
 	case n.Address.Run != 0 && n.Address.Run == request.LastRun:
 		return n.Generation, true
+	case n.isReadOnlyRunOfUnchangedDisk(request):
+		return n.UnchangedDisk.Generation, true
 	}
 	for _, former := range n.listResumableDisks() {
 		if former.LastRun == request.LastRun && request.LastRunEnd >= former.MinEnd {
@@ -27,6 +29,13 @@ func (n *NodeRecord) GetGeneration(request *wire.Register) (generation model.Gen
 		}
 	}
 	return max(n.Generation, n.HighestGeneration) + 1, !request.Stored && request.Replaces == n.Address.Run
+}
+
+// isReadOnlyRunOfUnchangedDisk reports whether request's disk will accept no log that lacks a record on which UnchangedDisk has acted.
+// A clean stop acts on no record after its marker, although the log has one.
+func (n *NodeRecord) isReadOnlyRunOfUnchangedDisk(request *wire.Register) bool {
+	return request.MinLastRunEnd != 0 && n.HasUnstoredRun() && n.UnchangedDisk.LastRun == request.LastRun &&
+		(request.FollowsStop || request.MinLastRunEnd >= n.UnchangedDisk.MinEnd)
 }
 
 // listResumableDisks returns a new slice of the disks, other than that of the registered run, that continue a generation.

@@ -3,6 +3,7 @@ package incident
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -159,19 +160,64 @@ func TestMetadataRebuildKeepsAnUnstoredRun(t *testing.T) {
 	})
 }
 
+// runReadOnlyAfterUnstoredRun runs the stopped node a first without space, and then, after change, with write's segment unreadable.
+// It returns the files of a from before the damage, with the identity of that last run.
+func (s *scenario) runReadOnlyAfterUnstoredRun(write *sim.Call, change func()) fileTree {
+	s.startWithoutSpace(s.a)
+	s.stopNodes(s.a)
+	s.provideSpace()
+	change()
+	intact := s.readTree(s.a)
+	logFileDamages["unreadable segment"](s, write)
+	s.startNodes(s.a)
+	s.requireNever(3*time.Second, "a seal", s.watchForSeal())
+	s.stopNodes(s.a)
+	intact["identity"] = s.readFile(s.a, "identity")
+	return intact
+}
+
 func TestReadOnlyRunAfterAnUnstoredRun(t *testing.T) {
 	runScript(t, withoutRemoteMarks, func(s *scenario) {
 		write, generation := s.writeUntilReclamation(), s.getGeneration(s.a)
 		s.stopNodes(s.Nodes...)
-		s.startWithoutSpace(s.a)
-		s.stopNodes(s.a)
-		s.provideSpace()
-		logFileDamages["unreadable segment"](s, write)
+		s.writeTree(s.a, s.runReadOnlyAfterUnstoredRun(write, func() {}))
 		s.startNodes(s.a)
+		require.Equal(s.t, generation, s.getGeneration(s.a))
+		s.waitForReader(s.a)
+		s.requireValues(write)
+		s.startNodes(s.b, s.c)
+		s.verifyLosslessRecovery()
+	})
+}
+
+func TestReadOnlyRunAfterAPowerCutAndAnUnstoredRun(t *testing.T) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
+		write, generation := s.writeUntilReclamation(), s.getGeneration(s.a)
+		s.cutPower(s.Nodes...)
+		s.runReadOnlyAfterUnstoredRun(write, func() {})
 		knownbug.ExpectSymptom(s.t, 221, s.getGeneration(s.a) != generation, "the disk gets a new generation, and is no witness once its sectors return")
 		s.startNodes(s.b, s.c)
 		s.waitForWriteSet(s.b, s.c)
 		s.requireValues(write)
+	})
+}
+
+func TestReadOnlyRunLetsNoShorterLogContinueAnUnstoredRun(t *testing.T) {
+	runVariants(t, withoutRemoteMarks, map[string]bool{"restored before it": true, "restored after it": false}, func(s *scenario, isRestoredBefore bool) {
+		write, generation := s.writeUntilReclamation(), s.getGeneration(s.a)
+		s.waitForIdleDisks()
+		shorter := s.readTree(s.a)
+		s.writeKey()
+		s.stopNodes(s.Nodes...)
+		files := s.runReadOnlyAfterUnstoredRun(write, func() {
+			if s.cutPower(s.a); isRestoredBefore {
+				s.writeTree(s.a, shorter)
+			}
+		})
+		s.writeTree(s.a, shorter.replaceSubtree("identity", files))
+		s.a.Start()
+		s.Run(3 * time.Second)
+		require.True(s.t, s.a.ExitErr != nil || s.getGeneration(s.a) > generation, "the shorter log continues its generation")
 	})
 }
 
