@@ -16,6 +16,7 @@ It counted writes, so 32 large ones starved a partition (row 441). One client's 
 
 - Two batches of large values were admitted before any standing wait showed, and took 26 s to drain. A partition now also refuses a write after nine tenths of its timeout without a commit.
 - Two tests with 500 ms syncs failed without any limit. The log gave the rest of a batch that a segment's end had split its own frame, so later records and marks waited one more sync. They now share that frame.
+  One seed still needed eight syncs, two of them for confirmed decree limits. So a batch now skips up to the last quarter of a segment instead of being split.
 - The router resent refused values with its usual short backoff, over the same slow link. It now waits a quarter of the timeout, at most 1 s.
 
 **Rejected, not built.** An unconditional limit: under light load the measured rate is that of the clients, so it would refuse every burst.

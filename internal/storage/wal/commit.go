@@ -7,6 +7,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
 
+// At most 1/maxSkippedDivisor of a segment stays unused to keep a batch in one frame.
+const maxSkippedDivisor = 4
+
 // commitState belongs to the caller of Sync.
 type commitState struct {
 	// outgoing is the former incoming batch, and unwritten is its suffix that is in no frame yet.
@@ -75,7 +78,7 @@ func (l *Log) planStep() (step commitStep, requiredSectorCount int, err error) {
 		return l.failed, 0, nil
 	}
 	l.takeIncomingRecords()
-	if l.active != nil && l.unopened == nil {
+	if l.active != nil && l.unopened == nil && !l.prefersNextSegment() {
 		step.records = l.unwritten.getPrefix(l.applyRotation(), l.active.unallocated.countUsableSectors())
 	}
 	if step.records.recordCount > 0 {
@@ -109,6 +112,14 @@ func (l *Log) takeIncomingRecords() {
 		l.incoming, l.outgoing = l.outgoing, l.incoming
 	}
 	l.unwritten = l.outgoing
+}
+
+// prefersNextSegment reports whether the unwritten records skip the active segment's last sectors, because a split would cost
+// one more sync. A log that lacks a spare uses every sector. It requires l.mutex.
+func (l *Log) prefersNextSegment() bool {
+	requiredCount, usableCount := l.unwritten.countRequiredSectors(), l.active.unallocated.countUsableSectors()
+	return requiredCount > usableCount && usableCount <= l.active.name.sectorCount/maxSkippedDivisor &&
+		len(l.spares) >= spareCount && requiredCount+regionGap <= l.spares[0].sectorCount
 }
 
 // applyRotation returns how many more records the active segment may receive. It requires l.mutex.
