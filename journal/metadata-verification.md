@@ -36,6 +36,7 @@ last acknowledged value, unless a report that was approved after that write has 
 | A limit request from before a rebuild outranked all later ones, because indexes restart. The partition stayed at its decree limit | Rollback seed 2198 |
 | A repeated rebuild had lost a returned node's confirmed revision, and the marks of two rolled-back witnesses. Each lost a write that a direct proof kept | Outdated histories |
 | The fix of the first bug let a proof hear a log that its node knew to be short | A surviving mutant |
+| Members that were restored to just after a forced rebuild did not halt. The disks' lineages gave a fork before that rebuild, which then excused the lost entries of its own epoch | Rollback seed 20888, by the monitor of confirmations |
 | Returned copies with higher ballots never assembled after a second, proven rebuild | Intact histories |
 
 The seeds are those of the code at that time. The monitor was wrong twice: a lone reader may repeat receipts of confirmed records, and a primary may send,

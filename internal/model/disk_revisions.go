@@ -52,7 +52,8 @@ func (l *Lineage) FindContradiction(disk DiskRevisions, diskLineage *Lineage) *L
 		if l.Contains(revision) || !isConfirmed && l.GetEpoch().IsAfter(revision.Epoch) {
 			continue
 		}
-		if fork := l.FindFork(diskLineage); !l.HasReportedFrom(fork) {
+		// diskLineage may precede the epoch of revision, or a repeated rebuild may have inserted leaderships before that epoch.
+		if fork := GetLaterRevision(l.FindFork(diskLineage), l.findEpochStart(revision.Epoch)); !l.HasReportedFrom(fork) {
 			found.Missing, found.Fork = revision, fork
 		}
 	}

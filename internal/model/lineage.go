@@ -233,6 +233,16 @@ func (l *Lineage) FindFork(other *Lineage) Revision {
 	return fork
 }
 
+// findEpochStart returns the first revision of epoch, which all its logs share. It is zero for the zero epoch, and if l lacks epoch.
+func (l *Lineage) findEpochStart(epoch ServiceEpoch) Revision {
+	index := l.countLeaderships(func(held Leadership) bool { return !epoch.IsAfter(held.Epoch) })
+	if epoch.IsZero() || index == l.GetLength() || l.GetLeadership(index).Epoch != epoch {
+		return Revision{}
+	}
+	first := l.GetLeadership(index)
+	return Revision{Term: first.Term, Index: first.FirstIndex, Stamp: first.Stamp, Epoch: epoch}
+}
+
 // ListForcedRebuilds returns the leaderships of kind LeadershipForcedRebuild, oldest first.
 func (l *Lineage) ListForcedRebuilds() (rebuilds []Leadership) {
 	for index := range l.GetLength() {

@@ -123,6 +123,17 @@ func TestForcedRebuildExcusesOnlyTheForksThatItHasReported(t *testing.T) {
 	})
 }
 
+func TestForcedRebuildExcusesNoRevisionOfItsOwnEpoch(t *testing.T) {
+	forEachPair(func(kept, disk *branch) {
+		rebuilt := kept.lineage
+		rebuilt.StartLeadership(Revision{Term: 1, Index: 1, Stamp: 1}, LeadershipStart{Kind: LeadershipForcedRebuild, Epoch: ServiceEpoch{Number: 100}})
+		lost := rebuilt.GetEnd()
+		lost.Index++
+		found := rebuilt.FindContradiction(DiskRevisions{Epoch: lost.Epoch, Held: lost}, &disk.lineage)
+		require.Equal(t, &LogContradiction{Missing: lost, Fork: rebuilt.GetEnd()}, found)
+	})
+}
+
 func TestHigherServiceEpochContradictsALogThatHasEveryRevision(t *testing.T) {
 	log := branch{}.appendEntry(rand.New(rand.NewPCG(1, 0))).lineage
 	disk := DiskRevisions{Epoch: log.GetEpoch(), Newest: log.GetEnd()}

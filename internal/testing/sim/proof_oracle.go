@@ -112,7 +112,10 @@ func (m *monitor) recordMarkAnswers(answers []model.RemoteMark) {
 // hasMissedMark reports whether a holder has answered with a mark above the end of the run that holds member's role.
 func (s *schedule) hasMissedMark(record *model.Record, member model.Member) bool {
 	marked := s.GetState().GetNode(member.Node).FindMarkedRun(record.FindCopy(member.Node).Run)
-	return marked != nil && s.monitor != nil && slices.ContainsFunc(marked.Holders, func(holder model.MarkHolder) bool {
+	if marked != nil && s.monitor == nil { // Only the monitor sees the answers.
+		return marked.End != 0 && s.runs[marked.Run].highestMark > marked.End
+	}
+	return marked != nil && slices.ContainsFunc(marked.Holders, func(holder model.MarkHolder) bool {
 		return s.monitor.answeredMarks[holder.Grant] > marked.End
 	})
 }

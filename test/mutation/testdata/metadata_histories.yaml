@@ -94,3 +94,9 @@
   replacement: 'false'
   package: testing/incident
   test: TestShortLogWithoutARegisteredRunIsUnheard
+- name: forced_rebuild_excuses_no_revision_of_its_epoch
+  file: model/disk_revisions.go
+  text: 'l.findEpochStart(revision.Epoch)'
+  replacement: 'l.findEpochStart(ServiceEpoch{})'
+  package: model
+  test: TestForcedRebuildExcusesNoRevisionOfItsOwnEpoch
