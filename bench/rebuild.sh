@@ -6,6 +6,7 @@
 # It fails if the rebuild takes less than MIN_SECONDS (20), or if the history check, a scrub or a sample of reads fails.
 #
 # The nodes share the disk under TMPDIR, which needs 4 times GIGABYTES, so it carries three nodes' traffic. No link limits them.
+# The CPU time for a GB is a difference from the baseline. Delayed writes form larger batches and cost less, so it is a lower bound.
 source "$(dirname "$0")/dataset.sh"
 readonly gigabytes=$1 rate=${2:-auto} min_seconds=${MIN_SECONDS:-20} partition_count=48 write_rate=6750
 
