@@ -54,7 +54,11 @@ func (l *Leader) PollArchiveSync(id uint64, done func(api.TaskState, error)) {
 		return
 	}
 	archivedBy := map[wire.Progress]string{}
+	var backlogs []string
 	l.askLiveNodes(&wire.Task{ID: id, Kind: wire.TaskSyncArchive}, func(name string, reply *wire.TaskReply) {
+		if !reply.Done {
+			backlogs = append(backlogs, "the unarchived entries of "+name)
+		}
 		for _, archived := range reply.Archived {
 			archivedBy[wire.Progress{Partition: archived.Partition, Ballot: archived.Ballot}] = name
 		}
@@ -70,6 +74,8 @@ func (l *Leader) PollArchiveSync(id uint64, done func(api.TaskState, error)) {
 		}
 		if deadCount > 0 {
 			state.Errors = append(state.Errors, fmt.Sprintf("%d of %d partitions are dead, so the archive may lack their last writes", deadCount, len(l.partitions)))
+		} else if state.Done && len(backlogs) > 0 {
+			state.Done, state.WaitingFor = false, backlogs
 		}
 		for _, session := range l.sessions {
 			if stats := session.stats.Archive; !state.Done && session.isLive() && stats != nil && stats.Error != "" {

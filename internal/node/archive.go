@@ -145,5 +145,7 @@ func (n *Node) startArchiveSync(started *task) {
 		return
 	}
 	uploads.StartSync()
-	started.poll = func() { started.reply.Archived, started.reply.Done = uploads.PollSync(), true }
+	started.poll = func() {
+		started.reply.Archived, started.reply.Done = uploads.PollSync(), !uploads.IsSyncAwaitingBacklog()
+	}
 }

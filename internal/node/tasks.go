@@ -51,7 +51,7 @@ func (n *Node) handleTask(request *wire.Task) {
 	if current.reply.Scrub.Unrepairable > 0 {
 		n.sendHeartbeat(current.polledAt) // The leader learns of the lost blocks before the operator does.
 	}
-	if current.reply.Done || request.Kind == wire.TaskCheckpoint || request.Kind == wire.TaskScrub {
+	if current.reply.Done || request.Kind == wire.TaskCheckpoint || request.Kind == wire.TaskScrub || request.Kind == wire.TaskSyncArchive {
 		n.driver.SendMeta(&current.reply)
 	}
 }

@@ -143,7 +143,7 @@ type TaskReply struct {
 	Contents string
 	// Omitted lists the keys of an exported checkpoint's lost blocks.
 	Omitted []model.KeyRange
-	// Archived answers TaskSyncArchive. It lists the served partitions that are done.
+	// Archived answers TaskSyncArchive. It lists the served partitions that are done. Done refers to the node's backlog.
 	Archived []Progress
 	// Evidence answers TaskReadArchive, and is nil if nothing can be restored. CheckpointSize is the size of the tables to restore.
 	Evidence       *model.Evidence

@@ -38,7 +38,16 @@ type syncTarget struct {
 }
 
 // StartSync has every stream store its committed entries and its tables, and confirm that by a listing.
-func (a *Archiver) StartSync() { a.sync.generation++ }
+func (a *Archiver) StartSync() {
+	a.sync.generation++
+	a.backlog.AwaitItems()
+}
+
+// IsSyncAwaitingBacklog reports whether the archive may lack entries that the node had released before the last sync. They
+// can fill a gap before the start of their server's stream.
+func (a *Archiver) IsSyncAwaitingBacklog() bool {
+	return a.exchangesCursors() && a.backlog.HasAwaitedItem()
+}
 
 // PollSync continues the last sync, and returns the partitions that are done.
 func (a *Archiver) PollSync() (archived []wire.Progress) {

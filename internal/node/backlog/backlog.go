@@ -19,6 +19,8 @@ type item struct {
 	replica.ReleasedEntries
 	// claimedAt is when a server last stated that it uploads the entries, or when they were released.
 	claimedAt time.Duration
+	// isAwaited is set by AwaitItems.
+	isAwaited bool
 }
 
 // Backlog is the unarchived entries of one node. The zero value is empty.
@@ -46,7 +48,7 @@ func comparePositions(a, b model.Position) int {
 
 // AddEntries takes the entries that a replica has released.
 func (b *Backlog) AddEntries(released replica.ReleasedEntries, now time.Duration) {
-	b.items = append(b.items, item{released, now})
+	b.items = append(b.items, item{ReleasedEntries: released, claimedAt: now})
 }
 
 // ListItems returns the content, oldest first.
@@ -56,6 +58,18 @@ func (b *Backlog) ListItems() []replica.ReleasedEntries {
 		items[index] = b.items[index].ReleasedEntries
 	}
 	return items
+}
+
+// AwaitItems selects the current items for HasAwaitedItem. Later items are exempt, since a node under load always has some.
+func (b *Backlog) AwaitItems() {
+	for index := range b.items {
+		b.items[index].isAwaited = true
+	}
+}
+
+// HasAwaitedItem reports whether an item from before the last AwaitItems remains.
+func (b *Backlog) HasAwaitedItem() bool {
+	return slices.ContainsFunc(b.items, func(kept item) bool { return kept.isAwaited })
 }
 
 func (b *Backlog) removeItems(matches func(*item) bool) {

@@ -33,6 +33,20 @@ func (s *scenario) writeUntilLogsAreReclaimed() {
 	}
 }
 
+// moveServerToNewCopy leaves the flushed entries only with the backup s.c.
+func (s *scenario) moveServerToNewCopy() {
+	for _, node := range []*sim.Node{s.a, s.b} {
+		node.Wipe()
+		s.startNodes(node)
+		s.Run(observationPeriod)
+		s.waitUntilHealthy()
+	}
+	s.dropReplica(s.c)
+	s.startNodes(s.c)
+	s.waitUntilHealthy()
+	require.NotSame(s.t, s.c, s.getServer())
+}
+
 func TestSomeCopyKeepsEachEntryUntilTheStoreHasIt(t *testing.T) {
 	faults := map[string]func(*scenario){
 		"failover": func(s *scenario) { s.dropReplica(s.a) },
@@ -41,18 +55,7 @@ func TestSomeCopyKeepsEachEntryUntilTheStoreHasIt(t *testing.T) {
 			s.writeUntilLogsAreReclaimed()
 			s.restartAllNodesAfterAKill()
 		},
-		"new copies": func(s *scenario) {
-			for _, node := range []*sim.Node{s.a, s.b} {
-				node.Wipe()
-				s.startNodes(node)
-				s.Run(observationPeriod)
-				s.waitUntilHealthy()
-			}
-			s.dropReplica(s.c)
-			s.startNodes(s.c)
-			s.waitUntilHealthy()
-			require.NotSame(s.t, s.c, s.getServer())
-		},
+		"new copies": (*scenario).moveServerToNewCopy,
 	}
 	runVariants(t, sim.Options{Configure: configureArchive}, faults, func(s *scenario, injectFault func(*scenario)) {
 		s.writeKey()

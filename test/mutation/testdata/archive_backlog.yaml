@@ -22,3 +22,9 @@
   replacement: ''
   package: testing/incident
   test: TestArchivedEntriesAreNotUploadedAgainAfterARestart
+- name: sync_waits_for_the_backlog
+  file: node/archiver/sync.go
+  text: 'a.backlog.AwaitItems()'
+  replacement: ''
+  package: testing/incident
+  test: TestArchiveSyncWaitsForEntriesThatOnlyABackupHas
