@@ -1,6 +1,7 @@
 package reconstruction
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -90,6 +91,10 @@ func (e *evidence) decide(epoch model.ServiceEpoch) (*Decision, error) {
 
 // forceRebuild completes command, which has a Start, without a proof.
 func (e *evidence) forceRebuild(command *metastate.Command) error {
+	// Only a disk has the Origin, without which the rebuilt service would refuse every node that returns.
+	if !slices.ContainsFunc(e.disks, func(held *disk) bool { return !held.isEmpty() }) {
+		return errors.New("no node that answered has data of this cluster; start the nodes, and check their mounts")
+	}
 	states, _ := e.listStates(e.getSnapshotEpoch())
 	kept, err := e.selectBranch(states)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // newForkedCluster returns a cluster whose log forks after a seal at decree 10. n0 has followed a branch to decree 20, and n1
@@ -80,4 +81,16 @@ func TestForcedRebuildKeepsTheLongestPeriodsAndTheLatestTime(t *testing.T) {
 	require.Zero(t, state.Definition.Settings.IsolationTimeout)
 	require.Equal(t, time.Hour, state.Definition.FormerIsolationTimeout)
 	require.EqualValues(t, 77, state.Time)
+}
+
+func TestForcedRebuildNeedsADiskOfTheCluster(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	*c.nodes[0] = testNode{dump: wire.RecordDump{Software: model.GetSoftware()}}
+	for _, c.connections = range []map[string]uint64{{}, {"n0": 1}} {
+		_, err := c.runRebuild(api.MetaRebuildRequest{Force: true})
+		require.ErrorContains(t, err, "no node that answered has data of this cluster")
+		require.Zero(t, c.nodes[0].dump.Disk.Epoch)
+	}
+	c.connections["n1"] = 2
+	require.Equal(t, c.first.Definition.Origin, c.forceRebuild("").Command.Rebuild.Definition.Origin)
 }

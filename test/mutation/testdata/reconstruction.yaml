@@ -172,3 +172,9 @@
   replacement: 'false'
   package: testing/incident
   test: TestDisksThatReturnAfterAForcedRebuildHideNoLoss
+- name: forced_rebuild_needs_a_disk
+  file: meta/reconstruction/decision.go
+  text: 'return !held.isEmpty()'
+  replacement: 'return true'
+  package: meta/reconstruction
+  test: TestForcedRebuildNeedsADiskOfTheCluster
