@@ -17,7 +17,8 @@ type ballotSummary struct {
 	// issued has the committed ballots of each leadership, and every ballot of the last.
 	issued model.BallotRanges
 	// own also has every ballot up to the earliest revision from which a rebuild has reported. A disk with an earlier fork
-	// halts the service, and the next rebuild reports from there.
+	// halts the service, and the next rebuild reports from there. It lacks the ballots after a fork that precede
+	// model.LineageVersion, because each branch has issued the same ones.
 	own model.BallotRanges
 	// unrecorded has the ballots of the model.LeadershipUnrecorded, which may be of several branches.
 	unrecorded model.BallotRanges
@@ -37,7 +38,11 @@ func summarizeBallots(lineage model.Lineage) *ballotSummary {
 		summary.unrecorded, summary.rebuildBallots = model.BallotRanges{{Last: first.LastBallot}}, []model.Ballot{first.LastBallot + 1}
 		commonEnd = first.LastBallot
 	}
+	var ambiguous model.BallotRanges
 	for _, rebuild := range lineage.ListForcedRebuilds() {
+		if rebuild.ReportsFrom == nil || rebuild.ReportsFrom.Epoch.IsZero() {
+			ambiguous = model.BallotRanges{{Last: getLastLegacyBallot(&lineage)}}
+		}
 		summary.rebuildBallots = append(summary.rebuildBallots, rebuild.BallotBase)
 		if rebuild.ReportsFrom == nil {
 			commonEnd = 0
@@ -45,8 +50,18 @@ func summarizeBallots(lineage model.Lineage) *ballotSummary {
 			commonEnd = min(commonEnd, lineage.GetPrefix(*rebuild.ReportsFrom).Last.LastBallot)
 		}
 	}
-	summary.own = summary.issued.AddRange(model.BallotRange{Last: commonEnd})
+	summary.own = summary.issued.Subtract(ambiguous).AddRange(model.BallotRange{Last: commonEnd})
 	return summary
+}
+
+// getLastLegacyBallot returns the highest ballot of the leaderships before model.LineageVersion, or 0.
+func getLastLegacyBallot(lineage *model.Lineage) (last model.Ballot) {
+	for _, leadership := range lineage.Earlier {
+		if leadership.Epoch.IsZero() {
+			last = max(last, leadership.LastBallot)
+		}
+	}
+	return last
 }
 
 func (r Reporter) getBallotSummary() *ballotSummary {

@@ -72,3 +72,30 @@ func TestReportOfAVersion3RebuildStaysOpenThroughTheUpgrade(t *testing.T) {
 		startLeadership(state, 1e10, model.LeadershipStart{Kind: model.LeadershipUpgrade, Epoch: model.ServiceEpoch{Number: 1}})
 	}
 }
+
+func TestVersion3BallotAfterAForkIdentifiesNoBranch(t *testing.T) {
+	const forkTerm, lastTerm = 1, 2
+	for name, test := range map[string]struct {
+		forkIndex         int
+		expectedIsForeign [3]bool
+	}{
+		"unknown fork":            {0, [3]bool{true, true, false}},
+		"fork before the upgrade": {1, [3]bool{false, true, false}},
+		"fork after the upgrade":  {2, [3]bool{false, false, false}},
+	} {
+		state := &metastate.State{}
+		state.Apply(model.Revision{Term: forkTerm, Index: 1}, &metastate.Command{Stamp: 1})
+		forks := []*model.Revision{nil, new(state.Applied)}
+		state.Apply(model.Revision{Term: lastTerm, Index: 2}, &metastate.Command{Stamp: 2})
+		upgraded := startLeadership(state, 1e10, model.LeadershipStart{Kind: model.LeadershipUpgrade, Epoch: model.ServiceEpoch{Number: 1}})
+		forks = append(forks, new(state.Applied))
+		startLeadership(state, 2e10, model.LeadershipStart{
+			Kind: model.LeadershipForcedRebuild, Epoch: model.ServiceEpoch{Number: 2}, ReportsFrom: forks[test.forkIndex],
+		})
+		for index, ballot := range []model.Ballot{model.GetLegacyBallotBase(forkTerm), model.GetLegacyBallotBase(lastTerm), upgraded} {
+			loss := NewReporter((*testSource)(state)).AddOwnBallots(&model.Record{}, newRebuildLoss(ballot))
+			require.Equal(t, test.expectedIsForeign[index], loss.IsForeign(ballot, loss.BestCopy.Decree+1), "%s, ballot %d", name, ballot)
+			require.Equal(t, test.expectedIsForeign[index], loss.HasReceipt(ballot, loss.BestCopy.Decree), "%s, ballot %d", name, ballot)
+		}
+	}
+}

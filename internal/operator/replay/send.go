@@ -43,7 +43,10 @@ type candidate struct {
 	outcome Outcome
 }
 
-func (c *candidate) isForeign() bool { return c.loss.IsForeign(c.order.Ballot, c.order.Decree) }
+// isForeign reports whether any approval shows write to be of another branch. write.loss may precede the forced rebuild.
+func (r *lossReplay) isForeign(write *candidate) bool {
+	return r.findLoss(func(loss *api.Loss) bool { return loss.IsForeign(write.order.Ballot, write.order.Decree) }) != nil
+}
 
 func (r *lossReplay) queueWrite(ctx context.Context, write candidate) error {
 	// The history has used the decrees of a contradiction again.
@@ -62,7 +65,7 @@ func (r *lossReplay) queueWrite(ctx context.Context, write candidate) error {
 	if best := write.loss.BestCopy; write.order.Ballot < best.Ballot && (write.since > best.Decree || write.loss.IsOpen()) {
 		write.isUncertain = true
 	}
-	write.hasForeignVersion = write.isForeign() || slices.ContainsFunc(write.versions, (*candidate).isForeign)
+	write.hasForeignVersion = r.isForeign(&write) || slices.ContainsFunc(write.versions, r.isForeign)
 	if write.hasForeignVersion && write.Operation != api.OperationDamaged {
 		write.outcome = ""
 	}

@@ -55,3 +55,17 @@ func TestWriteThatTheBestCopyHasSealedOffIsNotReplayed(t *testing.T) {
 	f.addItem(15, newWrite(5, 15, "set", "newer"))
 	require.Equal(t, []string{"newer@15 undecidable"}, f.runReplay(t, Options{}))
 }
+
+// The first approval precedes the forced rebuild. Its decrees cover the write, and only the second report lists the own ballots.
+func TestWriteOfAnotherBranchIsNotReplayedUnderAnEarlierApproval(t *testing.T) {
+	expected := map[string]version{"newer": {"kept", 8}}
+	f := newFixture(maps.Clone(expected))
+	f.laterApprovals = []api.Event{{Loss: &api.Loss{
+		FirstDecree: 1, LastDecree: 1000, OwnBallots: model.BallotRanges{{Last: lastBallot + 1}}, RebuildBallot: lastBallot + 3,
+	}}}
+	f.addItem(12, newWrite(lastBallot, 12, "set", "own"))
+	f.addItem(50, newWrite(lastBallot+2, 50, "set", "newer"))
+	require.Equal(t, []string{"newer@50 undecidable", "own@12 applied"}, f.runReplay(t, Options{}))
+	expected["own"] = version{"lost12", 1000}
+	require.Equal(t, expected, f.keys)
+}

@@ -12,7 +12,7 @@
   test: TestSavedReportToleratesAnUnlistedBallotOnlyOfAnOmittedBranch
 - name: lineage_foreign_write_is_not_replayed
   file: operator/replay/send.go
-  text: 'write.isForeign() || slices.ContainsFunc(write.versions, (*candidate).isForeign)'
+  text: 'r.isForeign(&write) || slices.ContainsFunc(write.versions, r.isForeign)'
   replacement: 'false'
   package: operator/replay
   test: TestWriteOfAnotherBranchIsNeverReplayed
@@ -172,3 +172,15 @@
   replacement: 'false'
   package: testing/incident
   test: TestApprovalDoesNotRestOnACopyThatItSendsToQuarantine
+- name: lineage_any_approval_shows_a_foreign_write
+  file: operator/replay/send.go
+  text: 'return loss.IsForeign('
+  replacement: 'return write.loss.IsForeign('
+  package: operator/replay
+  test: TestWriteOfAnotherBranchIsNotReplayedUnderAnEarlierApproval
+- name: lineage_version_3_ballots_are_ambiguous
+  file: meta/report/own_ballots.go
+  text: 'Subtract(ambiguous)'
+  replacement: 'Subtract(ambiguous[:0])'
+  package: meta/report
+  test: TestVersion3BallotAfterAForkIdentifiesNoBranch
