@@ -44,10 +44,11 @@ descriptors for data files (EMFILE). Denials add up, and last across restarts un
 		Args: requireTargets,
 	}
 	paths := command.Flags().StringSlice("path", nil, "files or directories, as `PATH,...` relative to the data directory")
+	inodes := command.Flags().StringSlice("corrupt-inode", nil, "like --path, but each lookup of `PATH,...` fails with EUCLEAN")
 	descriptors := command.Flags().Bool("descriptors", false, "fail every operation that needs a new file descriptor")
 	command.RunE = func(command *cobra.Command, targets []string) error {
-		denial := fault.Denial{Paths: *paths, Descriptors: *descriptors}
-		if len(denial.Paths) == 0 && !denial.Descriptors {
+		denial := fault.Denial{Paths: *paths, CorruptInodes: *inodes, Descriptors: *descriptors}
+		if len(denial.Paths)+len(denial.CorruptInodes) == 0 && !denial.Descriptors {
 			return newUsageError("nothing to deny: pass --path PATH or --descriptors")
 		}
 		if err := denial.Validate(); err != nil {

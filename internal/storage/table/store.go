@@ -82,7 +82,7 @@ type Store struct {
 // Open lists the tables in fileSystem, which may be read-only. It reads none of them.
 func Open(fileSystem vfs.FS, options Options) (*Store, error) {
 	s := &Store{
-		disk:           disk{fs: fileSystem},
+		disk:           disk{fs: vfs.NewRelocating(fileSystem)},
 		blockSize:      int64(cmp.Or(options.BlockSize, vfs.SectorSize)),
 		targetFileSize: targetFileSize,
 		minStepSize:    cmp.Or(options.MinStepSize, minStepSize),

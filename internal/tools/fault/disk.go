@@ -177,7 +177,7 @@ func (d *Disk) HasInjectedError() bool {
 	defer d.mutex.Unlock()
 	i := &d.injection
 	return i.failure != nil || max(i.writeCountdown, i.syncCountdown, i.failCountdown, i.fileSyncCountdown) > 0 ||
-		len(d.denial.Paths) > 0 || d.denial.Descriptors || d.denial.Space || d.capacityBytes != unlimitedCapacity
+		len(d.denial.Paths)+len(d.denial.CorruptInodes) > 0 || d.denial.Descriptors || d.denial.Space || d.capacityBytes != unlimitedCapacity
 }
 
 func (d *Disk) updateInjection(update func(*errorInjection)) {

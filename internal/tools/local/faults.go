@@ -106,6 +106,7 @@ func (c *Cluster) Deny(denial fault.Denial, targets ...string) error {
 	}
 	return c.updateConditions(targets, func(_ string, conditions *fault.Conditions) {
 		conditions.Denial.Paths = append(conditions.Denial.Paths, denial.Paths...)
+		conditions.Denial.CorruptInodes = append(conditions.Denial.CorruptInodes, denial.CorruptInodes...)
 		conditions.Denial.Descriptors = conditions.Denial.Descriptors || denial.Descriptors
 	})
 }

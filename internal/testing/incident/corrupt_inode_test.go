@@ -1,0 +1,43 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/tools/fault"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+func TestCorruptInodeCostsOneTable(t *testing.T) {
+	runVariants(t, withoutRemoteMarks, map[string]bool{"without fsck": false, "with fsck": true}, func(s *scenario, runsFsck bool) {
+		writes, name := s.writeTable(8), s.listFiles(s.a, "tables")[0]
+		s.a.Disk.SetDenial(fault.Denial{CorruptInodes: []string{"tables/" + name}})
+		s.requireNever(5*time.Second, "the node has lost its role", func() bool { return getRole(s.a) == model.RoleNone })
+		require.Zero(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
+		require.Contains(s.t, s.listFiles(s.a, "tables"), name+".relocated")
+		s.stopNodes(s.Nodes...)
+		if runsFsck {
+			s.a.Disk.SetDenial(fault.Denial{})
+		}
+		s.startNodes(s.a)
+		s.waitForReader(s.a)
+		s.requireValues(writes...)
+	})
+}
+
+func TestCorruptDirectoryIsALocalError(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeTable(8)
+		names := s.listFiles(s.a, "tables")
+		s.a.Disk.SetDenial(fault.Denial{CorruptInodes: []string{"tables"}})
+		s.waitForWriteSet(s.b, s.c)
+		s.a.Disk.SetDenial(fault.Denial{})
+		s.waitUntilHealthy()
+		require.Zero(s.t, s.runTask(wire.TaskScrub).BlocksRepaired)
+		require.Equal(s.t, names, s.listFiles(s.a, "tables"))
+	})
+}
