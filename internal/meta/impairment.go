@@ -15,6 +15,7 @@ func (l *Leader) handleHealthReport(session *session, report *wire.HealthReport)
 	if report == nil {
 		return
 	}
+	l.updateAbsences(session, report.Absences)
 	for _, peer := range report.Heard {
 		if int(peer) < len(l.sessions) {
 			l.sessions[peer].peerHeardAt = max(l.sessions[peer].peerHeardAt, observedAfter)

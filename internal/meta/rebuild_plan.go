@@ -167,13 +167,16 @@ func (l *Leader) getReplacementTimes(record *model.Record) (second, third time.D
 		return max(progress.advancedAt, loneSince) + min(settings.ReplaceLoneAfter, settings.ReplaceAfter)
 	})
 	return second, findShortfall(model.ReplicaCount, func(progress *copyProgress) time.Duration {
-		delay := settings.ReplaceAfter
+		delay, absentSince := settings.ReplaceAfter, progress.advancedAt
+		if session := l.getSession(progress.node); l.isAbsent(session.node) && session.absence.duration > 0 {
+			absentSince = session.unavailableSince - session.absence.duration
+		}
 		if progress.isNew {
 			delay = min(delay, settings.ReplaceLoneAfter) // Its return would save little.
-		} else if l.now >= progress.advancedAt+delay && l.isMassOutage() {
+		} else if l.now >= absentSince+delay && l.isMassOutage() {
 			delay *= massOutageFactor
 		}
-		return progress.advancedAt + delay
+		return absentSince + delay
 	})
 }
 
@@ -181,7 +184,7 @@ func (l *Leader) getReplacementTimes(record *model.Record) (second, third time.D
 func (l *Leader) isMassOutage() bool {
 	downCount := 0
 	for _, session := range l.sessions {
-		isExpected := l.now-session.unavailableSince < massOutageFactor*l.cluster.Settings.ReplaceAfter
+		isExpected := l.now-session.unavailableSince+session.absence.duration < massOutageFactor*l.cluster.Settings.ReplaceAfter
 		if !session.mayBeAlive() && isExpected && !l.state.GetNode(session.node).Decommissioned {
 			downCount++
 		}

@@ -31,7 +31,9 @@ type session struct {
 	// peerHeardAt is a time after which another node has heard from the node.
 	peerHeardAt time.Duration
 	// unavailableSince is when the node last died or filled its disk.
-	unavailableSince time.Duration
+	unavailableSince    time.Duration
+	absence             inheritedAbsence
+	hasReportedAbsences bool
 	// droppedAt is when the run last left a write set while it counted as alive.
 	droppedAt time.Duration
 	// renewedAt is at or after the start of the run's lease, and formerRenewedAt of every earlier run's.
@@ -350,7 +352,7 @@ func (l *Leader) flushSession(session *session) {
 			Run: run, After: session.sent, Revision: l.state.Applied, Renewal: session.renewal, Probe: session.probe, Nonce: session.challenge.nonce,
 			Budget: l.getBudget(session.node), Lease: definition.Settings.Lease, IsolationTimeout: definition.Settings.IsolationTimeout,
 		}
-		assignment.Health = l.detector.GetCheck(session.node)
+		assignment.Health = l.getHealthCheck(session.node)
 		assignment.Marks, assignment.Time = l.takeMarkAssignment(session), l.getTimeAssignment(session.node)
 		if session.sentRenewals.noteRenewal(assignment.Renewal, l.now); assignment.Renewal != 0 {
 			session.unreceivedCount++

@@ -43,6 +43,8 @@ const (
 	WriteTimeoutVersion ClusterVersion = 4
 	// RunEndBoundVersion permits wire.Register.MinLastRunEnd.
 	RunEndBoundVersion ClusterVersion = 4
+	// AbsenceVersion permits wire.HealthCheck.Absences.
+	AbsenceVersion ClusterVersion = 4
 	// ExitReportVersion permits wire.ExitReport.
 	ExitReportVersion ClusterVersion = 4
 	// DeletionQueryVersion permits wire.DeletionQuery, and the metadata's copy of the deletions that a record has reduced.

@@ -60,5 +60,6 @@ func (n *Node) takeHealthReport(now time.Duration) *wire.HealthReport {
 	report := n.health.report
 	n.health.report = wire.HealthReport{}
 	report.Impairment, report.Silences = n.health.check.Impairment, n.health.probes.listSilences(now)
+	report.Absences = n.health.check.Absences
 	return &report
 }

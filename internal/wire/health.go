@@ -49,6 +49,8 @@ type HealthReport struct {
 	Heard []model.NodeID
 	// LoggedBytes counts the payloads that the node has appended to its log.
 	LoggedBytes int64
+	// Absences is that of the newest HealthCheck. A new leader adopts it.
+	Absences []PeerDelay
 }
 
 // HealthCheck is the leader's verdict on a node, and its request for further observations.
@@ -57,4 +59,6 @@ type HealthCheck struct {
 	Impairment Impairment
 	// Peers lists nodes to probe besides those that share a partition with the node.
 	Peers []model.NodeID
+	// Absences has how long each node has been down, impaired or without disk space. It needs model.AbsenceVersion.
+	Absences []PeerDelay
 }

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthCheck) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, uint8(z.Impairment))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
 	for za0001 := range z.Peers {
@@ -20,6 +20,17 @@ func (z *HealthCheck) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Peers", za0001)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Absences)))
+	for za0002 := range z.Absences {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Absences[za0002].Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Absences", za0002, "Node")
+			return
+		}
+		o = msgp.AppendDuration(o, z.Absences[za0002].Delay)
 	}
 	return
 }
@@ -66,6 +77,53 @@ func (z *HealthCheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Absences")
+			return
+		}
+		if cap(z.Absences) >= int(zb0004) {
+			z.Absences = (z.Absences)[:zb0004]
+		} else {
+			z.Absences = make([]PeerDelay, zb0004)
+		}
+		for za0002 := range z.Absences {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Absences", za0002)
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.Absences[za0002].Node.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Absences", za0002, "Node")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Absences[za0002].Delay, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Absences", za0002, "Delay")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = model.SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -84,14 +142,18 @@ func (z *HealthCheck) Msgsize() (s int) {
 	for za0001 := range z.Peers {
 		s += z.Peers[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Absences {
+		s += 1 + z.Absences[za0002].Node.Msgsize() + msgp.DurationSize
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Impairment))
 	o = msgp.AppendDuration(o, z.DiskDelay)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.RoundTrips)))
@@ -125,6 +187,17 @@ func (z *HealthReport) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.LoggedBytes)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Absences)))
+	for za0004 := range z.Absences {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Absences[za0004].Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Absences", za0004, "Node")
+			return
+		}
+		o = msgp.AppendDuration(o, z.Absences[za0004].Delay)
+	}
 	return
 }
 
@@ -280,6 +353,53 @@ func (z *HealthReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Absences")
+			return
+		}
+		if cap(z.Absences) >= int(zb0008) {
+			z.Absences = (z.Absences)[:zb0008]
+		} else {
+			z.Absences = make([]PeerDelay, zb0008)
+		}
+		for za0004 := range z.Absences {
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Absences", za0004)
+				return
+			}
+			for zb0009 > 0 {
+				bts, err = z.Absences[za0004].Node.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Absences", za0004, "Node")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				z.Absences[za0004].Delay, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Absences", za0004, "Delay")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = model.SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -306,7 +426,10 @@ func (z *HealthReport) Msgsize() (s int) {
 	for za0003 := range z.Heard {
 		s += z.Heard[za0003].Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0004 := range z.Absences {
+		s += 1 + z.Absences[za0004].Node.Msgsize() + msgp.DurationSize
+	}
 	return
 }
 

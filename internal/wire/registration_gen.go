@@ -3,9 +3,8 @@
 package wire
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
