@@ -16,3 +16,4 @@ lost blocks from its own disk again, and still repairs a block that fails after 
 
 **A request during the salvage's own flush** was dropped, as if it repeated the request for that flush. The node repeats its requests, so only
 `TestFlushesContinueDuringASalvageFromASlowStore` showed it, in one of about 1,000 flushes. Such a request now outlasts the flush of a salvage or a deletion.
+That change alone makes the failing seed 1 of c4cfdf3 pass. The variant `known damage` has since passed with 60 seeds.
