@@ -92,8 +92,8 @@ func (k *credentialKeeper) storeRevocations() error {
 }
 
 // exchangeRevocations returns conn.Receive for a connection between a node and a member. Until the connection fails,
-// both sides send and apply each other's revocations.
-func exchangeRevocations(credential *credentials.Credential, conn *transport.Conn) (receive func() (wire.Message, error)) {
+// both sides send and apply each other's revocations. onApplied runs after those of each message are applied.
+func exchangeRevocations(credential *credentials.Credential, conn *transport.Conn, onApplied func()) (receive func() (wire.Message, error)) {
 	if credential == nil {
 		return conn.Receive
 	}
@@ -109,6 +109,7 @@ func exchangeRevocations(credential *credentials.Credential, conn *transport.Con
 				return message, err
 			}
 			credential.AddRevocations(received.Revocations...)
+			onApplied()
 		}
 	}
 }

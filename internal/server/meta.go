@@ -48,6 +48,7 @@ type metaServer struct {
 	cluster      *config.Cluster
 	name         string
 	logger       *slog.Logger
+	keeper       *credentialKeeper
 	clientMemory *transport.MemoryPool
 	// leaderlessSince is the last reading of Now at which the member knew a leader, or was reading its disk.
 	leaderlessSince atomic.Int64
@@ -90,6 +91,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	s.loop.flush = s.service.Flush
 	monitor := options.startMonitor(s, &s.loop, s.exitOnError)
 	defer monitor.stop()
+	s.keeper = monitor.keeper
 
 	raftListener := newConnListener(options.Listener.Addr())
 	addresses := make(map[string]string)
@@ -284,7 +286,9 @@ func (s *metaServer) serveNode(conn *transport.Conn, peerName string, credential
 		connection.ID, s.nodeConns[s.lastConnection] = s.lastConnection, conn
 		conn.Send(&wire.Redirect{Term: s.term})
 	})
-	receiveMessages(exchangeRevocations(credential, conn), &s.loop, func(message wire.Message) {
+	// An emptied member stores a node's revocations before it takes the node's evidence. maintainCredential reports a failure.
+	storeRevocations := func() { _ = s.keeper.storeRevocations() }
+	receiveMessages(exchangeRevocations(credential, conn, storeRevocations), &s.loop, func(message wire.Message) {
 		if s.contacts.noteMessage(contact, message, s.Now()) {
 			conn.Send(&wire.Redirect{Term: s.term})
 		}

@@ -92,7 +92,7 @@ func (m *metaLinks) serveLink(ctx context.Context, link *metaLink, conn *transpo
 	defer context.AfterFunc(ctx, func() { conn.CloseAfterFlush(closeTimeout) })()
 	loop := &m.server.loop
 	loop.run(func() { link.conn = conn })
-	receiveMessages(exchangeRevocations(m.server.endpoint.Credential, conn), loop, func(message wire.Message) {
+	receiveMessages(exchangeRevocations(m.server.endpoint.Credential, conn, func() {}), loop, func(message wire.Message) {
 		if link.heardAt = m.server.Now(); link.awaitsAnswer {
 			link.sendProbe(link.heardAt)
 		}

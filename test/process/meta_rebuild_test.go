@@ -2,6 +2,7 @@ package process
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -132,4 +133,28 @@ func TestRebuildsOfDisjointNodesIssueDifferentReceipts(t *testing.T) {
 	require.NotEqual(t, lost.Ballot, later.Ballot)
 	require.True(t, loss.HasReceipt(lost.Ballot, lost.Decree))
 	require.False(t, loss.HasReceipt(later.Ballot, later.Decree))
+}
+
+func TestRevocationSurvivesAForcedRebuild(t *testing.T) {
+	c := createCluster(t, local.Options{
+		Nodes: 3, Metas: 1, Partitions: 1, Foreground: true, TLS: true, Settings: config.Settings{IsolationTimeout: 3 * time.Second},
+	})
+	require.NoError(t, c.Up(c.newContext()))
+	c.requireExitCode(0, "issue", "operator", "revoked")
+	command := []string{"partitions", "--credential", filepath.Join(filepath.Dir(c.GetClusterFile()), "cluster-credentials", "revoked.pem")}
+	c.requireExitCode(0, command...)
+	c.requireExitCode(0, "revoke", "revoked")
+
+	require.NoError(t, c.CutPower(fault.PowerCut{}, "all"))
+	require.NoError(t, c.Wipe("metas"))
+	require.NoError(t, c.Start("metas", "n0", "n1"))
+	var result api.MetaRebuild
+	c.requireSuccess(&result, "meta", "rebuild", "--force", "--gone", "n2")
+	require.False(t, result.Proven)
+	require.Contains(t, c.requireExitCode(1, command...), "is revoked")
+
+	require.NoError(t, c.CutPower(fault.PowerCut{}, "all"))
+	require.NoError(t, c.Start("metas"))
+	c.requireSuccess(new(any), "settings")
+	require.Contains(t, c.requireExitCode(1, command...), "is revoked", "the member has not stored the revocation")
 }
