@@ -188,6 +188,8 @@ type Recovery struct {
 	ApprovalPending bool `json:"approval_pending,omitempty"`
 	// ApprovalEnded is set if the request named a partition, and a block of its last approval is lost and no longer approved.
 	ApprovalEnded bool `json:"approval_ended,omitempty"`
+	// Unconfirmed is the cause of ConditionMetadataUnconfirmed, if a requested partition refuses writes only because of it.
+	Unconfirmed string `json:"unconfirmed,omitempty"`
 	// ArchiveError is the failure of one node to read the archive.
 	ArchiveError string `json:"archive_error,omitempty"`
 }
@@ -244,6 +246,8 @@ type StopCheck struct {
 	LocalErrors []string `json:"local_errors"`
 	// LosesQuorum is set if too few current metadata members would remain. WaitingFor then names the others too.
 	LosesQuorum bool `json:"loses_quorum"`
+	// LosesConfirmation is set if too few nodes would remain to confirm the metadata. AtRisk then lists every partition.
+	LosesConfirmation bool `json:"loses_confirmation,omitempty"`
 	// ExpiredCertificates names the running targets that could not connect again, because their certificates have expired.
 	ExpiredCertificates []string `json:"expired_certificates,omitempty"`
 	// Conditions holds those of WaitingFor and ExpiredCertificates. PathDrain omits them.
@@ -285,7 +289,7 @@ func (c PartitionCounts) String() string {
 	return text
 }
 
-// IsComplete reports whether no partition is dead, and no approval is pending or has ended without effect.
+// IsComplete reports whether no partition is dead or unconfirmed, and no approval is pending or has ended without effect.
 func (r *Recovery) IsComplete() bool {
-	return len(r.Unrecovered) == 0 && !r.ApprovalPending && !r.ApprovalEnded
+	return len(r.Unrecovered) == 0 && !r.ApprovalPending && !r.ApprovalEnded && r.Unconfirmed == ""
 }

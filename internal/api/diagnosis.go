@@ -20,6 +20,8 @@ type Diagnosis struct {
 	Provenance
 	// Conditions is that of the Status.
 	Conditions []Condition `json:"conditions"`
+	// Unconfirmed is as in Recovery.
+	Unconfirmed string `json:"unconfirmed,omitempty"`
 }
 
 // IsComplete reports whether every live node that was asked could examine its copies.
@@ -30,10 +32,13 @@ func (d *Diagnosis) HasLocalError(node string) bool {
 	return slices.ContainsFunc(d.LocalErrors, func(text string) bool { return strings.HasPrefix(text, node+": ") })
 }
 
-// IsAllWell reports whether a diagnosis of the whole cluster has a quorum, is complete, and has neither a partition nor a split.
+// IsAllWell reports whether a diagnosis of the whole cluster has a quorum, is complete, and has neither a partition nor a cluster fault.
 func (d *Diagnosis) IsAllWell() bool {
-	return !d.LacksQuorum() && d.IsComplete() && len(d.Partitions) == 0 && !d.HasNetworkSplit()
+	return !d.LacksQuorum() && d.IsComplete() && len(d.Partitions) == 0 && !d.HasClusterFault()
 }
+
+// HasClusterFault reports whether a network split or unconfirmed metadata makes partitions that are not dead refuse requests.
+func (d *Diagnosis) HasClusterFault() bool { return d.HasNetworkSplit() || d.Unconfirmed != "" }
 
 // HasNetworkSplit reports whether partitions that are not dead may refuse requests, because live nodes cannot reach each other.
 func (d *Diagnosis) HasNetworkSplit() bool {

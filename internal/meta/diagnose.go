@@ -182,6 +182,7 @@ func (l *Leader) DiagnoseBriefly(partition *model.PartitionID, done func(api.Dia
 		diagnosis := api.Diagnosis{
 			Partitions: make([]api.PartitionDiagnosis, 0, len(findings)), LocalErrors: l.listLocalErrors(),
 			Unresponsive: l.GetNodeNames(silent), Provenance: l.getProvenance(), Conditions: l.GetStatus().Conditions,
+			Unconfirmed: l.explainUnconfirmedWrites(partition),
 		}
 		for index := range findings {
 			found := &findings[index]

@@ -96,3 +96,14 @@ func (l *Leader) listUnconfirmedAlarms() []string {
 	return []string{fmt.Sprintf("too few nodes can store the metadata log, so every partition refuses writes; start or repair %d more, "+
 		"such as %s. If they are gone, start empty nodes under their names", len(required), strings.Join(required, ", "))}
 }
+
+// explainUnconfirmedWrites returns the alarm of listUnconfirmedAlarms if partition, or any if that is nil, has an open write set.
+func (l *Leader) explainUnconfirmedWrites(partition *model.PartitionID) string {
+	alarms := l.listUnconfirmedAlarms()
+	for id, end := l.getPartitionRange(partition); id < end && len(alarms) > 0; id++ {
+		if l.getActiveServer(id) != nil && !l.getRecord(id).Sealed {
+			return alarms[0]
+		}
+	}
+	return ""
+}

@@ -66,6 +66,7 @@ func (l *Leader) Recover(partition *model.PartitionID, done func(api.Recovery, e
 					})
 				}
 			}
+			result.Unconfirmed = l.explainUnconfirmedWrites(partition)
 			if !wasViewCurrent {
 				result.InProgress = max(result.InProgress, 1)
 			}

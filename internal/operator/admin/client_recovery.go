@@ -16,7 +16,7 @@ import (
 )
 
 // RecoverAll applies every proven recovery. It returns once nothing is in progress, and either nothing is
-// dead or wait has passed. After wait it also returns, with InProgress above 0, once no partition has
+// dead or unconfirmed, or wait has passed. After wait it also returns, with InProgress above 0, once no partition has
 // advanced for StallTimeout. Partitions that serve reads delay it by at most ReadOnlyTimeout.
 // It outlasts an outage of the metadata service until wait has passed.
 //
@@ -75,7 +75,7 @@ func (c *Client) followRecovery(
 		if progress != nil {
 			progress(total)
 		}
-		if total.InProgress == 0 && (len(total.Unrecovered) == 0 || hasWaited) {
+		if total.InProgress == 0 && (len(total.Unrecovered) == 0 && total.Unconfirmed == "" || hasWaited) {
 			return total, nil
 		}
 		if !total.IsComplete() {

@@ -100,10 +100,10 @@ func diagnosePartition(o operation, partition model.PartitionID) error {
 	if err != nil {
 		return err
 	}
-	isAllWell := !diagnosis.Provisional && diagnosis.IsComplete() && !diagnosis.HasNetworkSplit() &&
+	isAllWell := !diagnosis.Provisional && diagnosis.IsComplete() && !diagnosis.HasClusterFault() &&
 		!slices.ContainsFunc(diagnosis.Partitions, needsAttention)
 	return printAssessment(o.Command, diagnosis, isAllWell, func(output io.Writer) {
-		if printProvenance(output, diagnosis.Provenance); diagnosis.HasNetworkSplit() {
+		if printProvenance(output, diagnosis.Provenance); diagnosis.HasClusterFault() {
 			printAlarmSummary(output, diagnosis.Conditions, o.suggester)
 		}
 		printLocalErrors(output, diagnosis.LocalErrors)

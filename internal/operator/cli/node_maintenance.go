@@ -40,6 +40,9 @@ func describeStopRisk(check *api.StopCheck) string {
 	if check.LosesQuorum {
 		risks = append(risks, "the metadata service would lose its quorum, which stops every partition at the isolation timeout")
 	}
+	if check.LosesConfirmation {
+		risks = append(risks, "the remaining nodes would not form the confirmation quorum, which every write needs")
+	}
 	if names := check.ExpiredCertificates; len(names) > 0 {
 		risks = append(risks, "these processes could not return, because their certificates have expired: "+formatList(names, maxListedRows))
 	}

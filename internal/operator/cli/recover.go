@@ -27,7 +27,8 @@ func newRecoverCommand() *cobra.Command {
 With --accept-loss, approve the loss report of one partition, which 'salvor diagnose --partition N' shows
 with its token. If the report has changed since, the token is refused. There is no bulk approval.
 
-The exit code is 3 if a partition is still dead, or the approval is not in effect yet.`,
+The exit code is 3 if a partition is still dead, too few nodes run to confirm the metadata for its writes,
+or the approval is not in effect yet.`,
 	}
 	wait := addParsedFlag(command, "wait",
 		"follow nodes as they rejoin for up to `DURATION` (default: use only the nodes that are alive)", parseDuration)
@@ -124,6 +125,9 @@ func printRecovery(output io.Writer, recovery *api.Recovery, elapsed time.Durati
 	if recovery.ApprovalEnded {
 		fmt.Fprintln(output, "The last approval has ended without a deletion, as when the primary cannot read the archive, and its keys answer DAMAGED.")
 		suggest.printNextCommand(output, "diagnose")
+	}
+	if recovery.Unconfirmed != "" {
+		fmt.Fprintf(output, "ALARM: %s.\n", recovery.Unconfirmed)
 	}
 	printUnrecovered(output, "Still dead", recovery.Unrecovered, suggest)
 	if recovery.IsComplete() {
