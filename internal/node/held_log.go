@@ -55,3 +55,8 @@ func (n *Node) handleHoldRequest(request *wire.HoldRequest) {
 		n.heldLog.HandleHoldRequest(request)
 	}
 }
+
+// mayHoldLog reports whether the leader may choose this run as a holder.
+func (n *Node) mayHoldLog() bool {
+	return n.env.Identity.Definition.HasVersion(model.ConfirmedLogVersion) && !n.IsReadOnly() && !n.identity.isUnconfirmed
+}

@@ -256,7 +256,7 @@ func (n *Node) Tick() {
 		n.tickTasks(now)
 		n.tickFiles(now)
 		if !n.defersMaintenance() {
-			n.heldLog.Tick(now)
+			n.heldLog.Tick(now, n.mayHoldLog())
 		}
 		n.reportFormerCopies(now)
 	}

@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -131,15 +130,15 @@ func (h *Holder) HandleReadRequest(request *wire.HeldLogRequest) {
 	}})
 }
 
-// Tick starts the maintenance that is due.
-func (h *Holder) Tick(now time.Duration) {
+// Tick starts the maintenance that is due. mayHold is set if the node would accept a request, for which it then reserves space.
+func (h *Holder) Tick(now time.Duration, mayHold bool) {
 	switch {
 	case len(h.queue) > 0:
 	case h.scrubAt == 0:
 		h.scrubAt = now + scrubInterval
-	case now >= h.reserveAt && h.store.lacksReserve():
+	case mayHold && now >= h.reserveAt && h.store.lacksReserve():
 		h.reserveAt = now + reserveRetryInterval
-		h.addMaintenance(func() error { return errors.Join(h.store.allocateReserve(), h.store.syncCatalog()) })
+		h.addMaintenance(h.store.storeReserve)
 	case now >= h.scrubAt:
 		h.scrubAt = now + scrubInterval
 		h.addMaintenance(h.store.scrubSegments)

@@ -215,8 +215,17 @@ func (s *store) countReservedFiles() int {
 	return int((s.getEntryLimit()+2*s.catalog.SnapshotSize)/s.segmentSize) + 2
 }
 
-func (s *store) lacksReserve() bool {
-	return s.isInheritedSynced && len(s.catalog.Segments) > 0 && s.catalog.FileCount < s.countReservedFiles()
+func (s *store) lacksReserve() bool { return s.catalog.FileCount < s.countReservedFiles() }
+
+// storeReserve allocates the reserve, and the catalog that lists it. It writes nothing to a disk that lacks the space.
+func (s *store) storeReserve() error {
+	if err := s.allocateReserve(); err != nil || s.lacksReserve() {
+		return err
+	}
+	if err := s.syncInheritedFiles(); err != nil {
+		return err
+	}
+	return s.syncCatalog()
 }
 
 // allocateReserve creates the unused files, unless they would take over half of the free space.
