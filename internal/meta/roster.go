@@ -40,18 +40,19 @@ func (l *Leader) newQuorumSet(definition *model.Definition) model.QuorumSet {
 	return model.NewQuorumSet(staying, definition.Settings.ConfirmationQuorum).ReplaceNodes(nodes)
 }
 
-// newNextQuorumSet returns the successor of current. The default quorum rises, or gains a rack cap, only while most nodes run.
-// With fewer no rebuild could be proven, and the failure of one more node could stop the writes.
+// newNextQuorumSet returns the successor of current. The default quorum rises, or gains a rack cap, only while most of the
+// nodes that are not decommissioned run. With fewer no rebuild could be proven, and the failure of one more node could stop the writes.
 func (l *Leader) newNextQuorumSet(current model.QuorumSet) model.QuorumSet {
-	next, liveCount := l.newQuorumSet(l.state.Definition), 0
+	next, stayingCount, liveCount := l.newQuorumSet(l.state.Definition), 0, 0
 	for _, node := range next.Nodes {
-		if l.findSession(node.Name).isLive() {
-			liveCount++
+		if session := l.findSession(node.Name); !l.state.GetNode(session.node).Decommissioned {
+			if stayingCount++; session.isLive() {
+				liveCount++
+			}
 		}
 	}
-	isStricter := next.Quorum > current.Quorum || next.RackCap != 0 && current.RackCap == 0
-	if isStricter && 2*liveCount <= len(next.Nodes) && l.cluster.Settings.ConfirmationQuorum == 0 {
-		return current.ReplaceNodes(next.Nodes)
+	if 2*liveCount <= stayingCount && l.cluster.Settings.ConfirmationQuorum == 0 {
+		next.Quorum, next.RackCap = min(next.Quorum, current.Quorum), min(next.RackCap, current.RackCap)
 	}
 	return next
 }
@@ -113,7 +114,7 @@ func (l *Leader) addLostConfirmation(check *api.StopCheck, stopped []string) {
 		}
 	}
 	if !l.canConfirm(l.state.Roster, slices.Concat(absent, stopped)...) {
-		check.OK, check.WaitingFor = false, append(check.WaitingFor, absent...)
+		check.OK, check.LosesConfirmation, check.WaitingFor = false, true, append(check.WaitingFor, absent...)
 		for partition := range l.partitions {
 			check.AtRisk = append(check.AtRisk, model.PartitionID(partition))
 		}

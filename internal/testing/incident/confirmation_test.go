@@ -64,6 +64,7 @@ func TestUnconfirmedWriteSetServesReadsAndCommitsNothing(t *testing.T) {
 		drain, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.DrainState, error)) { leader.Drain(getName(s.c), done) })
 		require.NoError(s.t, err)
 		require.Equal(s.t, []model.PartitionID{0}, drain.AtRisk)
+		require.True(s.t, drain.LosesConfirmation)
 		s.c.Pause()
 		pending := s.sendWrite(s.a)
 		s.waitUntil("the backup has the write", func() bool { return s.b.GetReplica(0).GetPrepared() > earlier.Response.Decree })

@@ -150,7 +150,31 @@
   test: TestQuorumFallsBeforeDecommissionedNodesLoseTheirCopies
 - name: default_quorum_rises_with_a_margin
   file: meta/roster.go
-  text: '2*liveCount <= len(next.Nodes)'
+  text: '2*liveCount <= stayingCount'
   replacement: 'liveCount == 0'
   package: testing/incident
   test: TestDefaultQuorumRisesOnlyWhileMostNodesRun
+- name: leaving_nodes_are_no_margin
+  file: meta/roster.go
+  text: '!l.state.GetNode(session.node).Decommissioned'
+  replacement: 'true'
+  package: testing/incident
+  test: TestLeavingNodesDoNotLetTheQuorumRise
+- name: quorum_falls_without_a_majority
+  file: meta/roster.go
+  text: 'min(next.Quorum, current.Quorum)'
+  replacement: 'current.Quorum'
+  package: testing/incident
+  test: TestQuorumFallsWhileItsRackCapMustWait
+- name: upgrade_needs_proven_partitions
+  file: meta/roster.go
+  text: 'if l.hasUnprovenPartition() {'
+  replacement: 'if false {'
+  package: meta
+  test: TestUpgradeIsRefusedWhileAPartitionIsUnproven
+- name: every_node_reserves_log_space
+  file: node/holder/store.go
+  text: '{ return s.catalog.FileCount <'
+  replacement: '{ return len(s.catalog.Segments) > 0 && s.catalog.FileCount <'
+  package: testing/incident
+  test: TestFullDisksThatHeldNoEntryReplaceTheHolders

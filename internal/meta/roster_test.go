@@ -1,0 +1,28 @@
+package meta
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+// Only the previous program rebuilds at cluster version 3, so the test sets Record.Rebuilt itself.
+func TestUpgradeIsRefusedWhileAPartitionIsUnproven(t *testing.T) {
+	l, _ := newTestLeader()
+	for node := range testNames {
+		l.state.Nodes[node].Software.Max = model.ConfirmedLogVersion
+	}
+	receiveHeartbeats(l, nil, 0, 1, 2)
+	var refusal error
+	l.getRecord(0).Rebuilt = true
+	l.FinalizeUpgrade(func(_ api.Upgrade, err error) { refusal = err })
+	require.ErrorContains(t, refusal, "has not recovered since `salvor meta rebuild`")
+	require.Nil(t, l.command.Definition)
+
+	l.getRecord(0).Rebuilt = false
+	l.FinalizeUpgrade(func(_ api.Upgrade, err error) { require.NoError(t, err) })
+	require.Equal(t, model.ConfirmedLogVersion, l.definition.newest.Version)
+}
