@@ -175,7 +175,7 @@ That price is paid inside the fault model: 5 of 16,800 random, restore and dupli
 | A lying disk, and a bad sector in the other's last frame | Random 3159 | No: the third member's last frame was damaged too |
 | A lone image of the current run, or a lone copy of a running node's directory | Restore 893, Duplicate 1634 | Yes in 893: an intact member returned with no entry beyond the seal. The leader does not learn where a returning log ended before it was clipped |
 
-The simulation now permits such a stop only if each witness's log ended below a mark that its run had sent, and then checks the history after the approval. The second kind is open.
+The simulation now permits such a stop only if each witness's log ended below a mark that its run had sent, and then checks the history after the approval. The second kind is known bug 640.
 A fix needs the returning member to report its end under the sealed ballot, and its run to join `DiskProof.Witnesses`.
 
 ## Bounded lists
@@ -205,3 +205,5 @@ decrees. The tests of incident 65 showed that, but had been changed to run witho
 **Holders differ.** A random schedule stopped a partition inside the fault model. A lying disk ended at record 155, and its three marks were 142, 155 and 156. Each acknowledgement awaits every
 holder, so the seal from the first was right. The proof of a lone witness now also lists the holders whose marks it reached, and falls only if their logs have missed a mark too.
 If such a holder is rolled back and no mark shows that, the evidence equals that of a slow holder, and only a returning copy stops the partition.
+In `marks.pml`, the bound `unequal_marks` checks both halves in 507,631 states: without `REACHED_MARK` one lying disk stops a proven partition, and without
+`REFUTED_HOLDER` two exposed disks do not. With a further holder fault, the search exceeded 500 MB.

@@ -30,11 +30,14 @@
 #ifndef HAS_IMAGES
 #define HAS_IMAGES 0
 #endif
+#ifndef HAS_HOLDER_IMAGES
+#define HAS_HOLDER_IMAGES 0
+#endif
 
 mtype = {
   NO_GUARD, MARK_AFTER_SYNC, AWAIT_EVERY_HOLDER, RECORD_HOLDER_DROP, FRESH_GRANT, HOLDER_RUN, HOLDER_GENERATION,
   HOLDER_LOG_BOUNDED, MARK_PRESENT, END_AT_NEXT_START, MARK_OF_MEMBER_RUN, SHORT_LOG_GENERATION, SHARED_WRITE_SET, HOLDER_FENCE,
-  MISSED_MARK, LATE_MARK, SEAL_KEEPS_RUN
+  MISSED_MARK, LATE_MARK, SEAL_KEEPS_RUN, REACHED_MARK, REFUTED_HOLDER
 };
 
 /* Grants are numbered from 1. Each belongs to one run of the node and one run of one holder. */
@@ -55,7 +58,11 @@ typedef Grant {
   byte stored_while_shared;
   /* The holder's answer to the leader. */
   bool is_answered;
-  byte answer
+  byte answer;
+  /* The seal's model.DiskProof lists the holder's run. */
+  bool is_reached;
+  /* The holder has lost this mark although the node's disk has lied too (a ghost variable), and a mark of its own has shown that. */
+  bool is_holder_short, is_holder_refuted
 };
 
 typedef Holder {
@@ -75,13 +82,13 @@ bool is_up = true;
 /* The metadata service. member_run holds the role in the partition's record. */
 byte registered_run, member_run, run_end[MAX_RUNS];
 bool is_witness = true, is_proven;
-/* A seal that needed no mark, with the run of its model.DiskProof. is_seal_short is a ghost variable. */
+/* A seal, with the run of its model.DiskProof. is_seal_short is a ghost variable. */
 bool is_sealed, is_stopped, is_seal_short;
 byte sealed_run;
 
-bool has_lost_write, has_node_lied, has_peer_lied;
+bool has_lost_write, has_node_lied, has_peer_lied, have_both_lied;
 byte write_count, grant_count, holder_fault_count, move_count;
-bool mark_proof_complete = true, mark_alarm_true = true, mark_exposes_loss = true;
+bool mark_proof_complete = true, mark_alarm_true = true, mark_exposes_loss = true, mark_stop_needed = true;
 hidden byte slot;
 
 #define is_copied (registered_run != own_run)
@@ -94,6 +101,9 @@ hidden byte slot;
 #define is_held_by(g, h) (g <= grant_count && grants[g].holder == h && grants[g].node_run == registered_run)
 #define is_above_end(g, r) (g <= grant_count && grants[g].is_answered && grants[g].node_run == r && grants[g].answer > run_end[r])
 #define has_missed_mark(r) (is_above_end(1, r) || is_above_end(2, r) || is_above_end(3, r))
+#define upholds_seal(g) (g <= grant_count && grants[g].is_reached && !(has_guard(REFUTED_HOLDER) && grants[g].is_holder_refuted))
+#define was_reached(g) (g <= grant_count && grants[g].is_reached)
+#define hides_loss(g) (g <= grant_count && grants[g].is_holder_short && !grants[g].is_holder_refuted)
 #define has_grant(h) (is_held_by(1, h) && grants[1].is_recorded || is_held_by(2, h) && grants[2].is_recorded)
 
 /* Node.applyMarkHolders, with the records of the same Assignment. */
@@ -101,6 +111,13 @@ inline apply_assignment() {
   for_each_grant { grants[slot].is_awaited = grants[slot].is_recorded && grants[slot].node_run == own_run }
   for (slot : 0 .. HOLDERS - 1) { holders[slot].is_known_moved = holders[slot].is_moved }
   skip
+}
+
+/* Leader.stopRefutedPartitions */
+inline stop_if_refuted() {
+  is_stopped = is_stopped || is_sealed && has_guard(LATE_MARK) && has_missed_mark((has_guard(SEAL_KEEPS_RUN) -> sealed_run : member_run)) &&
+               !(has_guard(REACHED_MARK) && (upholds_seal(1) || upholds_seal(2) || upholds_seal(3)));
+  check_property(mark_stop_needed, !is_stopped || have_both_lied || !(was_reached(1) || was_reached(2) || was_reached(3)))
 }
 
 inline cut_log(length) {
@@ -129,6 +146,9 @@ inline cut_log(length) {
        grants[grant_count].node_run = registered_run; grants[grant_count].holder = h; grants[grant_count].is_recorded = true; \
        grants[grant_count].holder_run = holders[h].run_count; grants[grant_count].holder_generation = holders[h].generation } \
   :: d_step { move_count < MAX_MOVES && !holders[h].is_moved -> move_count++; holders[h].is_moved = true } \
+  /* A second lie in one write set, which is case U3. */ \
+  :: d_step { HAS_HOLDER_IMAGES && has_node_lied && !have_both_lied -> have_both_lied = true; \
+       restart_holder(h, grants[slot].is_holder_short = grants[slot].stored > 0; lose_newest_mark) } \
   :: atomic { holder_fault_count < MAX_HOLDER_FAULTS -> \
        if \
        /* An honest power cut. */ \
@@ -170,16 +190,17 @@ inline cut_log(length) {
               (!has_guard(HOLDER_GENERATION) || holder_of(g).generation == grants[g].holder_generation) -> \
        grants[g].is_answered = true; grants[g].answer = grants[g].received; grants[g].is_fenced = true; \
        check_property(mark_alarm_true, grants[g].answer <= run_end[grants[g].node_run] || has_node_lied); \
-       /* Leader.stopRefutedPartitions */ \
-       is_stopped = is_stopped || is_sealed && has_guard(LATE_MARK) && \
-                    is_above_end(g, (has_guard(SEAL_KEEPS_RUN) -> sealed_run : member_run)) } \
-  :: d_step { is_seal_short && grants[g].is_recorded && grants[g].is_answered && grants[g].node_run == sealed_run && grants[g].answer != 0 -> \
+       stop_if_refuted() } \
+  /* A third node supplies a mark above the end of the holder's log. */ \
+  :: d_step { hides_loss(g) -> grants[g].is_holder_refuted = true; stop_if_refuted() } \
+  :: d_step { is_seal_short && grants[g].is_recorded && grants[g].is_answered && grants[g].node_run == sealed_run && grants[g].answer != 0 && \
+              !grants[g].is_holder_short && !hides_loss(1) && !hides_loss(2) && !hides_loss(3) -> \
        check_property(mark_exposes_loss, is_stopped) } \
   /* recovery.Decide, on the answer of this holder alone. */ \
   :: d_step { is_up && is_witness && grants[g].is_answered && (!has_guard(MARK_OF_MEMBER_RUN) || grants[g].node_run == member_run) && \
               (!has_guard(MARK_PRESENT) || grants[g].answer != 0) && grants[g].answer <= get_end(g) -> \
        is_proven = true; \
-       check_property(mark_proof_complete, !has_lost_write) }
+       check_property(mark_proof_complete, !has_lost_write || have_both_lied) }
 
 active proctype system() {
 end:
@@ -192,7 +213,7 @@ end:
               (!is_blocking(1) && !is_blocking(2) && !is_blocking(3) || !has_guard(AWAIT_EVERY_HOLDER) && is_releasing(1)) ->
        acknowledged++;
        has_lost_write = has_lost_write || is_copied && acknowledged > run_end[own_run];
-       check_property(mark_proof_complete, !(is_proven && has_lost_write)) }
+       check_property(mark_proof_complete, !(is_proven && has_lost_write) || have_both_lied) }
   /* A power cut. */
   :: d_step { is_up && !is_copied && own_run + 1 < MAX_RUNS ->
        is_up = false;
@@ -212,10 +233,14 @@ end:
   /* A copy of the directory registers while the original process, which the leader cannot reach, runs on. */
   :: d_step { MAX_COPIES > 0 && is_up && !is_copied && !has_peer_lied ->
        has_node_lied = true; run_end[own_run] = synced; registered_run++ }
-  /* recovery.Decide by a rule that needs no mark: the disk is an image with memory, or a second witness is as short. */
+  /* Planner.addDiskProof, after any rule. Without a reached mark, the disk is an image with memory, or a second witness is as short. */
   :: d_step { HAS_IMAGES && is_up && is_witness && !is_sealed && member_run != own_run &&
               !(has_guard(MISSED_MARK) && has_missed_mark(member_run)) ->
-       is_sealed = true; sealed_run = member_run; is_seal_short = has_lost_write }
+       is_sealed = true; sealed_run = member_run; is_seal_short = has_lost_write;
+       for_each_grant {
+         grants[slot].is_reached = grants[slot].node_run == sealed_run && grants[slot].answer != 0 && grants[slot].answer <= run_end[sealed_run]
+       }
+       skip }
   /* The other members bring a later run up to date, and it rejoins the write set. */
   :: d_step { is_up && !is_copied && member_run != own_run ->
        member_run = own_run; acknowledged = 0; has_lost_write = false; is_witness = true; is_proven = false }

@@ -9,7 +9,9 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // The disk of a loses a write that b has marked and the outsider has not, so no client has its receipt.
@@ -55,5 +57,84 @@ func TestLateMarksOfAWitnessAndItsHolderStopThePartition(t *testing.T) {
 		s.waitUntil("marks have stopped the partition", func() bool {
 			return slices.ContainsFunc(s.GetRecord(0).Contradictions, func(found model.Contradiction) bool { return found.IsFromMarks })
 		})
+	})
+}
+
+// U3. The outsider is rolled back too, and has sent no mark since, so the evidence equals that of an unacknowledged write.
+func TestRolledBackHolderWithoutAHigherMarkHidesOnlyAnUncommittedWrite(t *testing.T) {
+	runVariants(t, markOptions, map[string]int{"last write": 1, "committed writes": 3}, func(s *scenario, writeCount int) {
+		outsider := s.waitForOutsider()
+		s.LeaveFaultModel()
+		s.writeKey()
+		beforeWrites := s.waitForIdleDisks()
+		lost := s.writeKeys(writeCount)
+		s.loseWritesSince(s.a, beforeWrites)
+		s.loseWritesSince(outsider, beforeWrites)
+		s.cutPower(s.b, s.c)
+		s.ElectLeader()
+		s.startNodes(s.a, outsider)
+		s.waitForReader(s.a)
+		s.requireAbsent(lost...)
+
+		if s.startNodes(s.b); writeCount > 1 {
+			s.waitUntil("the partition is stopped", func() bool { return s.GetRecord(0).IsStopped() })
+			s.Run(quietPeriod)
+			s.requireReportedDecrees(s.diagnosePartition(0).Loss, lost)
+		} else {
+			s.requireNever(observationPeriod, "a stop", func() bool { return s.GetRecord(0).IsStopped() })
+		}
+		require.True(s.t, slices.ContainsFunc(s.listAlarms(), s.a.HasMarkAlarm))
+	})
+}
+
+// U3. a and b are rolled back and hold each other's marks. A mark of b arrives before the seal, and that of a after it.
+func TestMarksOfTwoWitnessesStopThePartitionAcrossTheSeal(t *testing.T) {
+	runMarkScript(t, func(s *scenario, outsider *sim.Node) {
+		s.LeaveFaultModel()
+		s.writeKey()
+		beforeWrite := s.waitForIdleDisks()
+		lost := s.writeKey()
+		delayedGrants := s.GetState().GetNode(s.a.ID).ListGrants(outsider.ID)
+		s.loseWritesSince(s.a, beforeWrite)
+		s.loseWritesSince(s.b, beforeWrite)
+		s.cutPower(s.c, outsider)
+		s.ElectLeader()
+		interceptMessages(s, sim.Meta, outsider.Address(), sim.Deliver, func(sent *wire.Assignment) bool {
+			sent.Marks.Queries = slices.DeleteFunc(sent.Marks.Queries, func(grant model.GrantID) bool { return slices.Contains(delayedGrants, grant) })
+			return false
+		})
+		s.startNodes(outsider, s.a, s.b)
+		s.waitForWriteSet(s.a, s.b)
+		require.EqualValues(s.t, recovery.RuleRemoteMark, s.getLastSeal().Rule)
+		s.requireAbsent(lost)
+
+		s.restoreNetwork()
+		s.ElectLeader()
+		s.waitUntil("the partition is stopped", func() bool { return s.GetRecord(0).IsStopped() })
+		s.Run(quietPeriod)
+		require.True(s.t, s.diagnosePartition(0).Loss.HasReceipt(lost.Response.Ballot, lost.Response.Decree))
+	})
+}
+
+// The image of a lacks only a write of another partition. b is intact, and has no entry of partition 0 beyond the seal.
+func TestLateMarkStopsAPartitionWhoseIntactMemberHasNoLaterEntry(t *testing.T) {
+	runMarkScript(t, func(s *scenario, outsider *sim.Node) {
+		s.LeaveFaultModel()
+		s.writeKey()
+		s.Run(fileCheckPeriod)
+		image, restoreMark := s.a.Disk.Snapshot(), s.a.SnapshotMark()
+		for partition := range model.PartitionID(s.Config.Partitions - 1) {
+			s.putKey(s.newKey(partition + 1))
+		}
+		s.a.Restore(image)
+		restoreMark()
+		s.cutPower(s.b, s.c, outsider)
+		s.ElectLeader()
+		s.startNodes(s.a)
+		s.waitForReader(s.a)
+
+		s.startNodes(s.b, s.c)
+		s.Run(observationPeriod)
+		knownbug.ExpectSymptom(s.t, 640, s.GetRecord(0).IsStopped(), "marks stop a partition that an intact member shows to be complete")
 	})
 }

@@ -178,6 +178,12 @@
   replacement: 'known.Approved'
   package: testing/incident
   test: TestApprovalOfAReturnedCopyCoversNoLaterMark
+- name: refuted_holder_upholds_no_seal
+  file: meta/planner/3_seal_disk_proofs.go
+  text: 'Run: holder.Run}'
+  replacement: 'Run: 0}'
+  package: testing/incident
+  test: TestMarksOfTwoWitnessesStopThePartitionAcrossTheSeal
 - name: reached_mark_outlasts_a_higher_one
   file: meta/planner/3_seal_disk_proofs.go
   text: 'c.IsMarkReached(holder.Grant)'
