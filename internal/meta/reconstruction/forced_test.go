@@ -94,3 +94,13 @@ func TestForcedRebuildNeedsADiskOfTheCluster(t *testing.T) {
 	c.connections["n1"] = 2
 	require.Equal(t, c.first.Definition.Origin, c.forceRebuild("").Command.Rebuild.Definition.Origin)
 }
+
+func TestForcedRebuildIgnoresRecordsWithOtherNodeIDs(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	definition, record := *c.first.Definition, *c.first.Partitions[0].Record
+	definition.NodeNames = []string{"n0", "n2"}
+	record.Ballot++
+	c.nodes[2].dump.Definition, c.nodes[2].dump.Records = &definition, []*model.Record{&record}
+	delete(c.connections, "n1")
+	require.Equal(t, record.Ballot-1, getFirstRecord(c.forceRebuild("")).Ballot)
+}

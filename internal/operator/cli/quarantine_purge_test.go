@@ -7,6 +7,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/replay"
 )
 
 func TestPurgeKeepsDamagedOrDeadPartitionWithoutLossReport(t *testing.T) {
@@ -58,4 +59,21 @@ func TestPurgeKeepsPartitionThatDiesDuringTheComparison(t *testing.T) {
 	require.Empty(t, leader.getRequests(api.PathQuarantinePurge))
 	requireOutput(t, result, exitFailed)
 	require.Contains(t, result.stderr, "kept the items")
+}
+
+func TestReplayAndPurgeAreRefusedWithoutTheReportOfAnApproval(t *testing.T) {
+	leader := startFakeLeader(t, map[string]any{
+		api.PathStatus: api.Status{ClusterVersion: model.MaxClusterVersion}, api.PathDiagnose: api.Diagnosis{},
+		api.PathPartitions:       api.PartitionList{Partitions: []api.Partition{{State: "healthy"}}},
+		api.PathHistory:          api.History{MissingReports: &api.MissingReports{LastDecree: 100}},
+		api.PathQuarantineList:   api.QuarantineList{Items: []api.QuarantineItem{{Node: "n0", FirstDecree: 50, LastDecree: 60}}},
+		api.PathQuarantineExport: api.QuarantinePage{},
+		api.PathQuarantinePurge:  api.TaskState{Done: true},
+	})
+	for command, expected := range map[string]string{"replay": replay.ErrMissingReport.Error(), "purge": "kept the items"} {
+		result := runCommandLine(t, "quarantine", command, "--partition", "0")
+		requireOutput(t, result, exitFailed)
+		require.Contains(t, result.stderr, expected)
+	}
+	require.Empty(t, leader.getRequests(api.PathQuarantinePurge))
 }

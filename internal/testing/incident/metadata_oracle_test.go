@@ -38,10 +38,11 @@ func (s *scenario) extendApprovals() {
 
 // requireNoUnreportedLoss reads each written key from every node that believes that it serves the key. An answer must be the last
 // acknowledged value, unless an approved report has that write's receipt.
-func (s *scenario) requireNoUnreportedLoss() {
+// It returns the keys that no node has answered.
+func (s *scenario) requireNoUnreportedLoss() (unreadKeys []string) {
 	s.t.Helper()
 	if s.isForkHidden {
-		return
+		return nil
 	}
 	isChecked := make(map[string]bool)
 	for _, write := range slices.Backward(s.ListCalls()) {
@@ -51,14 +52,20 @@ func (s *scenario) requireNoUnreportedLoss() {
 		if isChecked[write.Key] = true; s.isLossApproved(write) {
 			continue
 		}
+		isRead := false
 		for _, node := range s.Nodes {
 			if r := node.GetReplica(write.Partition); r != nil && r.GetRole().IsServer() {
 				read := s.Request(node.ID, wire.OperationGet, write.Key)
 				require.False(s.t, read.IsOK() && read.Value != write.Value, "%s serves partition %d without the write %+v, which no approval covers",
 					getName(node), write.Partition, getReceipt(write))
+				isRead = isRead || read.IsOK()
 			}
 		}
+		if !isRead {
+			unreadKeys = append(unreadKeys, write.Key)
+		}
 	}
+	return unreadKeys
 }
 
 // requireProvenRebuild runs `meta rebuild` without --force.
@@ -119,7 +126,7 @@ func (s *scenario) restoreService(absent ...*sim.Node) (approvalCount int) {
 			}
 		}
 		if approvalCount == earlierCount && s.isServing(absent) {
-			s.requireNoUnreportedLoss()
+			require.Empty(s.t, s.requireNoUnreportedLoss(), "keys that the restored service cannot read")
 			return approvalCount
 		}
 		s.RunUntil(2*s.Config.Settings.IsolationTimeout, func() bool { return s.isServing(absent) })

@@ -118,3 +118,9 @@
   replacement: "state.removedNodes = append(state.removedNodes, node)\n\tl.finishCopyRemovals(next)"
   package: testing/incident
   test: TestServerThatReturnsWhileItsCopyIsBeingRemovedLearnsOfItsSuccessor
+- name: forced_rebuild_compares_node_ids
+  file: meta/reconstruction/forced_records.go
+  text: 'hasSameNodeIDs(definition, held.Definition)'
+  replacement: 'true'
+  package: meta/reconstruction
+  test: TestForcedRebuildIgnoresRecordsWithOtherNodeIDs

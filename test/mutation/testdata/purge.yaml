@@ -34,3 +34,9 @@
   replacement: 'if false && slices.ContainsFunc(diagnosed.Survivors,'
   package: operator/triage
   test: TestKeysOfADiagnosedPartitionWithIncompleteEvidenceAreAtRisk
+- name: replay_and_purge_need_the_report
+  file: operator/cli/quarantine_replay.go
+  text: 'options.MissingReports = history.MissingReports'
+  replacement: 'options.MissingReports = nil'
+  package: operator/cli
+  test: TestReplayAndPurgeAreRefusedWithoutTheReportOfAnApproval
