@@ -2,11 +2,13 @@ package incident
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -40,11 +42,14 @@ func TestRebuildAfterARandomRestoreServesOrReportsEveryWrite(t *testing.T) {
 		settings.ReplaceLoneAfter, settings.ReplaceAfter = time.Second, 4*time.Second
 	}}
 	for options.Seed = range 8 * *seedCount {
-		runScenario(t, options, runRandomRestore)
+		for _, keepsLostBranch := range []bool{false, true} {
+			runScenario(t, options, func(s *scenario) { s.runRandomRestore(keepsLostBranch) })
+		}
 	}
 }
 
-func runRandomRestore(s *scenario) {
+// runRandomRestore ends with `meta rebuild --force`. With keepsLostBranch, --keep names a node of the branch that the restore has lost.
+func (s *scenario) runRandomRestore(keepsLostBranch bool) {
 	s.LeaveFaultModel()
 	random := rand.New(rand.NewPCG(s.seed, 0))
 	writes := s.runRandomSteps(random, s.Nodes, true)
@@ -64,9 +69,18 @@ func runRandomRestore(s *scenario) {
 	restored := s.runRandomSteps(random, early, random.IntN(2) == 0)
 	s.haltMetadata(variant)
 
-	isProven := s.rebuildMetadata().Proven
-	require.True(s.t, isProven || len(early) > 1, "one node cannot have confirmed an entry of the restored service")
-	if s.restoreService() == 0 { // A disk that has followed the restored service is no witness.
-		s.requireValues(append(writes, restored...)...)
+	request := api.MetaRebuildRequest{Force: true}
+	if keepsLostBranch {
+		request.Keep = getName(late[0])
 	}
+	result, err := s.RunMetaRebuild(request)
+	require.NoError(s.t, err)
+	require.True(s.t, result.Proven || len(early) > 1, "one node cannot have confirmed an entry of the restored service")
+	// A disk that has followed the restored service is no witness, so even a proof can need an approval.
+	if s.restoreService() == 0 || result.Proven {
+		s.requireValues(append(writes, restored...)...)
+		return
+	}
+	s.Run(5 * time.Second)
+	s.requireQuarantined(slices.DeleteFunc(append(writes, restored...), func(write *sim.Call) bool { return s.Get(write.Key).Value == write.Value })...)
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -148,7 +149,9 @@ func (c *Cluster) markAbandonedDecisions(record *model.Record) {
 		stored := &truth.decisions[index]
 		isAbandoned := !c.GetState().Contains(stored.entry.revision) || truth.isForeignBallot(stored.fence)
 		if isAbandoned && !stored.isAbandoned {
-			truth.committed = nil // An assembler has committed the seal, which may include unacknowledged entries.
+			// An assembler has committed the seal, which may include unacknowledged entries.
+			settled := max(truth.highestAcknowledged, record.LastSeal().Position.Decree)
+			maps.DeleteFunc(truth.committed, func(decree model.Decree, _ model.Digest) bool { return decree > settled })
 		}
 		stored.isAbandoned = isAbandoned
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
@@ -35,6 +36,8 @@ type rollbackSchedule struct {
 	isLossy bool
 	// goneNodes lists the nodes that the operator has named as gone.
 	goneNodes []*Node
+	// isRebuilt is set from a rebuild until the next rollback.
+	isRebuilt bool
 }
 
 // RunRollbackSchedule is RunSchedule with several rollbacks of the metadata log, most of them short, and an operator who
@@ -103,10 +106,13 @@ func (s *rollbackSchedule) advanceAlone(node *Node) {
 }
 
 // observeCommit notes the intact disks that start a new generation by design: those that a forced rebuild has not heard, and those of
-// gone nodes that return with a revision that a rebuild has lost.
+// gone nodes that return with a revision that a rebuild has lost. It requires that a rebuilt service does not halt.
 func (s *rollbackSchedule) observeCommit() {
 	s.revisions = append(s.revisions, s.GetState().Applied)
 	kind, isRebuild := s.findRebuildKind()
+	if s.isRebuilt = s.isRebuilt || isRebuild; s.isRebuilt && s.IsHalted() && !s.isHaltedByUnheardEpoch() {
+		s.failf("the service halts after a rebuild: %s", s.GetState().Rollback)
+	}
 	for _, node := range s.Nodes {
 		stored := s.GetState().GetNode(node.ID)
 		isUnheard := isRebuild && kind == model.LeadershipForcedRebuild && stored.Address.Run == 0
@@ -116,9 +122,16 @@ func (s *rollbackSchedule) observeCommit() {
 	}
 }
 
-// mayLackProof reports whether a fault or the cluster version may have destroyed the proof. Otherwise the operator never passes --force.
+// isHaltedByUnheardEpoch reports whether a gone node has returned with a higher service epoch, which an interrupted rebuild leaves.
+func (s *rollbackSchedule) isHaltedByUnheardEpoch() bool {
+	return slices.ContainsFunc(s.goneNodes, func(node *Node) bool {
+		return strings.Contains(s.GetState().Rollback, "node "+node.Address().String()+" has seen service epoch")
+	})
+}
+
+// mayLackProof reports whether no entry was ever confirmed, or a fault may have destroyed the proof. Otherwise the operator never passes --force.
 func (s *rollbackSchedule) mayLackProof() bool {
-	return s.options.Version != 0 || s.confirmations.hasUnheldAssignment || slices.ContainsFunc(s.machines, machineTruth.mayBeUnheard)
+	return s.confirmations.lastConfirmed == nil || s.confirmations.hasUnheldAssignment || slices.ContainsFunc(s.machines, machineTruth.mayBeUnheard)
 }
 
 // startAllNodes ends the faults, and leaves every node running and reachable.
@@ -153,7 +166,7 @@ func (s *rollbackSchedule) rollBackLog() {
 	length := max(0, lengths[s.random.IntN(len(lengths))])
 	s.tracef("the nodes have seen %d of %d metadata entries", seenCount, s.GetLogLength())
 	s.RollBack(length)
-	s.revisions = s.revisions[:length]
+	s.revisions, s.isRebuilt = s.revisions[:length], false
 	s.ElectLeader()
 	s.delaySomeNodes()
 	if !s.RunUntil(operatorTimeout, s.IsHalted) {
