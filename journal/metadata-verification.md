@@ -53,6 +53,8 @@ Removing the check of heard confirmed revisions from `confirmation.pml` gave no 
 - A gone node's return alone no longer resumes a partition: the operator repeats the rebuild.
 - Writes under replaced members that follow an approval fall under its open report (U4). They formerly stopped the partition again, if the clocks were right.
 - A disk that has applied an unconfirmed entry which a rebuild then lacks is no witness, although it is intact. That can cost an approval after a proof.
+- If both branches have confirmed entries and only one has writes, a forced rebuild may keep the other. The writes are then in the report and in quarantine. They were formerly kept.
+- A gone node that has the epoch of an interrupted forced rebuild halts a later, proven one when it returns (rollback seed 969). The next rebuild is proven too.
 
 ## Former tests
 
