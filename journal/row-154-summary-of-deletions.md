@@ -19,7 +19,7 @@ leave keys `DAMAGED` for good. Such a copy answers nothing wrong, the range gets
 No encoding within the record can end that. Once the other disks are lost, only the record tells the stale copy which keys have read as absent, and the number of such sets
 grows without a bound. Shortened keys, or block numbers without keys, would only raise the limit. Serving the range would bring deleted keys back, and deleting it would lose
 keys that no report has listed. **A fix is left to try:** store each deletion and its key sets outside the record, in the metadata service, and let a stale copy fetch them page by page.
-That needs a new stored format and a new message, and the summary would remain for `meta rebuild`, which takes records from the nodes. It was not attempted.
+That needs a new stored format and a new message, and the summary would remain for `meta rebuild`, which takes records from the nodes. It was [built later](summary-of-deletions.md).
 
 **A failed attempt.** A prototype kept the oldest deletions as block numbers without keys, instead of a summary, and let a copy that has the table find their ranges in its index. In the simulation, with
 191 deleted blocks, the stale copy then served exactly the primary's 427 keys. But it **lost a key without a report** if the primary had that key in its block cache when the block failed. The primary's rewrite

@@ -12,5 +12,27 @@ then approved answered `DAMAGED` for the intact keys in those ranges, and its re
 **Cost.** The metadata never drops such a deletion, because any former disk may need it. Each takes up to 384 KiB, and needs an approval. A server fetches one at each tick,
 and flushes nothing meanwhile. Neither was timed.
 
-**What remains** (known issue 154). A copy without the table loses the range of a deletion that has no key set. A set above 128 KiB could be stored in pages too, which was not built.
-For the other causes the keys are unknown. The report lists each such range.
+## The invariant
+
+A copy that applies a missed deletion serves no key that the primary made absent, and makes no key absent that the primary did not. It answers `DAMAGED` where it cannot tell.
+Only the primary's own reads may decide that, so every fix carries their result, and none derives it from an index or from decrees.
+
+| Cause of a lost range | Fix | Rejected by argument |
+| --- | --- | --- |
+| Key sets above 128 KiB | The primary uploads pages, one for each change of the record, which counts them. The deletion follows the last, so none is in effect without its pages | One large entry: only a higher bound, and each heartbeat repeats it. Smaller deletions: one block can span any number of keys, and the halves would overlap |
+| Another lost block on the primary | The key set is read with that block hidden, and lists its range. The copy loses single keys there, none of which the primary could read | Sparing by decree fails for format 1, and for records above a gap |
+| A forced rebuild | It keeps the held log's deletions up to the last that both records share, since that one's checkpoint includes the earlier ones. Pages are named by content | Sequences alone: two branches reuse them |
+
+None of this was timed. Pages are never dropped, and take about 2 bytes for each key of the damaged table or 9 for each spared key.
+
+## The limit
+
+Suppose that version 3 dropped a key set, or that every metadata log with it is lost, and so are the copies that applied it. Take two histories in which different blocks within the same
+summarized range are deleted, or in which the primary's cache saves different keys of one block. The stale copy and the record are the same in both, and some key has read as absent in
+only one. Serving it is wrong in that one, and deleting it in the other. `DAMAGED` is the only right answer (`TestCopyBehindASummaryOfDeletionsAnswersNothingWrong`,
+`TestForcedRebuildKeepsTheKeySetsOfItsLog`). A surviving history of approvals could narrow a summary to the reported ranges, but decides no key within them. That is not built.
+
+## What remains (known issue 154)
+
+A copy cannot list the keys of its own lost block, and a later repair would bring deleted ones back, so it loses the deletion's range. A fix must copy the readable spared records above that gap.
+One flush also bounds its deletes to 256 MiB and its single lost keys to 512 KiB. A fix must apply a deletion in several flushes. Neither was attempted.

@@ -53,7 +53,7 @@ func (l *Leader) handleChangeRequest(session *session, request wire.ChangeReques
 	}
 	if known := state.FindRequest(request.Kind, &model.Copy{Node: request.Node, Since: request.Since}); known == nil {
 		state.Requests = append(state.Requests, planner.Request{ChangeRequest: request, ReceivedAt: l.now})
-	} else if request.Kind == wire.ChangeDeletion && request.Deletion.Sequence > known.Deletion.Sequence {
+	} else if request.Kind == wire.ChangeDeletion && request.IsLaterDeletionStep(&known.ChangeRequest) {
 		known.ChangeRequest = request
 	} else {
 		return

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-//msgp:vartuple Deletion FilterSegment DeletedKeySet
+//msgp:vartuple Deletion FilterSegment DeletedKeySet PagedKeySets KeySetPage
 
 // Deletion makes the keys of approved lost blocks absent. It is part of the record, so it binds every copy, however
 // stale, until the copy's checkpoint includes it.
@@ -29,8 +29,32 @@ type Deletion struct {
 	// AppliesByFile is set if no gap of that manifest lies above one of Blocks. No newer table then has a copy of the
 	// block's records, so an older checkpoint with the block's file deletes the same keys.
 	AppliesByFile bool
-	// KeySets tells any other checkpoint which keys are deleted. It lacks the files whose set was unreadable or too large.
+	// KeySets tells any other checkpoint which keys are deleted. It lacks the files whose set was unreadable.
 	KeySets []DeletedKeySet
+	// Paged replaces KeySets that are too large for a record. It needs DeletionQueryVersion.
+	Paged *PagedKeySets
+}
+
+// PagedKeySets names the pages whose concatenation encodes a Deletion that has only KeySets.
+type PagedKeySets struct {
+	// ID is a hash of that encoding, of the deletion's sequence and of its primary's ballot. It is not 0.
+	ID        uint64
+	PageCount int
+}
+
+// KeySetPage is one page of the PagedKeySets with ID.
+type KeySetPage struct {
+	ID    uint64
+	Index int
+	Data  []byte
+}
+
+// CountStagedPages returns how many pages of the PagedKeySets with id the metadata has stored for the next deletion.
+func (r *Record) CountStagedPages(id uint64) int {
+	if r.StagedKeySets == nil || r.StagedKeySets.ID != id {
+		return 0
+	}
+	return r.StagedKeySets.PageCount
 }
 
 // DeletedKeySet describes the keys that a deletion makes absent within the ranges of its blocks of File: those that Filter may
@@ -41,6 +65,9 @@ type DeletedKeySet struct {
 	Filter []byte
 	// SparedHashes holds the sorted XXH3 hashes of keys.
 	SparedHashes []uint64
+	// UndecidedRanges holds the ranges of the primary's other lost blocks. In those, a key of the set is either absent or DAMAGED. It
+	// needs DeletionQueryVersion.
+	UndecidedRanges []KeyRange
 }
 
 // FilterSegment is one segment of a table's Bloom filter.

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *DeletedKeySet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -20,6 +20,13 @@ func (z *DeletedKeySet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.SparedHashes)))
 	for za0001 := range z.SparedHashes {
 		o = msgp.AppendUint64(o, z.SparedHashes[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UndecidedRanges)))
+	for za0002 := range z.UndecidedRanges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBytes(o, z.UndecidedRanges[za0002].Start)
+		o = msgp.AppendBytes(o, z.UndecidedRanges[za0002].End)
 	}
 	return
 }
@@ -70,6 +77,53 @@ func (z *DeletedKeySet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UndecidedRanges")
+			return
+		}
+		if cap(z.UndecidedRanges) >= int(zb0003) {
+			z.UndecidedRanges = (z.UndecidedRanges)[:zb0003]
+		} else {
+			z.UndecidedRanges = make([]KeyRange, zb0003)
+		}
+		for za0002 := range z.UndecidedRanges {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UndecidedRanges", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				z.UndecidedRanges[za0002].Start, bts, err = msgp.ReadBytesBytes(bts, z.UndecidedRanges[za0002].Start)
+				if err != nil {
+					err = msgp.WrapError(err, "UndecidedRanges", za0002, "Start")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.UndecidedRanges[za0002].End, bts, err = msgp.ReadBytesBytes(bts, z.UndecidedRanges[za0002].End)
+				if err != nil {
+					err = msgp.WrapError(err, "UndecidedRanges", za0002, "End")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -84,15 +138,18 @@ func (z *DeletedKeySet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeletedKeySet) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + msgp.BytesPrefixSize + len(z.Filter) + msgp.ArrayHeaderSize + (len(z.SparedHashes) * (msgp.Uint64Size))
+	s = 1 + z.File.Msgsize() + msgp.BytesPrefixSize + len(z.Filter) + msgp.ArrayHeaderSize + (len(z.SparedHashes) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.UndecidedRanges {
+		s += 1 + msgp.BytesPrefixSize + len(z.UndecidedRanges[za0002].Start) + msgp.BytesPrefixSize + len(z.UndecidedRanges[za0002].End)
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
 	for za0001 := range z.Blocks {
@@ -126,6 +183,14 @@ func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "KeySets", za0004)
 			return
 		}
+	}
+	if z.Paged == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Paged.ID)
+		o = msgp.AppendInt(o, z.Paged.PageCount)
 	}
 	return
 }
@@ -288,6 +353,51 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Paged = nil
+		} else {
+			if z.Paged == nil {
+				z.Paged = new(PagedKeySets)
+			}
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Paged")
+				return
+			}
+			for zb0007 > 0 {
+				z.Paged.ID, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Paged", "ID")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.Paged.PageCount, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Paged", "PageCount")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -313,6 +423,11 @@ func (z *Deletion) Msgsize() (s int) {
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0004 := range z.KeySets {
 		s += z.KeySets[za0004].Msgsize()
+	}
+	if z.Paged == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.IntSize
 	}
 	return
 }
@@ -380,5 +495,120 @@ func (z *FilterSegment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FilterSegment) Msgsize() (s int) {
 	s = 1 + z.File.Msgsize() + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Data)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *KeySetPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendInt(o, z.Index)
+	o = msgp.AppendBytes(o, z.Data)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeySetPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeySetPage) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.BytesPrefixSize + len(z.Data)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z PagedKeySets) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendInt(o, z.PageCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PagedKeySets) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PageCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PageCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PagedKeySets) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.IntSize
 	return
 }

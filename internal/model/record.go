@@ -110,6 +110,8 @@ type Record struct {
 	// ReportStart, if nonzero, is at or above the first decree of a suspended record's loss report: another branch may have
 	// acknowledged other writes from there on. It needs LineageVersion.
 	ReportStart Decree
+	// StagedKeySets counts the stored pages of a deletion that is not in Deletions yet, or is nil. It needs DeletionQueryVersion.
+	StagedKeySets *PagedKeySets
 }
 
 // FindCopy returns node's element of Copies, or nil.

@@ -197,8 +197,8 @@ func (z *LeaseHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o, err = z.Revision.MarshalMsg(o)
@@ -326,6 +326,14 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.OmittedBallots[za0011].Last))
 	}
 	o = msgp.AppendUint64(o, uint64(z.ReportStart))
+	if z.StagedKeySets == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.StagedKeySets.ID)
+		o = msgp.AppendInt(o, z.StagedKeySets.PageCount)
+	}
 	return
 }
 
@@ -785,6 +793,51 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.StagedKeySets = nil
+		} else {
+			if z.StagedKeySets == nil {
+				z.StagedKeySets = new(PagedKeySets)
+			}
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StagedKeySets")
+				return
+			}
+			for zb0024 > 0 {
+				z.StagedKeySets.ID, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "StagedKeySets", "ID")
+					return
+				}
+				if zb0024--; zb0024 == 0 {
+					break
+				}
+				z.StagedKeySets.PageCount, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "StagedKeySets", "PageCount")
+					return
+				}
+				if zb0024--; zb0024 == 0 {
+					break
+				}
+				for ; zb0024 > 0; zb0024-- {
+					bts, err = SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -850,6 +903,11 @@ func (z *Record) Msgsize() (s int) {
 		s += z.Adopted.Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.OmittedBallots) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size
+	if z.StagedKeySets == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.IntSize
+	}
 	return
 }
 

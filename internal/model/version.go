@@ -47,7 +47,7 @@ const (
 	AbsenceVersion ClusterVersion = 4
 	// ExitReportVersion permits wire.ExitReport.
 	ExitReportVersion ClusterVersion = 4
-	// DeletionQueryVersion permits wire.DeletionQuery, and the metadata's copy of the deletions that a record has reduced.
+	// DeletionQueryVersion permits wire.DeletionQuery, PagedKeySets, and the metadata's copy of the deletions that a record has reduced.
 	DeletionQueryVersion ClusterVersion = 4
 )
 

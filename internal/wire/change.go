@@ -45,4 +45,14 @@ type ChangeRequest struct {
 	// LimitRevision is nonzero for a ChangeLimit that may lower the limit. The sender assigns no decree above Decree while
 	// its record has this revision index.
 	LimitRevision uint64
+	// Page is the first page of Deletion.Paged that the record does not count, or nil.
+	Page *model.KeySetPage
+}
+
+// IsLaterDeletionStep reports whether r follows earlier. Both are requests of one primary with ChangeDeletion.
+func (r *ChangeRequest) IsLaterDeletionStep(earlier *ChangeRequest) bool {
+	if r.Deletion.Sequence != earlier.Deletion.Sequence {
+		return r.Deletion.Sequence > earlier.Deletion.Sequence
+	}
+	return earlier.Page != nil && (r.Page == nil || r.Page.Index > earlier.Page.Index)
 }

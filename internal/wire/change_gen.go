@@ -38,8 +38,8 @@ func (z ChangeKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -76,6 +76,15 @@ func (z *ChangeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.LimitRevision)
+	if z.Page == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Page.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Page")
+			return
+		}
+	}
 	return
 }
 
@@ -167,6 +176,25 @@ func (z *ChangeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Page = nil
+		} else {
+			if z.Page == nil {
+				z.Page = new(model.KeySetPage)
+			}
+			bts, err = z.Page.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Page")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -188,5 +216,10 @@ func (z *ChangeRequest) Msgsize() (s int) {
 		s += z.Deletion.Msgsize()
 	}
 	s += msgp.Uint64Size
+	if z.Page == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Page.Msgsize()
+	}
 	return
 }

@@ -11,6 +11,9 @@ type DeletionQuery struct {
 	Sequence  uint64
 	// Ballot is that of the node's record. A forced rebuild can use a Sequence again, under a later ballot.
 	Ballot model.Ballot
+	// PagedID, unless it is 0, asks instead for page PageIndex of those model.PagedKeySets.
+	PagedID   uint64
+	PageIndex int
 }
 
 // DeletionReply answers Query.
@@ -18,4 +21,6 @@ type DeletionReply struct {
 	Query DeletionQuery
 	// Deletion is nil if the metadata has no more than the record.
 	Deletion *model.Deletion
+	// PageData is empty if the metadata lacks the page.
+	PageData []byte
 }

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *DeletionQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -23,6 +23,8 @@ func (z *DeletionQuery) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ballot")
 		return
 	}
+	o = msgp.AppendUint64(o, z.PagedID)
+	o = msgp.AppendInt(o, z.PageIndex)
 	return
 }
 
@@ -59,6 +61,22 @@ func (z *DeletionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PagedID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PagedID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PageIndex, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PageIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -73,26 +91,18 @@ func (z *DeletionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeletionQuery) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + msgp.Uint64Size + z.Ballot.Msgsize()
+	s = 1 + z.Partition.Msgsize() + msgp.Uint64Size + z.Ballot.Msgsize() + msgp.Uint64Size + msgp.IntSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *DeletionReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Query.Partition.MarshalMsg(o)
+	o, err = z.Query.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Query", "Partition")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Query.Sequence)
-	o, err = z.Query.Ballot.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Query", "Ballot")
+		err = msgp.WrapError(err, "Query")
 		return
 	}
 	if z.Deletion == nil {
@@ -104,6 +114,7 @@ func (z *DeletionReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBytes(o, z.PageData)
 	return
 }
 
@@ -116,44 +127,10 @@ func (z *DeletionReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Query.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Query")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Query.Partition.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Query", "Partition")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Query.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Query", "Sequence")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Query.Ballot.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Query", "Ballot")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = model.SkipZeroField(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -177,6 +154,14 @@ func (z *DeletionReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PageData, bts, err = msgp.ReadBytesBytes(bts, z.PageData)
+		if err != nil {
+			err = msgp.WrapError(err, "PageData")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -191,11 +176,12 @@ func (z *DeletionReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeletionReply) Msgsize() (s int) {
-	s = 1 + 1 + z.Query.Partition.Msgsize() + msgp.Uint64Size + z.Query.Ballot.Msgsize()
+	s = 1 + z.Query.Msgsize()
 	if z.Deletion == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Deletion.Msgsize()
 	}
+	s += msgp.BytesPrefixSize + len(z.PageData)
 	return
 }

@@ -25,12 +25,27 @@ func (p *Planner) planDeletion(record *model.Record, primary *model.Copy) bool {
 		slices.ContainsFunc(request.Deletion.Blocks, func(block model.LostBlock) bool { return !record.IsAccepted(block) }) {
 		return false
 	}
+	if paged := request.Deletion.Paged; paged != nil && record.CountStagedPages(paged.ID) < paged.PageCount {
+		return p.planKeySetPage(record, request.Page)
+	}
 	next := metastate.NewEpoch(record)
-	next.Deletions = append(summarizeDeletions(record.Deletions), *request.Deletion)
+	next.Deletions, next.StagedKeySets = append(summarizeDeletions(record.Deletions), *request.Deletion), nil
 	if added := &next.Deletions[len(next.Deletions)-1]; added.IsRetroactive {
 		added.Blocks = addReportedKeys(added.Blocks, p.State.Partitions[record.Partition].GetEvents())
 	}
 	p.proposeRecord(next, nil)
+	return true
+}
+
+// planKeySetPage stores page, which may be nil, if it follows those that record counts. It reports whether it did.
+func (p *Planner) planKeySetPage(record *model.Record, page *model.KeySetPage) bool {
+	if page == nil || page.Index != record.CountStagedPages(page.ID) {
+		return false
+	}
+	next := metastate.NewEpoch(record)
+	next.StagedKeySets = &model.PagedKeySets{ID: page.ID, PageCount: page.Index + 1}
+	p.proposeRecord(next, nil)
+	p.actions.Change.Page = page
 	return true
 }
 

@@ -97,6 +97,9 @@ func (e *evidence) newForcedState(kept *branch, base *metastate.State) (*metasta
 			}
 		}
 		partition.Record = kept.suspendRecord(source, sources[index])
+		if index < len(base.Partitions) {
+			partition.InheritDeletions(&base.Partitions[index], partition.Record)
+		}
 	}
 	e.expelReplacedServers(state)
 	state.Roster = e.newRoster(state)

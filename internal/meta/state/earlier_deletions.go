@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -14,16 +15,37 @@ func (p *Partition) FindEarlierDeletion(sequence uint64) *model.Deletion {
 // keepEarlierDeletions adds to EarlierDeletions the deletions of the record that its successor next has reduced.
 func (p *Partition) keepEarlierDeletions(next *model.Record) {
 	if p.Record.Rebuilt {
-		p.EarlierDeletions = nil // The rebuilt record may be of another branch.
-		return
+		p.InheritDeletions(p, next)
+	} else if sequence := p.Record.GetNextDeletionSequence(); next.GetNextDeletionSequence() == sequence+1 {
+		p.addReducedDeletions(p.Record, next, sequence)
 	}
-	if next.GetNextDeletionSequence() != p.Record.GetNextDeletionSequence()+1 {
-		return
+}
+
+// InheritDeletions gives p what source stores about the deletions of next, which may be of another branch than source.Record.
+// Two records that share a deletion share all earlier ones, because its checkpoint includes them.
+func (p *Partition) InheritDeletions(source *Partition, next *model.Record) {
+	var sharedSequence uint64
+	for _, deletion := range source.Record.Deletions {
+		if other := findDeletion(next.Deletions, deletion.Sequence); other != nil && !other.IsRetroactive && other.Checkpoint == deletion.Checkpoint &&
+			slices.EqualFunc(other.Blocks, deletion.Blocks, isSameBlock) {
+			sharedSequence = deletion.Sequence
+		}
 	}
-	for _, deletion := range p.Record.Deletions {
+	p.KeySetPages = source.KeySetPages // Their IDs differ between branches.
+	p.EarlierDeletions = slices.DeleteFunc(slices.Clone(source.EarlierDeletions), func(deletion model.Deletion) bool { return deletion.Sequence > sharedSequence })
+	p.addReducedDeletions(source.Record, next, sharedSequence)
+}
+
+func isSameBlock(a, b model.LostBlock) bool {
+	return a.Compare(b) == 0 && bytes.Equal(a.Keys.Start, b.Keys.Start) && bytes.Equal(a.Keys.End, b.Keys.End)
+}
+
+// addReducedDeletions stores the deletions of previous up to sharedSequence that next has reduced.
+func (p *Partition) addReducedDeletions(previous, next *model.Record, sharedSequence uint64) {
+	for _, deletion := range previous.Deletions {
 		retained := findDeletion(next.Deletions, deletion.Sequence)
 		isReduced := retained == nil || len(retained.KeySets) < len(deletion.KeySets)
-		if isReduced && !deletion.IsSummary() && p.FindEarlierDeletion(deletion.Sequence) == nil {
+		if isReduced && deletion.Sequence <= sharedSequence && !deletion.IsSummary() && p.FindEarlierDeletion(deletion.Sequence) == nil {
 			p.EarlierDeletions = append(slices.Clip(p.EarlierDeletions), deletion)
 		}
 	}

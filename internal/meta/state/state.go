@@ -179,6 +179,7 @@ func (s *State) applyChange(change Change) {
 	if partition.Record != nil {
 		if s.Definition.HasVersion(model.DeletionQueryVersion) {
 			partition.keepEarlierDeletions(record)
+			partition.updateKeySetPages(record, change.Page)
 		}
 		for _, holder := range partition.Record.Copies {
 			// A run that registered after the previous record has never held a role in the partition.

@@ -138,6 +138,8 @@ type Change struct {
 	Event  *Event
 	// Seal precedes Event if Record both seals and opens.
 	Seal *Event
+	// Page is the page that Record adds to StagedKeySets, or nil.
+	Page *model.KeySetPage
 }
 
 // LimitChange changes a decree limit within one epoch.

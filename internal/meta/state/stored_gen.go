@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.Record == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -37,6 +37,15 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Seal.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Seal")
+			return
+		}
+	}
+	if z.Page == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Page.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Page")
 			return
 		}
 	}
@@ -109,6 +118,25 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Page = nil
+		} else {
+			if z.Page == nil {
+				z.Page = new(model.KeySetPage)
+			}
+			bts, err = z.Page.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Page")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -138,6 +166,11 @@ func (z *Change) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Seal.Msgsize()
+	}
+	if z.Page == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Page.Msgsize()
 	}
 	return
 }

@@ -93,6 +93,8 @@ type Partition struct {
 	// EarlierDeletions holds the deletions that Record has summarized, or whose key sets it has dropped. Any former disk may have
 	// missed them. It needs model.DeletionQueryVersion.
 	EarlierDeletions []model.Deletion
+	// KeySetPages holds the pages of every deletion, and of Record.StagedKeySets.
+	KeySetPages []model.KeySetPage
 }
 
 // SummarizeSurvivors returns what the history keeps of survivors.

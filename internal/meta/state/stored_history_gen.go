@@ -298,8 +298,8 @@ func (z EventKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Partition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	if z.Record == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -328,6 +328,14 @@ func (z *Partition) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.EarlierDeletions[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "EarlierDeletions", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeySetPages)))
+	for za0003 := range z.KeySetPages {
+		o, err = z.KeySetPages[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeySetPages", za0003)
 			return
 		}
 	}
@@ -424,6 +432,27 @@ func (z *Partition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeySetPages")
+			return
+		}
+		if cap(z.KeySetPages) >= int(zb0005) {
+			z.KeySetPages = (z.KeySetPages)[:zb0005]
+		} else {
+			z.KeySetPages = make([]model.KeySetPage, zb0005)
+		}
+		for za0003 := range z.KeySetPages {
+			bts, err = z.KeySetPages[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeySetPages", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -451,6 +480,10 @@ func (z *Partition) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.EarlierDeletions {
 		s += z.EarlierDeletions[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.KeySetPages {
+		s += z.KeySetPages[za0003].Msgsize()
 	}
 	return
 }

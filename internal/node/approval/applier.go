@@ -46,8 +46,9 @@ type Applier struct {
 	check *archiveCheck
 	// inherited lists the blocks that were approved before the role began.
 	inherited []model.LostBlock
-	// request is set in phaseRequested.
+	// request is set in phaseRequested, and pages holds those of request.Paged.
 	request *model.Deletion
+	pages   []model.KeySetPage
 	// suppliedAt is when the primary last had no pending install, or a source for its tables. It is 0 before the first tick.
 	suppliedAt time.Duration
 }
@@ -66,6 +67,16 @@ func (a *Applier) IsDeleting() bool { return a.phase >= phaseReadingFilters }
 
 // GetRequestedDeletion returns the deletion that the record lacks, or nil.
 func (a *Applier) GetRequestedDeletion() *model.Deletion { return a.request }
+
+// FindUnstagedPage returns the first page of the requested deletion that the record does not count, or nil.
+func (a *Applier) FindUnstagedPage() *model.KeySetPage {
+	if len(a.pages) > 0 {
+		if index := a.replica.GetRecord().CountStagedPages(a.pages[0].ID); index < len(a.pages) {
+			return &a.pages[index]
+		}
+	}
+	return nil
+}
 
 // listApprovedBlocks returns the checkpoint's lost blocks whose loss the record accepts.
 func (a *Applier) listApprovedBlocks() []model.LostBlock {
@@ -128,7 +139,7 @@ func (a *Applier) advancePhase() bool {
 func (a *Applier) requestDeletion(approved []model.LostBlock) {
 	manifest := a.replica.GetManifest()
 	a.phase = phaseReadingFilters
-	a.deletions.PrepareDeletion(approved, func(deletion *model.Deletion, err error) {
+	a.deletions.PrepareDeletion(approved, func(deletion *model.Deletion, pages []model.KeySetPage, err error) {
 		if a.phase = phaseIdle; a.checkpoints.IsStopped() {
 			return
 		}
@@ -141,7 +152,7 @@ func (a *Applier) requestDeletion(approved []model.LostBlock) {
 			a.env.ReportError(a.partition, fmt.Errorf("read the filters of approved blocks: %w", err))
 			a.checkpoints.StartBackoff()
 		} else if deletion != nil && a.replica.GetManifest() == manifest && !slices.ContainsFunc(deletion.Blocks, isObsolete) {
-			a.phase, a.request = phaseRequested, deletion
+			a.phase, a.request, a.pages = phaseRequested, deletion, pages
 			a.replica.ScheduleChanges()
 		}
 	})
@@ -163,7 +174,7 @@ func (a *Applier) maybeRecordEarlierApprovals() {
 // finishDeletionRequest ends phaseRequested once the record has the deletion.
 func (a *Applier) finishDeletionRequest() {
 	if a.phase == phaseRequested && a.request.Sequence < a.replica.GetRecord().GetNextDeletionSequence() {
-		a.phase, a.request = phaseIdle, nil
+		a.phase, a.request, a.pages = phaseIdle, nil, nil
 	}
 }
 

@@ -17,6 +17,8 @@ type fetchState struct {
 	ballot model.Ballot
 	// answers has, by sequence, the Deletion of each wire.DeletionReply.
 	answers map[uint64]*model.Deletion
+	// paged has the answers for each model.PagedKeySets, by ID.
+	paged   map[uint64]fetchedPages
 	retryAt time.Duration
 }
 
@@ -24,7 +26,7 @@ type fetchState struct {
 // that deletion's whole range.
 func (s *Set) IsFetching() bool {
 	s.listDeletions()
-	return s.cache.unansweredSequence != 0 && s.env.Identity.Definition.HasVersion(model.DeletionQueryVersion)
+	return s.cache.nextQuery != nil && s.env.Identity.Definition.HasVersion(model.DeletionQueryVersion)
 }
 
 // TakeQuery returns the query that a server must send now, or nil.
@@ -34,7 +36,9 @@ func (s *Set) TakeQuery(now time.Duration) *wire.DeletionQuery {
 		return nil
 	}
 	s.fetch.retryAt = now + component.RetryInterval
-	return &wire.DeletionQuery{Partition: s.partition, Sequence: s.cache.unansweredSequence, Ballot: record.Ballot}
+	query := *s.cache.nextQuery
+	query.Partition, query.Ballot = s.partition, record.Ballot
+	return &query
 }
 
 // HandleReply stores the answer to a result of TakeQuery.
@@ -43,9 +47,14 @@ func (s *Set) HandleReply(reply *wire.DeletionReply) {
 		return
 	}
 	if s.fetch.answers == nil {
-		s.fetch = fetchState{ballot: reply.Query.Ballot, answers: map[uint64]*model.Deletion{}}
+		s.fetch = fetchState{ballot: reply.Query.Ballot, answers: map[uint64]*model.Deletion{}, paged: map[uint64]fetchedPages{}}
 	}
-	s.fetch.answers[reply.Query.Sequence], s.fetch.retryAt, s.cache = reply.Deletion, 0, deletionCache{}
+	if id := reply.Query.PagedID; id != 0 {
+		s.fetch.paged[id] = s.fetch.paged[id].appendPage(reply)
+	} else {
+		s.fetch.answers[reply.Query.Sequence] = reply.Deletion
+	}
+	s.fetch.retryAt, s.cache = 0, deletionCache{}
 }
 
 // expandDeletion returns the missed deletions that stored stands for. It returns stored itself if that suffices, or if any of them
@@ -54,7 +63,7 @@ func (s *Set) expandDeletion(stored *model.Deletion) []model.Deletion {
 	unexpanded, first := []model.Deletion{*stored}, stored.Sequence
 	if stored.IsSummary() {
 		first = s.replica.GetManifest().DeletionSequence + 1
-	} else if !stored.UsesFilter || len(stored.KeySets) > 0 || s.isApplicable(stored) {
+	} else if !stored.UsesFilter || len(stored.KeySets) > 0 || stored.Paged != nil || s.isApplicable(stored) {
 		return unexpanded
 	}
 	var expanded []model.Deletion
@@ -62,13 +71,15 @@ func (s *Set) expandDeletion(stored *model.Deletion) []model.Deletion {
 	for sequence := first; sequence <= stored.Sequence; sequence++ {
 		fetched, isAnswered := s.fetch.answers[sequence]
 		if !isAnswered {
-			s.cache.unansweredSequence = cmp.Or(s.cache.unansweredSequence, sequence)
+			s.cache.nextQuery = cmp.Or(s.cache.nextQuery, &wire.DeletionQuery{Sequence: sequence})
 		}
 		if fetched == nil {
 			return unexpanded
 		}
-		if expanded = append(expanded, *fetched); !s.isApplicable(fetched) {
-			for _, block := range fetched.ListUndescribedBlocks() {
+		whole := *fetched
+		s.addPagedKeySets(&whole)
+		if expanded = append(expanded, whole); !s.isApplicable(fetched) {
+			for _, block := range whole.ListUndescribedBlocks() {
 				lostRangeSize += block.Msgsize()
 			}
 		}

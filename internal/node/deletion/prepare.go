@@ -4,25 +4,37 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 )
 
-// maxDeletionSize bounds the encoding of one deletion, which stays in the record, and maxKeySetSize separately that of its key sets.
+// maxDeletionSize bounds the encoding of one deletion, which stays in the record, and maxKeySetSize separately that of its key sets
+// or of one of their pages.
 const maxDeletionSize, maxKeySetSize = 256 << 10, 128 << 10
 
-// PrepareDeletion calls done with a deletion of blocks from the present checkpoint. It may be nil if that checkpoint changes meanwhile.
-func (s *Set) PrepareDeletion(blocks []model.LostBlock, done func(*model.Deletion, error)) {
+// PrepareDeletion calls done with a deletion of blocks from the present checkpoint, and its pages. The deletion may be nil
+// if that checkpoint changes meanwhile.
+func (s *Set) PrepareDeletion(blocks []model.LostBlock, done func(*model.Deletion, []model.KeySetPage, error)) {
 	manifest := s.replica.GetManifest()
 	s.env.Tables.ReadLostFilterSegments(s.partition, manifest, blocks, func(segments []model.FilterSegment, err error) {
 		if err != nil || s.replica.GetManifest() != manifest {
-			done(nil, err)
+			done(nil, nil, err)
 			return
 		}
 		deletion := s.newDeletion(blocks, segments)
 		readable := table.HideLostBlocks(manifest, deletion.Blocks, getGapKind(deletion), deletion.FilterSegments...)
-		s.env.Tables.DescribeDeletedKeys(s.partition, readable, deletion.Blocks, maxKeySetSize, func(sets []model.DeletedKeySet) {
+		maxSize, ballot := maxKeySetSize, s.replica.GetBallot()
+		mayUsePages := s.env.Identity.Definition.HasVersion(model.DeletionQueryVersion)
+		if mayUsePages {
+			maxSize = engine.UnlimitedKeySetSize
+		}
+		s.env.Tables.DescribeDeletedKeys(s.partition, readable, deletion.Blocks, maxSize, func(sets []model.DeletedKeySet) {
 			deletion.KeySets = sets
-			done(deletion, nil)
+			var pages []model.KeySetPage
+			if mayUsePages {
+				pages = moveKeySetsToPages(deletion, ballot, s.PageSize)
+			}
+			done(deletion, pages, nil)
 		})
 	})
 }

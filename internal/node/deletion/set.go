@@ -8,6 +8,7 @@
 // block's whole range, and its flush makes that a new lost block.
 //
 // A record holds only the newest deletions whole. A server that has missed others first fetches them from the metadata leader.
+// Key sets that exceed a page are never in the record: the metadata stores their pages before the deletion.
 package deletion
 
 import (
@@ -23,6 +24,9 @@ import (
 
 // Set holds the deletions of a replica's record that its checkpoint does not include.
 type Set struct {
+	// PageSize is the size of a model.KeySetPage. Only tests lower it.
+	PageSize int
+
 	env       *component.Shared
 	partition model.PartitionID
 	replica   component.View
@@ -33,7 +37,7 @@ type Set struct {
 
 // NewSet returns the set of replica.
 func NewSet(env *component.Shared, replica component.View, installer *install.Installer) Set {
-	return Set{env: env, partition: replica.GetPartition(), replica: replica, installer: installer}
+	return Set{PageSize: maxKeySetSize, env: env, partition: replica.GetPartition(), replica: replica, installer: installer}
 }
 
 // HasPending reports whether the set has a deletion.
@@ -71,8 +75,8 @@ type deletionCache struct {
 	record    *model.Record
 	manifest  *model.Manifest
 	deletions []deletion
-	// unansweredSequence is the first deletion to fetch, or 0.
-	unansweredSequence uint64
+	// nextQuery names the first deletion or page to fetch, or is nil.
+	nextQuery *wire.DeletionQuery
 	// readable, unless it is nil, is the result of GetReadManifest while FindCommittedInstall returns installed.
 	readable, installed *model.Manifest
 }
@@ -88,6 +92,7 @@ func (s *Set) listDeletions() []deletion {
 		for _, stored := range record.Deletions {
 			if stored.Sequence > own.DeletionSequence {
 				for _, missed := range s.expandDeletion(&stored) {
+					s.addPagedKeySets(&missed)
 					cache.deletions = s.appendDeletion(cache.deletions, &missed)
 				}
 			}

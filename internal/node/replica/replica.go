@@ -353,7 +353,7 @@ func (r *Replica) AppendChanges(changes []wire.ChangeRequest) []wire.ChangeReque
 	case r.primary != nil:
 		r.listPrimaryChanges(add)
 		if deletion := r.primary.applier.GetRequestedDeletion(); deletion != nil {
-			add(wire.ChangeRequest{Kind: wire.ChangeDeletion, Deletion: deletion})
+			add(wire.ChangeRequest{Kind: wire.ChangeDeletion, Deletion: deletion, Page: r.primary.applier.FindUnstagedPage()})
 		}
 	case r.assembly != nil && r.assembly.complete && r.grant.Role == model.RoleAssembler:
 		add(wire.ChangeRequest{Kind: wire.ChangeAssembled, Since: r.grant.Since})

@@ -64,6 +64,8 @@ type build struct {
 	deletes       []model.Entry
 	deleteSize    int
 	deletedBlocks []model.LostBlock
+	// undecidedSize is the encoded size of the lost blocks of single keys that request.Missed adds.
+	undecidedSize int
 	done          func(error)
 }
 

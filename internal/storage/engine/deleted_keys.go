@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -16,6 +17,10 @@ const (
 	hashSize, keySetOverhead = 9, 40
 	// maxMissedKeySize bounds the memory of the deletes that one Build adds. Each counts with its key and missedKeyOverhead.
 	maxMissedKeySize, missedKeyOverhead = 256 << 20, 200
+	// maxUndecidedKeySize bounds the lost blocks of single keys that one Build adds to its manifest.
+	maxUndecidedKeySize = 512 << 10
+	// UnlimitedKeySetSize is the maxSize of model.DeletionQueryVersion. It also permits DeletedKeySet.UndecidedRanges.
+	UnlimitedKeySetSize = math.MaxInt
 )
 
 // DescribeDeletedKeys returns the key sets of blocks, up to an encoding of maxSize bytes. In readable, those blocks are hidden.
@@ -23,7 +28,7 @@ const (
 func (e *Engine) DescribeDeletedKeys(
 	partition model.PartitionID, readable *model.Manifest, blocks []model.LostBlock, maxSize int, done func([]model.DeletedKeySet),
 ) {
-	if maxSize -= keySetOverhead; len(blocks) == 0 || maxSize < 0 {
+	if len(blocks) == 0 || maxSize < keySetOverhead {
 		done(nil)
 		return
 	}
@@ -37,13 +42,27 @@ func (e *Engine) DescribeDeletedKeys(
 		}
 	}
 	unpin := e.PinManifest(partition, readable)
-	e.fillKeySet(partition, readable, model.JoinBlockKeys(own), &set, maxSize, func(isComplete bool) {
+	finish := func(isComplete bool) {
 		var sets []model.DeletedKeySet
 		if isComplete {
-			sets, maxSize = append(sets, set), maxSize-getKeySetSize(&set)
+			if sets = append(sets, set); maxSize != UnlimitedKeySetSize {
+				maxSize -= keySetOverhead + getKeySetSize(&set)
+			}
 		}
 		e.DescribeDeletedKeys(partition, readable, others, maxSize, func(later []model.DeletedKeySet) { done(append(sets, later...)) })
 		unpin()
+	}
+	ranges := model.JoinBlockKeys(own)
+	e.fillKeySet(partition, readable, ranges, &set, maxSize-keySetOverhead, func(isComplete bool) {
+		if isComplete || maxSize != UnlimitedKeySetSize {
+			finish(isComplete)
+			return
+		}
+		overlapping := slices.DeleteFunc(e.GetLocatedBlocks(partition, readable), func(lost model.LostBlock) bool {
+			return lost.IsIn(readable.AcceptedBlocks) || !ranges.Overlaps(lost.Keys)
+		})
+		set = model.DeletedKeySet{File: set.File, UndecidedRanges: model.JoinBlockKeys(overlapping)}
+		e.fillKeySet(partition, table.HideLostBlocks(readable, overlapping, table.GapDeleted), ranges, &set, maxSize, finish)
 	})
 }
 
@@ -124,6 +143,21 @@ func (d MissedDeletion) coversWrite(key []byte, decree model.Decree) bool {
 	return decree <= d.Through && d.ranges.Contains(key)
 }
 
+// coversSet reports whether entry sets a value that the deletion may remove.
+func (d MissedDeletion) coversSet(entry *model.Entry) bool {
+	return entry.Kind == model.EntrySet && d.coversWrite(entry.Key, entry.Decree) && table.IsKeyDeleted(d.Keys, entry.Key)
+}
+
+// joinBlocks returns d with disjoint Blocks. They all name one block, and differ only in their Keys.
+func (d MissedDeletion) joinBlocks() MissedDeletion {
+	block, ranges := d.Blocks[0], model.JoinBlockKeys(d.Blocks)
+	d.Blocks = nil
+	for _, block.Keys = range ranges {
+		d.Blocks = append(d.Blocks, block)
+	}
+	return d
+}
+
 // LoseRanges makes the ranges of missed new lost blocks, above every write that it may cover. It needs no Keys.
 func (r *BuildRequest) LoseRanges(missed MissedDeletion) {
 	missed.ranges = model.JoinBlockKeys(missed.Blocks)
@@ -143,8 +177,23 @@ func (b *build) applyMissedDeletions(missed []MissedDeletion, next func()) {
 	}
 	deletion, request := missed[0], &b.request
 	deletion.ranges = model.JoinBlockKeys(deletion.Blocks)
+	undecided := MissedDeletion{Through: deletion.Through}
+	addIfUndecided := func(key []byte) bool {
+		if !model.KeyRangeSet(deletion.Keys.UndecidedRanges).Contains(key) {
+			return false
+		}
+		block := deletion.Blocks[0]
+		block.Keys = table.NewSingleKeyRange(key)
+		undecided.Blocks, b.undecidedSize = append(undecided.Blocks, block), b.undecidedSize+block.Msgsize()
+		return true
+	}
+	for index := range request.Entries {
+		if entry := &request.Entries[index]; len(deletion.Keys.UndecidedRanges) > 0 && deletion.coversSet(entry) {
+			addIfUndecided(entry.Key)
+		}
+	}
 	b.engine.visitRanges(b.partition.id, request.Readable, deletion.ranges, func(key []byte, decree model.Decree) bool {
-		if decree <= deletion.Through && table.IsKeyDeleted(deletion.Keys, key) {
+		if decree <= deletion.Through && table.IsKeyDeleted(deletion.Keys, key) && !addIfUndecided(key) {
 			b.deletes = append(b.deletes, model.Entry{Kind: model.EntryDelete, Decree: decree, Key: slices.Clone(key)})
 			b.deleteSize += len(key) + missedKeyOverhead
 		}
@@ -154,7 +203,10 @@ func (b *build) applyMissedDeletions(missed []MissedDeletion, next func()) {
 		case err != nil && !errors.Is(err, table.ErrDamaged):
 			b.done(err)
 			return
-		case isComplete:
+		case isComplete && (len(undecided.Blocks) == 0 || b.undecidedSize <= maxUndecidedKeySize):
+			if len(undecided.Blocks) > 0 {
+				request.LoseRanges(undecided.joinBlocks())
+			}
 			b.deletedBlocks = append(b.deletedBlocks, deletion.Blocks...)
 			request.deleteEntries(deletion)
 		default:
@@ -168,8 +220,7 @@ func (b *build) applyMissedDeletions(missed []MissedDeletion, next func()) {
 func (r *BuildRequest) deleteEntries(missed MissedDeletion) {
 	r.Entries = slices.Clone(r.Entries)
 	for index := range r.Entries {
-		entry := &r.Entries[index]
-		if entry.Kind == model.EntrySet && missed.coversWrite(entry.Key, entry.Decree) && table.IsKeyDeleted(missed.Keys, entry.Key) {
+		if entry := &r.Entries[index]; missed.coversSet(entry) {
 			entry.Kind, entry.Value, entry.ExpiresAt = model.EntryDelete, nil, 0
 		}
 	}

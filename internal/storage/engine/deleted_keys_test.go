@@ -12,6 +12,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine/enginetest"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // describeLostBlocks returns the deletion of the lost blocks of manifest, which are in one file.
@@ -106,4 +107,60 @@ func TestMissedDeletionDoesNotHideALaterLostRange(t *testing.T) {
 	request.LoseRanges(engine.MissedDeletion{Blocks: missed.Blocks, Through: 4000})
 	_, _, err := n.GetValue(buildWithMissedDeletion(t, n, request, missed), string(updates[0].Key))
 	require.ErrorIs(t, err, table.ErrDamaged)
+}
+
+// The primary has lost blocks in both tables, and deletes those of one.
+func TestKeySetBesideAnotherLostBlockKeepsEveryIntactKey(t *testing.T) {
+	n := newSalvageNode(t)
+	for seed := range 12 {
+		older, updates := generateSparseRuns()
+		manifest, entries := n.BuildRuns(older, updates), slices.Concat(older, updates)
+		n.DamageBlock(manifest.Files[0], 0)
+		n.DamageBlock(manifest.Files[1], int64(1+seed/2))
+		n.ScrubManifest(manifest, false)
+		missed := engine.MissedDeletion{Through: 2000, Blocks: slices.DeleteFunc(n.GetLostBlocks(enginetest.Partition, manifest),
+			func(lost model.LostBlock) bool { return lost.File != manifest.Files[seed%2].ID })}
+		readable := table.HideLostBlocks(manifest, missed.Blocks, table.GapDeleted)
+		n.Cluster.RunCall(func(finish func()) {
+			n.DescribeDeletedKeys(enginetest.Partition, readable, missed.Blocks, engine.UnlimitedKeySetSize, func(sets []model.DeletedKeySet) {
+				require.Len(t, sets, 1)
+				missed.Keys = &sets[0]
+				finish()
+			})
+		})
+		require.NotEmpty(t, missed.Keys.UndecidedRanges, "seed %d", seed)
+
+		flushedCount := []int{len(entries), len(older), 1}[seed%3]
+		stale := buildWithMissedDeletion(t, n, engine.BuildRequest{Base: n.BuildRuns(entries[:flushedCount]), Entries: entries[flushedCount:]}, missed)
+		newestValues := make(map[string]string)
+		for _, entry := range entries {
+			newestValues[string(entry.Key)] = string(entry.Value)
+		}
+		for _, entry := range older {
+			key := string(entry.Key)
+			_, isIntact, primaryErr := n.GetValue(readable, key)
+			value, isFound, err := n.GetValue(stale, key)
+			switch {
+			case isIntact || isFound:
+				require.Equal(t, newestValues[key], value, "seed %d, key %s", seed, key)
+				require.True(t, isIntact || primaryErr != nil, "seed %d: the deleted key %s has a value", seed, key)
+			case primaryErr != nil:
+				require.ErrorIs(t, err, table.ErrDamaged, "seed %d: the key %s is deleted without an approval", seed, key)
+			}
+		}
+	}
+}
+
+func TestMissedDeletionOverTheCopysOwnLostBlock(t *testing.T) {
+	n := newSalvageNode(t)
+	older, updates := generateSparseRuns()
+	manifest, stale := n.BuildRuns(older, updates), n.BuildRuns(older)
+	n.DamageBlock(manifest.Files[0], 0)
+	n.DamageBlock(stale.Files[0], 0)
+	key := string(older[101].Key)
+	_, _, err := n.GetValue(stale, key)
+	require.NoError(t, err)
+	stale = buildWithMissedDeletion(t, n, engine.BuildRequest{Base: stale}, describeLostBlocks(n, manifest, engine.UnlimitedKeySetSize))
+	_, _, err = n.GetValue(stale, key)
+	knownbug.ExpectSymptom(t, 154, err != nil, "an intact key in the range of a missed deletion answers DAMAGED")
 }

@@ -25,6 +25,9 @@ func IsKeyDeleted(set *model.DeletedKeySet, key []byte) bool {
 	return !isSpared && PassesFilter(set.Filter, keyHash)
 }
 
+// NewSingleKeyRange returns the smallest range that contains key.
+func NewSingleKeyRange(key []byte) model.KeyRange { return newKeyRange(string(key), string(key)) }
+
 // ReadGapFilter returns a filter that passes each key that a gap of the file id hides in manifest, which is a result of
 // HideLostBlocks. It is empty if there is none of at most maxSize bytes.
 func (s *Store) ReadGapFilter(partition model.PartitionID, manifest *model.Manifest, id model.FileID, maxSize int) (filter []byte, err error) {

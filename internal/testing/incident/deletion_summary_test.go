@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -56,10 +55,12 @@ func TestCopyBehindASummaryOfDeletionsServesEveryIntactKey(t *testing.T) {
 	}
 }
 
+// At cluster version 3 only the destroyed disks knew the deleted keys, so the range must answer DAMAGED and have a report.
 func TestCopyBehindASummaryOfDeletionsAnswersNothingWrong(t *testing.T) {
 	t.Parallel()
 	runScenario(t, sim.Options{Configure: keepEntriesInLog, Version: model.DeletionQueryVersion - 1}, func(s *scenario) {
-		knownbug.ExpectSymptom(s.t, 154, s.missSummarizedDeletions(false) > 0, "intact keys in the range of a summary of deletions answer DAMAGED")
+		require.Positive(s.t, s.missSummarizedDeletions(false))
+		require.NotNil(s.t, s.diagnosePartition(0).Loss)
 	})
 }
 

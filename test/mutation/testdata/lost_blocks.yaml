@@ -142,3 +142,33 @@
   replacement: 'half < 0 {'
   package: storage/engine
   test: TestSalvageOmitsOnlyTheGapsThatTheOlderCopyCannotRead
+- name: undecided_key_is_not_deleted
+  file: storage/engine/deleted_keys.go
+  text: ' && !addIfUndecided(key) {'
+  replacement: ' {'
+  package: storage/engine
+  test: TestKeySetBesideAnotherLostBlockKeepsEveryIntactKey
+- name: undecided_key_is_not_served
+  file: storage/engine/deleted_keys.go
+  text: 'request.LoseRanges(undecided.joinBlocks())'
+  replacement: ''
+  package: storage/engine
+  test: TestKeySetBesideAnotherLostBlockKeepsEveryIntactKey
+- name: pages_precede_their_deletion
+  file: meta/planner/serving_deletion.go
+  text: 'record.CountStagedPages(paged.ID) < paged.PageCount'
+  replacement: 'false'
+  package: testing/incident
+  test: TestCopyFetchesAKeySetOfSeveralPages
+- name: forced_rebuild_keeps_key_sets
+  file: meta/reconstruction/forced.go
+  text: 'partition.InheritDeletions(&base.Partitions[index], partition.Record)'
+  replacement: ''
+  package: testing/incident
+  test: TestForcedRebuildKeepsTheKeySetsOfItsLog
+- name: no_deletion_of_another_branch
+  file: meta/state/earlier_deletions.go
+  text: 'other.Checkpoint == deletion.Checkpoint'
+  replacement: 'true'
+  package: meta/state
+  test: TestRebuiltRecordInheritsOnlyTheDeletionsOfItsBranch
