@@ -14,3 +14,8 @@ func (d *Decision) ListNodeSurvivors() []Survivor {
 	}
 	return d.Survivors
 }
+
+// needsArchive reports whether the archive extends the history that the nodes can read.
+func (d *Decision) needsArchive() bool {
+	return findReadableHistory(d.ListNodeSurvivors()).end.Decree < findReadableHistory(d.Survivors).end.Decree
+}

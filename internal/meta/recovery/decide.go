@@ -147,7 +147,7 @@ func DecideWithMarks(record *model.Record, savedCommitted model.Decree, evidence
 	decision.Loss = reportLoss(record, &decision, end, readable)
 	if decision.Loss != nil && !decision.Loss.IsContradiction() {
 		decision.WaitingFor = listUsefulNodes(record, &decision)
-		decision.TableState, decision.Tables = sumTableVerification(decision.Survivors)
+		decision.TableState, decision.Tables = sumTableVerification(&decision)
 	}
 	return decision
 }

@@ -20,12 +20,13 @@ const (
 )
 
 // sumTableVerification sums the progress of those survivors whose tables may answer reads after an approval.
-func sumTableVerification(survivors []Survivor) (state TableState, sum model.TableVerification) {
+// The Checkpoint of the archive is its oldest position, so the archive may have tables although that is decree 0.
+func sumTableVerification(decision *Decision) (state TableState, sum model.TableVerification) {
 	state = TablesVerified
-	for _, survivor := range listTableSources(survivors) {
+	for _, survivor := range listTableSources(decision.Survivors) {
 		if survivor.Tables != nil {
 			sum.TotalBytes, sum.VerifiedBytes = sum.TotalBytes+survivor.Tables.TotalBytes, sum.VerifiedBytes+survivor.Tables.VerifiedBytes
-		} else if survivor.Checkpoint.Decree > 0 {
+		} else if survivor.Checkpoint.Decree > 0 || survivor.Member.Node == model.ArchiveNode && decision.needsArchive() {
 			state = TablesUnverified
 		}
 	}

@@ -184,3 +184,36 @@ func TestReportOmitsTheBlocksOfTablesThatTheApprovalReplaces(t *testing.T) {
 		s.requireValues(writes...)
 	})
 }
+
+func TestReportIsUnverifiedIfTheArchiveSuppliesData(t *testing.T) {
+	runVariants(t, donorOptions, map[string]bool{"stale copy": true, "no copy": false}, func(s *scenario, keepsStaleCopy bool) {
+		writes := s.writeTable(10)
+		s.dropReplica(s.c)
+		writes = append(writes, s.writeTable(40)...)
+		require.NoError(s.t, s.SyncArchive())
+		s.a.Wipe()
+		s.b.Wipe()
+		if !keepsStaleCopy {
+			s.c.Wipe()
+		}
+		s.startNodes(s.Nodes...)
+		s.requireStaysDead()
+		s.Run(3 * observationPeriod)
+		require.True(s.t, s.diagnosePartition(0).Loss.HasUnverifiedTables())
+		require.Empty(s.t, s.listSafeWrites(writes))
+	})
+}
+
+func TestReportIsVerifiedIfTheArchiveSuppliesNothing(t *testing.T) {
+	runScript(t, sim.Options{Configure: func(settings *config.Settings) {
+		configureDonor(settings)
+		disableMarks(settings)
+	}}, func(s *scenario) {
+		writes := s.writeTable(40)
+		require.NoError(s.t, s.SyncArchive())
+		s.cutPower(s.Nodes...)
+		s.startNodes(s.b)
+		s.waitForVerifiedReport()
+		require.Equal(s.t, writes, s.listSafeWrites(writes))
+	})
+}

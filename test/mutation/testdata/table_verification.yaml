@@ -64,3 +64,9 @@
   replacement: 'true'
   package: testing/incident
   test: TestCopyBehindASummaryOfDeletionsAnswersNothingWrong
+- name: archived_tables_are_unverified
+  file: meta/recovery/tables.go
+  text: 'decision.needsArchive()'
+  replacement: 'false'
+  package: testing/incident
+  test: TestReportIsUnverifiedIfTheArchiveSuppliesData
