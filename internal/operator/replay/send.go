@@ -53,8 +53,10 @@ func (r *lossReplay) queueWrite(ctx context.Context, write candidate) error {
 	if c := write.checkpoint; c != nil && c.loss.LastBallot != 0 {
 		write.since = c.loss.FirstDecree - 1
 	}
-	if write.loss.LastBallot != 0 {
-		write.since = min(write.since, write.loss.FirstDecree-1)
+	for _, approval := range r.Approvals { // write.loss may precede the contradiction.
+		if loss := approval.Loss; loss != nil && loss.LastBallot != 0 && loss.HasReceipt(write.order.Ballot, write.order.Decree) {
+			write.since = min(write.since, loss.FirstDecree-1)
+		}
 	}
 	// The history continues after LastDecree, which can be below the decrees of an unheard rebuild.
 	if write.loss.IsOpen() {

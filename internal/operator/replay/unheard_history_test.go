@@ -69,3 +69,14 @@ func TestWriteOfAnotherBranchIsNotReplayedUnderAnEarlierApproval(t *testing.T) {
 	expected["own"] = version{"lost12", 1000}
 	require.Equal(t, expected, f.keys)
 }
+
+// The history has used decree 8 again. The first approval covers decree 12, and only the second is a contradiction.
+func TestContradictionYieldsToLaterWritesUnderAnEarlierApproval(t *testing.T) {
+	expected := map[string]version{"newer": {"kept", 8}, "older": {"kept", 4}}
+	f := newFixture(maps.Clone(expected))
+	f.laterApprovals = []api.Event{{Loss: &api.Loss{FirstDecree: 5, LastDecree: 13, LastBallot: lastBallot}}}
+	f.addItem(13, newWrite(lastBallot, 12, "set", "newer"), newWrite(lastBallot, 13, "set", "older"))
+	require.Equal(t, []string{"older@13 applied", "newer@12 changed_since"}, f.runReplay(t, Options{}))
+	expected["older"] = version{"lost13", 1000}
+	require.Equal(t, expected, f.keys)
+}
