@@ -14,6 +14,12 @@ import (
 type checkedTransport struct{ http.RoundTripper }
 
 func (t checkedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Body != nil && request.ContentLength > 0 {
+		body := &detachableBody{ReadCloser: request.Body}
+		defer body.detachReader()
+		request = request.Clone(request.Context())
+		request.Body = body
+	}
 	response, err := t.RoundTripper.RoundTrip(request)
 	if err != nil || response.StatusCode >= http.StatusMultipleChoices {
 		return response, err
