@@ -51,9 +51,9 @@ func (b testBinary) runUntilMatch(ctx context.Context, pattern *regexp.Regexp, a
 	command := exec.CommandContext(ctx, "sh", append([]string{"-c", script, b.path}, arguments...)...)
 	command.Dir = b.packageDirectory
 	// A fixed GOMAXPROCS makes the memory and the parallelism of a test independent of the core count.
-	// rapid would otherwise minimize each counterexample, and store it in the source tree.
+	// rapid would otherwise draw a random seed, minimize each counterexample, and store it in the source tree.
 	command.Env = append(os.Environ(), selectorVariable+"="+b.selectedRow, "TMPDIR="+temporaryDirectory,
-		"GOMAXPROCS=4", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s")
+		"GOMAXPROCS=4", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s", "RAPID_SEED=1")
 	pipe, err := command.StdoutPipe()
 	if err != nil {
 		return "", "", err

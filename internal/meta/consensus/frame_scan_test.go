@@ -38,3 +38,14 @@ func TestAppendFollowsTheNameOfTheLog(t *testing.T) {
 		require.EqualValues(t, 6, loadValidStorage(t, disk).log.getLast().Index)
 	}
 }
+
+func TestHeaderWithAnyFlippedByteIsInvalid(t *testing.T) {
+	sector := make([]byte, frameHeaderSize)
+	encodeChecked(sector, 1, frameHeader{Sequence: 2, Length: 3})
+	require.True(t, decodeChecked(sector, 1, &frameHeader{}))
+	for index := range sector {
+		sector[index] ^= 1
+		require.False(t, decodeChecked(sector, 1, &frameHeader{}), "byte %d", index)
+		sector[index] ^= 1
+	}
+}

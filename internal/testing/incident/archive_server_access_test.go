@@ -154,12 +154,15 @@ func TestAdvancingDirectoryRefusesNoApproval(t *testing.T) {
 	runScript(t, directoryStoreOptions, func(s *scenario) {
 		s.loseBlockInDirectoryToo()
 		s.setStoreFate(sim.StoreIsSlow, 500*time.Millisecond, func(request sim.StoreRequest) bool { return isStoreRead(request) && request.Node != s.a })
-		s.diagnosePartition(0)
-		for range 100 {
-			s.writeKey()
-			s.Run(200 * time.Millisecond)
+		// The first reader rotates, and only a server that replies before another node can seem to be behind.
+		for range s.Nodes {
+			s.diagnosePartition(0)
+			for range 100 {
+				s.writeKey()
+				s.Run(200 * time.Millisecond)
+			}
+			require.NotContains(s.t, s.diagnosePartition(0).Reason, "which serves the partition")
 		}
-		require.NotContains(s.t, s.diagnosePartition(0).Reason, "which serves the partition")
 		s.Store.Filter = nil
 		s.Run(observationPeriod)
 		s.approveLoss(0, s.diagnosePartition(0).Loss)

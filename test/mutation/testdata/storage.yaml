@@ -104,7 +104,7 @@
   text: 'binary.LittleEndian.Uint64(sector) == xxh3.HashSeed(sector[checksumSize:][:length], seed)'
   replacement: 'length > 0'
   package: meta/consensus
-  test: TestOneBadSectorAfterAPowerCutLosesNothing
+  test: TestHeaderWithAnyFlippedByteIsInvalid
 - name: sync_log_commit
   file: storage/wal/commit.go
   text: 'file.Sync()'
