@@ -9,8 +9,10 @@ it is no witness when the sectors return.
 
 **Fix.** Its registration carries the lower bound that the identity and the mark give. The run's own identity stores that bound, so a later start with a shorter log
 gets a new generation. The disk continues the unstored run if the bound reaches the recorded end, or is the marker of a clean stop. A first version compared the marker
-too, and failed: a clean stop logs one record after it. The Spin model does not cover this rule.
+too, and failed: a clean stop logs one record after it. The bound `read_only` of `spec/identity.pml` checks both halves of this rule.
+With a fourth run, which reads the log again, it passes too (12,891,659 states in 1 GB, so the tests omit it).
 
-**Open.** After a power cut, the disk has no such bound. The metadata service would have to keep the recorded end until a start has read the whole log.
+**Open.** After a power cut, the disk has no such bound. After a crash, the mark can be below the recorded end. By reading, a read-only run that ends before it has registered
+loses the generation too, because the next run repeats its registration without the bound. The metadata service would have to keep the recorded end until a start has read the whole log.
 
 **Tests.** `TestReadOnlyRunAfterAnUnstoredRun`, `TestReadOnlyRunLetsNoShorterLogContinueAnUnstoredRun`, and the expected failure `TestReadOnlyRunAfterAPowerCutAndAnUnstoredRun`.

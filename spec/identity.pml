@@ -21,11 +21,15 @@
 #ifndef HAS_UNSTORED_RUNS
 #define HAS_UNSTORED_RUNS 0
 #endif
+/* The ID of the run that is read-only, because it cannot read its log (read_only_run.go), or 0. */
+#ifndef READ_ONLY_RUN
+#define READ_ONLY_RUN 0
+#endif
 
 mtype = {
   NO_GUARD, CONTINUITY, STORE_FIRST, COMPLETION, REPLACES,
   TAIL_EPOCH, MARK_FIRST, MARK_RUN, MARK_MATCH, MARK_KEPT, MARK_BEFORE_STORE, STOP_MATCH, FORMER_END,
-  UNCHANGED_DISK, UNCHANGED_END, STORE_CONFIRMED
+  UNCHANGED_DISK, UNCHANGED_END, STORE_CONFIRMED, READ_ONLY_END, READ_ONLY_STOP
 };
 #include "guard.pml"
 
@@ -65,6 +69,9 @@ unsigned short_run : 3;
 unsigned short_lsn : 2;
 bit has_role;
 bit is_unstored;
+/* Stopped and LastLSN of readOnlyRun.intact */
+bit is_intact_end_known;
+unsigned intact_end : 2;
 
 /* meta.NodeRecord, and the generation that a write set names. */
 unsigned registered_run : 3;
@@ -88,8 +95,13 @@ typedef Request {
   unsigned short_run : 3;
   unsigned short_lsn : 2;
   bit is_unstored;
+  bit is_read_only;
+  bit follows_stop;
+  unsigned min_last_run_end : 2;
 };
 Request contents[MAX_RUNS + 1];
+/* Register.Stored during register_run, and otherwise 0. */
+bit is_stored_request;
 
 /* Ghost state for the properties. */
 unsigned acknowledged_length : 2;
@@ -98,6 +110,8 @@ bit has_lied;
 bit was_replaced;
 bit was_restored;
 bit has_rebooted;
+/* Known issue 221: a read-only run after an unstored one found no shutdown marker, or ended before it registered. */
+bit has_lost_log_end;
 hidden byte verified_tail_complete, witness_complete, generation_stable, run_stable, crash_keeps_tail, short_stays_known;
 
 inline copy_disk(target, source) {
@@ -110,22 +124,31 @@ inline copy_disk(target, source) {
 inline write_identity() {
   disk.last_run = last_run; disk.run_id = run_id; disk.tail_epoch = tail_epoch;
   disk.short_run = short_run; disk.short_lsn = short_lsn;
-  disk.registered = phase == REGISTERED && !is_unstored; disk.stopped = false; disk.last_lsn = 0
+  disk.registered = phase == REGISTERED && !is_unstored; disk.stopped = is_intact_end_known; disk.last_lsn = intact_end
 }
 
 /* deriveIdentity and beginRegistration */
 #define has_mark() (marks[disk.run_id] != 0)
 #define get_known_end() (disk.stopped -> disk.last_lsn : (has_mark() -> marks[disk.run_id] - 1 : 0))
-#define is_short() (disk.log_length < get_known_end() && (disk.stopped -> has_guard(STOP_MATCH) : has_guard(MARK_MATCH)))
+#define is_read_only_run() (contents[run_id].is_read_only)
+#define is_short() (!is_read_only_run() && disk.log_length < get_known_end() && (disk.stopped -> has_guard(STOP_MATCH) : has_guard(MARK_MATCH)))
 #define is_tail_verified() (disk.run_id != 0 && !is_short() && (disk.stopped || has_mark() || !has_guard(MARK_RUN)))
 inline start_run() {
   run_id++;
+  contents[run_id].is_read_only = run_id == READ_ONLY_RUN && disk.run_id != 0;
   last_run = (is_short() -> 0 : disk.run_id);
   short_run = (is_short() -> disk.run_id : disk.short_run);
   short_lsn = (is_short() -> get_known_end() : disk.short_lsn);
   contents[run_id].last_run = last_run; contents[run_id].last_run_end = disk.log_length * (REPEATS_RESTORES || HAS_UNSTORED_RUNS);
   contents[run_id].short_run = short_run; contents[run_id].short_lsn = short_lsn;
   tail_epoch = (is_tail_verified() -> disk.tail_epoch : disk.tail_epoch + 1);
+  if
+  :: is_read_only_run() ->
+    is_intact_end_known = is_tail_verified(); intact_end = get_known_end();
+    contents[run_id].last_run_end = 0; contents[run_id].min_last_run_end = intact_end; contents[run_id].follows_stop = disk.stopped;
+    has_lost_log_end = contents[run_id - 1].is_unstored && !disk.stopped
+  :: else
+  fi;
   if
   :: !has_guard(TAIL_EPOCH) && is_tail_verified() && disk.replica_tail_epoch != 0 -> disk.replica_tail_epoch = tail_epoch
   :: else
@@ -147,7 +170,7 @@ inline store_mark(is_enabled) {
   :: !has_guard(MARK_KEPT) && last_run == 0 -> erase_marks()
   :: else
   fi;
-  marks[run_id] = ((is_enabled) -> disk.log_length + 1 : 0)
+  marks[run_id] = ((is_enabled) && !is_read_only_run() -> disk.log_length + 1 : 0)
 }
 
 inline send_register(replaced_run) {
@@ -155,14 +178,18 @@ inline send_register(replaced_run) {
 }
 
 /* State.register */
+#define get_unchanged_end() (contents[registered_run].last_run_end)
+#define bounds_unchanged_end(request) (contents[request].is_read_only && !is_stored_request && \
+  (contents[request].follows_stop && has_guard(READ_ONLY_STOP) || contents[request].min_last_run_end >= get_unchanged_end() || !has_guard(READ_ONLY_END)))
 #define has_unchanged_disk(request) (unchanged_run != 0 && unchanged_run == contents[request].last_run && has_guard(UNCHANGED_DISK) && \
-  (contents[request].last_run_end >= contents[registered_run].last_run_end || !has_guard(UNCHANGED_END)))
+  (contents[request].last_run_end >= get_unchanged_end() || bounds_unchanged_end(request) || !has_guard(UNCHANGED_END)))
 #define is_continuous(request) (registered_run != 0 && \
   (registered_run == contents[request].last_run || has_unchanged_disk(request) || !has_guard(CONTINUITY)))
 #define replaces_registered_run(request) ((requests[request] >> registered_run) & 1 || !has_guard(REPLACES))
 #define resumes_former(request) (former_run != 0 && former_run == contents[request].last_run && \
   (contents[request].last_run_end >= former_end || !has_guard(FORMER_END)))
 inline register_run(request, is_stored) {
+  is_stored_request = is_stored;
   if
   /* Leader.handleChallenge: a former disk replaces no live run. */
   :: (resumes_former(request) || has_unchanged_disk(request)) && phase != DOWN && registered_run == run_id
@@ -181,15 +208,17 @@ inline register_run(request, is_stored) {
     fi;
     former_end = (former_run == contents[request].short_run && former_end < contents[request].short_lsn -> contents[request].short_lsn : former_end);
     registered_run = request;
-    check_property(generation_stable, was_replaced || contents[request].short_run != 0 || HAS_UNSTORED_RUNS && has_lied ||
+    check_property(generation_stable, was_replaced || contents[request].short_run != 0 || HAS_UNSTORED_RUNS && has_lied || has_lost_log_end ||
       member_generation == 0 || generation == member_generation)
   fi;
-  unchanged_run = (is_stored && request == registered_run -> 0 : unchanged_run)
+  unchanged_run = (is_stored && request == registered_run -> 0 : unchanged_run);
+  is_stored_request = false
 }
 
 /* The evidence of a registered run that holds no role. */
 #define is_witness() (generation == member_generation)
-#define holds_acknowledged() (disk.log_length >= acknowledged_length)
+/* A read-only run gives none. It is checked for the next run, which finds a log short that ends before intact_end. */
+#define holds_acknowledged() (disk.log_length >= acknowledged_length || intact_end > disk.log_length)
 inline check_evidence() {
   check_property(verified_tail_complete, !is_witness() || disk.replica_tail_epoch != tail_epoch || holds_acknowledged());
   check_property(witness_complete, !is_witness() || has_lied || holds_acknowledged());
@@ -202,7 +231,13 @@ inline end_run() {
   for (run_index : 1 .. MAX_RUNS) {
     marks[run_index] = (run_index == disk.run_id || run_index == image.run_id -> marks[run_index] : 0)
   };
+  has_lost_log_end = has_lost_log_end || is_read_only_run() && contents[run_id - 1].is_unstored && registered_run != run_id;
+  is_intact_end_known = false; intact_end = 0;
   phase = DOWN; last_run = 0; tail_epoch = 0; short_run = 0; short_lsn = 0; has_role = false; is_unstored = false
+}
+
+inline stop_run() {
+  write_identity(); disk.stopped = true; disk.last_lsn = disk.log_length; end_run()
 }
 
 inline restore_image() {
@@ -223,7 +258,8 @@ end:
   :: step(phase == MARKING, store_mark(has_guard(MARK_BEFORE_STORE)); phase = STORING)
   :: step(phase == STORING && !has_guard(STORE_FIRST), send_register(0))
   :: step(phase == STORING, write_identity(); phase = STORED)
-  :: step(phase == STORING && HAS_UNSTORED_RUNS && last_run != 0, is_unstored = true; contents[run_id].is_unstored = true; phase = STORED)
+  :: step(phase == STORING && HAS_UNSTORED_RUNS && last_run != 0 && !is_read_only_run(),
+      is_unstored = true; contents[run_id].is_unstored = true; phase = STORED)
   :: step(is_current() && is_unstored && disk.run_id == run_id,
       unchanged_run = (has_guard(STORE_CONFIRMED) -> 0 : unchanged_run); is_unstored = false)
   :: step(phase == STORED, store_mark(true); send_register(0); phase = REGISTERING)
@@ -241,7 +277,7 @@ end:
     }
 
   /* The replica is assembled and joins a write set, and then syncs, marks and acknowledges entries. */
-  :: step(is_current() && !has_role && !is_unstored, has_role = true; disk.replica_tail_epoch = tail_epoch;
+  :: step(is_current() && !has_role && !is_unstored && !is_read_only_run(), has_role = true; disk.replica_tail_epoch = tail_epoch;
       member_generation = generation; acknowledged_length = disk.log_length; has_lied = false; has_rebooted = false;
       former_run = 0; former_end = 0)
   :: step(has_role && disk.log_length < MAX_WRITES, disk.log_length++)
@@ -249,7 +285,9 @@ end:
   :: step(has_role, acknowledged_length = (has_guard(MARK_FIRST) -> marks[run_id] - 1 : disk.log_length))
 
   /* A clean shutdown, a process crash, and the reboot that makes either a power cut. */
-  :: step(phase >= REGISTERING && (!is_unstored || disk.run_id == run_id), write_identity(); disk.stopped = true; disk.last_lsn = disk.log_length; end_run())
+  :: step(phase >= REGISTERING && !is_read_only_run() && (!is_unstored || disk.run_id == run_id), stop_run())
+  /* The record after the shutdown marker matters only to a read-only run. */
+  :: step(READ_ONLY_RUN && has_role && disk.log_length < MAX_WRITES, stop_run(); disk.log_length++)
   :: step(phase != DOWN, end_run())
   :: step(phase == DOWN, erase_marks(); has_rebooted = member_generation != 0)
 
