@@ -203,8 +203,16 @@ func TestDeletesAndShorterValuesFreeSpace(t *testing.T) {
 		},
 	}
 	runVariants(t, filledOptions, variants, func(s *scenario, shrink func(*scenario, []string)) {
-		shrink(s, s.fillWithRuns()[:filledKeyCount/2])
-		s.waitUntil("the primary has merged", func() bool { return s.getManifest().GetSize() < filledSize*3/4 })
+		keys, isOriginal := s.fillWithRuns(), make(map[model.FileID]bool)
+		for _, file := range s.getManifest().Files {
+			isOriginal[file.ID] = true
+		}
+		shrink(s, keys[:filledKeyCount/2])
+		// The size alone is reached before the last step of the merge, whose output lies beside its inputs.
+		s.waitUntil("the primary has merged", func() bool {
+			manifest := s.getManifest()
+			return manifest.GetSize() < filledSize*3/4 && !slices.ContainsFunc(manifest.Files, func(file model.TableFile) bool { return isOriginal[file.ID] })
+		})
 		s.waitForIdleDisks()
 		for _, node := range s.Nodes {
 			require.Less(s.t, s.measureTables(node), int64(filledSize*3/4))
