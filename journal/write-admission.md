@@ -37,3 +37,7 @@ With the first version and the shared frame, `TestTimedOutWritesDoNotStarveLater
 
 **Open (row 441).** The three cases of 16 KiB still have long periods without a success. The likely causes, by reading, are outside admission. A commit waits for the zeroing of two spare segments of up to
 8 MiB, table writes share the disk's queue, and refused values cross the slow link before the node can refuse them.
+
+`TestLargeWritesStarveLaterOnesOnSlowLinks` shows the symptom in the simulation, whose clients do not use the slow links, so there is a further cause. In one traced run at twice the links'
+bandwidth of 80 KiB/s, the primary admitted writes for 10 s and refused them for 12 s. It then lost its backups, and reopened the partition about every 3 s with one backup.
+In another, the committed point stayed at one decree through every reopening. The likely cause is that the 64 uncommitted entries take longer than the stall timeout to reach a backup.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -63,6 +64,31 @@ func TestBacklogLimitEndsAfterAStall(t *testing.T) {
 		s.Run(11 * time.Second)
 		s.setDiskLatencies(500 * time.Millisecond)
 		require.Equal(s.t, batchSize, s.runWriteBatch(batchSize, respTimeout), "writes to slow disks after the limit")
+	})
+}
+
+// A link carries 20 values within the timeout.
+func TestLargeWritesStarveLaterOnesOnSlowLinks(t *testing.T) {
+	runScript(t, backlogOptions, func(s *scenario) {
+		const smallBatchSize, batchSize, batchCount = 4, 32, 4
+		s.SetValueSize(16 << 10)
+		for _, node := range s.Nodes {
+			node.SlowLink(80 << 10)
+		}
+		require.Equal(s.t, smallBatchSize, s.runWriteBatch(smallBatchSize, respTimeout), "writes without a backlog")
+		s.runWriteBatch(batchSize, respTimeout)
+		s.runWriteBatch(batchSize, respTimeout)
+		acknowledgedCount := 0
+		for range batchCount {
+			acknowledgedCount += s.runWriteBatch(batchSize, respTimeout)
+		}
+		knownbug.ExpectSymptom(s.t, 441, acknowledgedCount < batchCount*smallBatchSize, "almost every write fails while the links are overloaded")
+		for _, node := range s.Nodes {
+			node.SlowLink(0)
+		}
+		s.waitUntilHealthy()
+		s.waitUntil("no link counts as slow", func() bool { return len(s.listOtherAlarms()) == 0 })
+		s.verifyLosslessRecovery()
 	})
 }
 

@@ -28,3 +28,39 @@
   replacement: 'unflushedSize > 0'
   package: testing/incident
   test: TestDeletesFreeAFullClusterThatHasNoRoomForAMerge
+- name: batch_skips_the_end_of_a_segment
+  file: storage/wal/commit.go
+  text: ' && !l.prefersNextSegment()'
+  replacement: ''
+  package: storage/wal
+  test: TestBatchSkipsTheEndOfASegment
+- name: log_without_a_spare_skips_no_sector
+  file: storage/wal/commit.go
+  text: 'len(l.spares) >= spareCount'
+  replacement: 'len(l.spares) >= 1'
+  package: storage/wal
+  test: TestLaterRecordsShareTheFrameOfASplitBatch
+- name: later_records_share_the_frame_of_a_split_batch
+  file: storage/wal/commit.go
+  text: 'hasRest && l.unwritten.getLength()+l.incoming.getLength() > maxFrameLength'
+  replacement: 'hasRest'
+  package: storage/wal
+  test: TestLaterRecordsShareTheFrameOfASplitBatch
+- name: primary_applies_the_admission
+  file: node/replica/writes.go
+  text: 'case !queue.admission.AdmitWrite('
+  replacement: 'case false && !queue.admission.AdmitWrite('
+  package: testing/incident
+  test: TestTimedOutWritesDoNotStarveLaterOnes
+- name: primary_applies_the_admission_to_large_values
+  file: node/replica/writes.go
+  text: 'case !queue.admission.AdmitWrite('
+  replacement: 'case false && !queue.admission.AdmitWrite('
+  package: testing/incident
+  test: TestLargeTimedOutWritesDoNotStarveLaterOnes
+- name: stall_timeout_follows_the_last_commit
+  file: node/log.go
+  text: 'stalledCommitCount*n.env.LastCommitDuration'
+  replacement: '0'
+  package: testing/incident
+  test: TestEquallySlowDisksCauseNoRepeatedReopening
