@@ -9,6 +9,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 func newRebuildLoss(bestBallot model.Ballot) *api.Loss {
@@ -71,6 +72,17 @@ func TestReportOfAVersion3RebuildStaysOpenThroughTheUpgrade(t *testing.T) {
 		}
 		startLeadership(state, 1e10, model.LeadershipStart{Kind: model.LeadershipUpgrade, Epoch: model.ServiceEpoch{Number: 1}})
 	}
+}
+
+// A branch that the rebuild did not hear has issued the ballot of the best copy too.
+func TestReportOfAVersion3RebuildCoversAnUnheardBranch(t *testing.T) {
+	state, ballot := &metastate.State{TermOffset: 100}, model.GetLegacyBallotBase(5)
+	state.Apply(model.Revision{Term: 1, Index: 1}, &metastate.Command{Stamp: 1})
+	startLeadership(state, 1e10, model.LeadershipStart{Kind: model.LeadershipUpgrade, Epoch: model.ServiceEpoch{Number: 1}})
+	loss := NewReporter((*testSource)(state)).AddOwnBallots(&model.Record{}, newRebuildLoss(ballot))
+	require.True(t, loss.HasReceipt(ballot, loss.BestCopy.Decree+1))
+	knownbug.ExpectSymptom(t, 650, !loss.IsForeign(ballot, loss.BestCopy.Decree+1), "a replay may apply a write of the other branch")
+	knownbug.ExpectSymptom(t, 650, !loss.HasReceipt(ballot, loss.BestCopy.Decree), "a receipt of the other branch is called safe")
 }
 
 func TestVersion3BallotAfterAForkIdentifiesNoBranch(t *testing.T) {
