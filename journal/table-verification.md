@@ -21,7 +21,7 @@
 - No node reads the archive's tables for a report, so a report that uses the archive stays `unverified`. That first failed for an archive that reaches
   back to decree 0: its evidence names its oldest position as the checkpoint, which read as "no tables". A stale copy's report said `verified`, and
   756 of 5,000 keys that were called safe answered `DAMAGED`. The archive now also counts if it extends the nodes' history. To count it always would
-  leave every report of an archived cluster unverified.
+  leave every report of an archived cluster unverified. The same holds between the approval and the end of the restore, where 2,916 such keys were called safe.
 
 **Speed.** One node with 1.13 GB of tables, on a loaded machine, from the first diagnosis that it answered to `verified`: 0.81, 0.83 and 0.79 s. Four parallel
 direct reads of the same files with `dd`, alternately: 0.78, 0.60 and 0.74 s. At that rate, 360 copies of 10 GB take 43 minutes (extrapolated), and the one that an operator asks about 7 s.

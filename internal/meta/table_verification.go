@@ -61,7 +61,10 @@ func isSealedByApproval(record *model.Record) bool {
 
 // isVerifyingApprovedCopy reports whether found was approved before its tables were verified, and they still are not.
 func isVerifyingApprovedCopy(found *finding) bool {
-	return isSealedByApproval(found.record) && slices.ContainsFunc(found.decision.Survivors, func(survivor recovery.Survivor) bool {
+	if !isSealedByApproval(found.record) {
+		return false
+	}
+	return found.decision.NeedsArchive() || slices.ContainsFunc(found.decision.Survivors, func(survivor recovery.Survivor) bool {
 		server := found.record.FindServer()
 		mayServe := server == nil || server.Node == survivor.Member.Node
 		return mayServe && survivor.Tables != nil && survivor.Tables.VerifiedBytes < survivor.Tables.TotalBytes

@@ -15,7 +15,7 @@ func (d *Decision) ListNodeSurvivors() []Survivor {
 	return d.Survivors
 }
 
-// needsArchive reports whether the archive extends the history that the nodes can read.
-func (d *Decision) needsArchive() bool {
-	return findReadableHistory(d.ListNodeSurvivors()).end.Decree < findReadableHistory(d.Survivors).end.Decree
+// NeedsArchive reports whether the archive extends the history that the nodes can read.
+func (d *Decision) NeedsArchive() bool {
+	return d.UsesArchive() && findReadableHistory(d.ListNodeSurvivors()).end.Decree < findReadableHistory(d.Survivors).end.Decree
 }

@@ -26,7 +26,7 @@ func sumTableVerification(decision *Decision) (state TableState, sum model.Table
 	for _, survivor := range listTableSources(decision.Survivors) {
 		if survivor.Tables != nil {
 			sum.TotalBytes, sum.VerifiedBytes = sum.TotalBytes+survivor.Tables.TotalBytes, sum.VerifiedBytes+survivor.Tables.VerifiedBytes
-		} else if survivor.Checkpoint.Decree > 0 || survivor.Member.Node == model.ArchiveNode && decision.needsArchive() {
+		} else if survivor.Checkpoint.Decree > 0 || survivor.Member.Node == model.ArchiveNode && decision.NeedsArchive() {
 			state = TablesUnverified
 		}
 	}

@@ -204,6 +204,24 @@ func TestReportIsUnverifiedIfTheArchiveSuppliesData(t *testing.T) {
 	})
 }
 
+func TestNoKeyIsSafeUntilAnApprovedRestoreHasReadItsTables(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		writes := []*sim.Call{s.writeArchivedHistory()}
+		s.wipeReplicas()
+		s.startNodes(s.Nodes...)
+		_, err := s.SetRebuild(api.RebuildChange{Paused: new(true)})
+		require.NoError(s.t, err)
+		s.approveFromArchive(writes[0])
+		s.Run(3 * observationPeriod)
+		require.Empty(s.t, s.listSafeWrites(writes))
+
+		_, err = s.SetRebuild(api.RebuildChange{Paused: new(false)})
+		require.NoError(s.t, err)
+		s.waitUntilHealthy()
+		require.Equal(s.t, writes, s.listSafeWrites(writes))
+	})
+}
+
 func TestReportIsVerifiedIfTheArchiveSuppliesNothing(t *testing.T) {
 	runScript(t, sim.Options{Configure: func(settings *config.Settings) {
 		configureDonor(settings)

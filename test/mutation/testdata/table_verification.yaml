@@ -66,7 +66,13 @@
   test: TestCopyBehindASummaryOfDeletionsAnswersNothingWrong
 - name: archived_tables_are_unverified
   file: meta/recovery/tables.go
-  text: 'decision.needsArchive()'
+  text: 'decision.NeedsArchive()'
   replacement: 'false'
   package: testing/incident
   test: TestReportIsUnverifiedIfTheArchiveSuppliesData
+- name: approved_restore_is_unverified
+  file: meta/table_verification.go
+  text: 'found.decision.NeedsArchive() || '
+  replacement: ''
+  package: testing/incident
+  test: TestNoKeyIsSafeUntilAnApprovedRestoreHasReadItsTables
