@@ -54,7 +54,8 @@ func (e *evidence) findUnfetchedLog() *heldLog {
 			return log
 		}
 	}
-	return nil
+	_, log := e.listKeptStates()
+	return log
 }
 
 // decide returns the first entry of epoch, or the entry of a repeated rebuild. findUnfetchedLog must have returned nil.
@@ -95,7 +96,9 @@ func (e *evidence) forceRebuild(command *metastate.Command) error {
 	if !slices.ContainsFunc(e.disks, func(held *disk) bool { return !held.isEmpty() }) {
 		return errors.New("no node that answered has data of this cluster; start the nodes, and check their mounts")
 	}
+	keptStates, _ := e.listKeptStates()
 	states, _ := e.listStates(e.getSnapshotEpoch())
+	states = slices.Concat(keptStates, states)
 	kept, err := e.selectBranch(states)
 	if err != nil {
 		return err

@@ -104,3 +104,21 @@ func TestForcedRebuildIgnoresRecordsWithOtherNodeIDs(t *testing.T) {
 	delete(c.connections, "n1")
 	require.Equal(t, record.Ballot-1, getFirstRecord(c.forceRebuild("")).Ballot)
 }
+
+func TestForcedRebuildUsesTheLogOfTheKeptBranch(t *testing.T) {
+	for name, isRebuilt := range map[string]bool{"lower term": false, "lower epoch": true} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := newForkedCluster(t)
+			if isRebuilt {
+				state := applyDecision(c.forceRebuild("n1"), 9)
+				c.nodes[1].applyConfirmed(state)
+				c.storeSnapshot(state, c.nodes[1])
+				delete(c.connections, "n2") // With every node, the log of the higher epoch is proven.
+			}
+			for _, node := range c.nodes {
+				node.confirmed, node.dump.Records = node.dump.Disk.Confirmed, nil // Like a report, the seal is then only in the log.
+			}
+			require.EqualValues(t, 20, getFirstRecord(c.forceRebuild("n0")).LastSeal().Position.Decree)
+		})
+	}
+}

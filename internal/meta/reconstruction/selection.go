@@ -75,9 +75,24 @@ func (e *evidence) listMaximalLogs(epoch model.ServiceEpoch) (logs []heldLog) {
 // listStates returns the states of the logs of epoch that a decision needs, newest first, or else the next log to fetch.
 // It omits a log that another one contains and, except for the newest, one that ends before a confirmed revision.
 func (e *evidence) listStates(epoch model.ServiceEpoch) (states []*metastate.State, unfetched *heldLog) {
+	return e.selectStates(epoch, e.disks)
+}
+
+// listKeptStates is like listStates for the epoch of the node in Request.Keep, and returns nothing without that node. It ignores
+// the confirmed revisions, because those of another branch can follow the end of the kept log.
+func (e *evidence) listKeptStates() (states []*metastate.State, unfetched *heldLog) {
+	kept := e.findDisk(e.Request.Keep)
+	if kept == nil || e.isRepetition() {
+		return nil, nil
+	}
+	return e.selectStates(kept.Lineage.GetEpoch(), nil)
+}
+
+// selectStates implements listStates with the confirmed revisions of confirmingDisks.
+func (e *evidence) selectStates(epoch model.ServiceEpoch, confirmingDisks []*disk) (states []*metastate.State, unfetched *heldLog) {
 	for _, log := range e.listMaximalLogs(epoch) {
 		end := log.getEnd()
-		isOutdated := len(states) > 0 && slices.ContainsFunc(e.disks, func(held *disk) bool {
+		isOutdated := len(states) > 0 && slices.ContainsFunc(confirmingDisks, func(held *disk) bool {
 			return held.listing.Confirmed.Epoch == epoch && held.listing.Confirmed.IsAfter(end)
 		})
 		switch {
