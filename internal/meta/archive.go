@@ -54,8 +54,12 @@ func (l *Leader) PollArchiveSync(id uint64, done func(api.TaskState, error)) {
 		return
 	}
 	archivedBy := map[wire.Progress]string{}
-	var backlogs []string
+	var backlogs, forkErrors []string
 	l.askLiveNodes(&wire.Task{ID: id, Kind: wire.TaskSyncArchive}, func(name string, reply *wire.TaskReply) {
+		// A node with an older definition may answer for an archive that has been replaced.
+		if reply.Error == archive.ErrForked.Error() && l.findSession(name).applied >= l.state.Definition.Revision.Index {
+			forkErrors = append(forkErrors, name+": "+reply.Error)
+		}
 		if !reply.Done {
 			backlogs = append(backlogs, "the unarchived entries of "+name)
 		}
@@ -64,6 +68,11 @@ func (l *Leader) PollArchiveSync(id uint64, done func(api.TaskState, error)) {
 		}
 	}, func(down, silent []string, err error) {
 		state, deadCount := api.TaskState{Done: true, Errors: []string{}, Unreachable: append(down, silent...)}, 0
+		if len(forkErrors) > 0 {
+			state.Errors = forkErrors
+			done(state, err)
+			return
+		}
 		for partition := range model.PartitionID(len(l.partitions)) {
 			switch server := l.getActiveServer(partition); {
 			case server == nil && !l.isAdvancing(partition):

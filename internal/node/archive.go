@@ -147,5 +147,8 @@ func (n *Node) startArchiveSync(started *task) {
 	uploads.StartSync()
 	started.poll = func() {
 		started.reply.Archived, started.reply.Done = uploads.PollSync(), !uploads.IsSyncAwaitingBacklog()
+		if started.reply.Error = ""; uploads == n.archive.archiver && uploads.IsForked() {
+			started.reply.Error = archive.ErrForked.Error()
+		}
 	}
 }

@@ -1,10 +1,12 @@
 package archiver
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -64,6 +66,13 @@ func (a *Archiver) PollSync() (archived []wire.Progress) {
 		}
 	}
 	return archived
+}
+
+// IsForked reports whether a served partition has a fork marker, so that no sync can finish.
+func (a *Archiver) IsForked() bool {
+	return slices.ContainsFunc(a.streams, func(s *stream) bool {
+		return s.isCurrent() && errors.Is(s.failures[jobRecord].err, archive.ErrForked)
+	})
 }
 
 func (a *Archiver) getSyncPhase(s *stream) syncPhase {

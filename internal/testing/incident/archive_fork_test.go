@@ -66,6 +66,16 @@ func TestArchiveRefusesASecondHistoryWithAnAlarm(t *testing.T) {
 	})
 }
 
+func TestSyncOfAForkedArchiveFailsBeforeItsTimeout(t *testing.T) {
+	runBelowArchivedBallots(t, func(s *scenario, _, _ *sim.Call) {
+		s.Store.Filter = nil
+		s.Run(time.Minute)
+		startedAt := s.Now()
+		require.ErrorContains(s.t, s.SyncArchive(), archive.ErrForked.Error())
+		require.Less(s.t, s.Now()-startedAt, time.Second)
+	})
+}
+
 func TestNewStoreReplacesAForkedArchive(t *testing.T) {
 	runBelowArchivedBallots(t, func(s *scenario, _, later *sim.Call) {
 		s.Store.Filter = nil

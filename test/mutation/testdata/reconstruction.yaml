@@ -178,3 +178,15 @@
   replacement: 'return true'
   package: meta/reconstruction
   test: TestForcedRebuildNeedsADiskOfTheCluster
+- name: forced_rebuild_uses_the_kept_log
+  file: meta/reconstruction/selection.go
+  text: 'e.selectStates(kept.Lineage.GetEpoch(), nil)'
+  replacement: 'e.selectStates(kept.Lineage.GetEpoch(), e.disks)'
+  package: meta/reconstruction
+  test: TestForcedRebuildUsesTheLogOfTheKeptBranch
+- name: sync_of_a_forked_archive_fails
+  file: meta/archive.go
+  text: 'len(forkErrors) > 0'
+  replacement: 'false'
+  package: testing/incident
+  test: TestSyncOfAForkedArchiveFailsBeforeItsTimeout
