@@ -118,6 +118,10 @@ func (l *Leader) checkRecordsEmpty() error {
 	for _, partition := range l.state.Partitions {
 		record := partition.Record
 		hasWrites := max(partition.Committed, record.LastSeal().Position.Decree) > l.getRestoredPosition(record.Partition).Decree
+		if !hasWrites && record.IsSuspended() {
+			return fmt.Errorf("partition %d awaits an approval after a forced rebuild, so nothing was changed; "+
+				"if the cluster has had no write, approve the reports of `salvor diagnose`, and repeat the restore", record.Partition)
+		}
 		if hasWrites || !record.Sealed && !slices.ContainsFunc(record.WriteSet, l.state.HasGeneration) {
 			return fmt.Errorf("partition %d has had writes or has lost its copies, so nothing was changed; a restore needs a new cluster", record.Partition)
 		}
