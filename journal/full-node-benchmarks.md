@@ -36,3 +36,14 @@ A merge cycle ends once every table from its start has been deleted. That needs 
 merges. Table traffic is the size of each completed table, from inotify, since polling would miss a flush that is merged at once.
 
 The rebuild's baseline follows the rebuild. Before the loss there are four nodes, each with three quarters of the replicas that it has afterwards.
+
+## Open questions
+
+| 56ceeca | Earlier measurement | These scripts, one run |
+| --- | --- | --- |
+| Read calls of an uncached `GET` at 3.6 TB | 19 | 14.8 |
+| Write p50 when the merges begin | 127 to 151 ms, with two cores a node | 14 ms, with ten threads a node |
+| Rebuild on `auto` | 49 to 78 MB/s, against a write p99 of 4.7 ms without it | 124 MB/s, against 15 ms |
+
+None of the differences was investigated. The host withheld much CPU time in these runs, and a higher baseline latency may let the controller
+raise its rate. The plain writes at 3.6 TB ran beside 46 MB/s of reads on each node, which matches the scrub of recovered partitions.
