@@ -38,6 +38,8 @@ type rollbackSchedule struct {
 	goneNodes []*Node
 	// isRebuilt is set from a rebuild until the next rollback.
 	isRebuilt bool
+	// unfinishedForcedCount counts the rebuilds with --force that have not reported a success.
+	unfinishedForcedCount int
 }
 
 // RunRollbackSchedule is RunSchedule with several rollbacks of the metadata log, most of them short, and an operator who
@@ -122,9 +124,9 @@ func (s *rollbackSchedule) observeCommit() {
 	}
 }
 
-// isHaltedByUnheardEpoch reports whether a gone node has returned with a higher service epoch, which an interrupted rebuild leaves.
+// isHaltedByUnheardEpoch reports whether a gone node has returned with a higher service epoch, which an interrupted forced rebuild leaves.
 func (s *rollbackSchedule) isHaltedByUnheardEpoch() bool {
-	return slices.ContainsFunc(s.goneNodes, func(node *Node) bool {
+	return s.unfinishedForcedCount > 0 && slices.ContainsFunc(s.goneNodes, func(node *Node) bool {
 		return strings.Contains(s.GetState().Rollback, "node "+node.Address().String()+" has seen service epoch")
 	})
 }
@@ -234,9 +236,16 @@ func (s *rollbackSchedule) rebuildRepeatedly(gone []string) {
 func (s *rollbackSchedule) startRebuild(gone []string) {
 	s.meta.ignoredErr = meta.ErrRolledBack
 	defer func() { s.meta.ignoredErr = nil }()
+	request := api.MetaRebuildRequest{Gone: gone}
 	StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.MetaRebuild, error)) {
-		leader.RestoreMetadata(api.MetaRebuildRequest{Gone: gone, Force: s.mayLackProof()}, done)
+		if request.Force = s.mayLackProof(); request.Force {
+			s.unfinishedForcedCount++
+		}
+		leader.RestoreMetadata(request, done)
 	}, func(result api.MetaRebuild, err error) {
+		if request.Force && err == nil {
+			s.unfinishedForcedCount--
+		}
 		s.tracef("meta rebuild without %v: %+v, %v", gone, result, err)
 	})
 }
