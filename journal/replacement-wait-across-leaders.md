@@ -13,3 +13,7 @@ With elections more often than `replace_after`, a partition would never have got
 before the change, and after 15.7 s with it (one run each).
 
 **Limits.** The wait still restarts if those five nodes stop with the leader, as in a power cut. The time without a leader does not count.
+
+**An outdated reporter.** One that was paused while the absent node restarted gave a new leader the former duration. With `replace_after=25s`, the next failure
+was replaced after 6.3 s and 5.8 s on eight nodes. The leader now ignores a duration whose reporter has missed that node's registration: 25.6 s (one run).
+A return without a restart has no registration, so that case remains (row 680). The simulation shows it, and one run on processes did not.

@@ -57,7 +57,8 @@ func (l *Leader) updateAbsences(reporter *session, absences []wire.PeerDelay) {
 	}
 	reporter.hasReportedAbsences = true
 	for _, absence := range absences {
-		if int(absence.Node) >= len(l.sessions) {
+		// A reporter that has missed the node's last registration has the duration of an earlier run.
+		if int(absence.Node) >= len(l.sessions) || l.state.GetNode(absence.Node).Index > reporter.applied {
 			continue
 		}
 		if session := l.sessions[absence.Node]; session.absence == (inheritedAbsence{}) {

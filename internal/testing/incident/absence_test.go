@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -48,5 +49,36 @@ func TestWaitForAReplacementRestartsAfterTheNodeHasReturned(t *testing.T) {
 		s.Run(time.Second)
 		s.b.Kill()
 		s.requireNever(55*time.Second, "a replacement before replace_after", isReplaced)
+	})
+}
+
+// hideReturnFromAReporter fails B twice. A node that is paused in between repeats the first absence to a new leader.
+func (s *scenario) hideReturnFromAReporter(injectFault, endFault func()) {
+	reporter := s.listNodesExcept(s.a, s.b, s.c)[0]
+	injectFault()
+	s.Run(45 * time.Second)
+	reporter.Pause()
+	s.Run(2 * time.Second)
+	endFault()
+	s.waitUntilHealthy()
+	s.Run(time.Second)
+	injectFault()
+	s.ElectLeader()
+	reporter.Resume()
+}
+
+func TestWaitForAReplacementIgnoresTheAbsenceOfAnEarlierRun(t *testing.T) {
+	runScript(t, absenceOptions, func(s *scenario) {
+		isReplaced := s.watchForReplacement()
+		s.hideReturnFromAReporter(s.b.Kill, func() { s.startNodes(s.b) })
+		s.requireNever(55*time.Second, "a replacement before replace_after", isReplaced)
+	})
+}
+
+func TestWaitForAReplacementAfterTwoAbsencesOfOneRun(t *testing.T) {
+	runScript(t, absenceOptions, func(s *scenario) {
+		isReplaced := s.watchForReplacement()
+		s.hideReturnFromAReporter(s.b.Pause, s.b.Resume)
+		knownbug.ExpectSymptom(s.t, 680, s.RunUntil(55*time.Second, isReplaced), "a copy is replaced before replace_after")
 	})
 }

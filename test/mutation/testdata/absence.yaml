@@ -10,3 +10,9 @@
   replacement: ''
   package: testing/incident
   test: TestWaitForAReplacementRestartsAfterTheNodeHasReturned
+- name: absence_of_an_earlier_run
+  file: meta/absence.go
+  text: ' || l.state.GetNode(absence.Node).Index > reporter.applied'
+  replacement: ''
+  package: testing/incident
+  test: TestWaitForAReplacementIgnoresTheAbsenceOfAnEarlierRun
