@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -39,5 +40,19 @@ func TestCorruptDirectoryIsALocalError(t *testing.T) {
 		s.waitUntilHealthy()
 		require.Zero(s.t, s.runTask(wire.TaskScrub).BlocksRepaired)
 		require.Equal(s.t, names, s.listFiles(s.a, "tables"))
+	})
+}
+
+func TestCorruptInodeOfARelocatedTable(t *testing.T) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
+		writes, name := s.writeTable(8), s.listFiles(s.a, "tables")[0]
+		s.a.Disk.SetDenial(fault.Denial{CorruptInodes: []string{"tables/" + name}})
+		s.Run(5 * time.Second)
+		require.Zero(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
+		require.Contains(s.t, s.listFiles(s.a, "tables"), name+".relocated")
+		s.a.Disk.SetDenial(fault.Denial{CorruptInodes: []string{"tables/" + name, "tables/" + name + ".relocated"}})
+		s.Run(5 * time.Second)
+		knownbug.ExpectSymptom(s.t, 681, getRole(s.a) == model.RoleNone, "the node has lost its role")
+		s.requireValues(writes...)
 	})
 }
