@@ -47,3 +47,5 @@ The rebuild's baseline follows the rebuild. Before the loss there are four nodes
 
 None of the differences was investigated. The host withheld much CPU time in these runs, and a higher baseline latency may let the controller
 raise its rate. The plain writes at 3.6 TB ran beside 46 MB/s of reads on each node, which matches the scrub of recovered partitions.
+
+The write p99 of the single partition of 10 GB was higher after its full merge (103 ms) than during it (61 ms). The cause is unknown.
