@@ -43,3 +43,13 @@ Overload is deliberate in one lane, whose first run found [a bug](deposed-leader
 
 **`testing/synctest` was not applied further.** The tests that wait longest (in `consensus`, `resp`, `router`, `web` and `test/process`) use real sockets or processes, on which a
 bubble's clock does not advance. Only `test/process` was on the critical path, at 149 s, and four of its longest tests now run in parallel.
+
+**Failures of the first whole runs.**
+
+| Failure | Cause | Fix |
+| --- | --- | --- |
+| A data race in an S3 upload | `net/http` read the body while the client rewound it for a retry | Each attempt detaches its body |
+| `checksum_of_raft_header` survived once | Its property test had a random seed | A deterministic test, and a fixed seed for all mutants |
+| `archive_server_is_asked_again` survived | The test depended on which node read first | It repeats the diagnosis for each node |
+| `rebuild_exempts_no_rival_rebuild` survived | The fixture gave both rebuilds one epoch, which a newer guard detects | The epochs differ |
+| `TestStaleMemberDiscardsTheEntriesOfItsOwnLeader` timed out in the overload lane, beside other load | Handshakes between members of one process timed out, and each leader lost its lease of 400 ms | The two tests with that fixture run on the clock of `synctest`. The package's other tests still use the real clock |

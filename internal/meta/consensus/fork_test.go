@@ -126,7 +126,7 @@ func TestAppendNeverReplacesACommittedEntry(t *testing.T) {
 // restoreFromBeforeGrowth returns a group of five in which the stopped m0 and m1 have disks from before the growth, and
 // a function that starts them with the members of that time.
 func restoreFromBeforeGrowth(t *testing.T) (g *testGroup, startRestored func(...string)) {
-	g = startGroup(t, 3)
+	g = startSimulatedGroup(t, 3)
 	oldNames := g.names
 	g.kill(oldNames...)
 	images := g.readDirectories()
@@ -146,31 +146,35 @@ func restoreFromBeforeGrowth(t *testing.T) (g *testGroup, startRestored func(...
 }
 
 func TestMembersFromBeforeTheGrowthAreStale(t *testing.T) {
-	g, startRestored := restoreFromBeforeGrowth(t)
-	for _, name := range []string{"m0", "m1"} {
-		startRestored(name)
-		waitUntil(t, "the disk of "+name+" is stale", func() bool { return g.getProcess(name).state.getSaved().Disk == diskStale })
-	}
-	g.commit("without a second leader")
+	runInSerialBubble(t, func(t *testing.T) {
+		g, startRestored := restoreFromBeforeGrowth(t)
+		for _, name := range []string{"m0", "m1"} {
+			startRestored(name)
+			waitUntil(t, "the disk of "+name+" is stale", func() bool { return g.getProcess(name).state.getSaved().Disk == diskStale })
+		}
+		g.commit("without a second leader")
+	})
 }
 
 func TestStaleMemberDiscardsTheEntriesOfItsOwnLeader(t *testing.T) {
-	g, startRestored := restoreFromBeforeGrowth(t)
-	g.kill("m2", "m3", "m4")
-	history := g.getHistory()
-	g.history = g.history[:1]
-	clear(g.leaders)
-	startRestored("m0", "m1")
-	g.commit("with the old members")
-	g.waitForConvergence()
-	for _, name := range []string{"m0", "m1"} {
-		require.NoError(t, g.getProcess(name).Stop())
-	}
-	g.kill("m0", "m1")
+	runInSerialBubble(t, func(t *testing.T) {
+		g, startRestored := restoreFromBeforeGrowth(t)
+		g.kill("m2", "m3", "m4")
+		history := g.getHistory()
+		g.history = g.history[:1]
+		clear(g.leaders)
+		startRestored("m0", "m1")
+		g.commit("with the old members")
+		g.waitForConvergence()
+		for _, name := range []string{"m0", "m1"} {
+			require.NoError(t, g.getProcess(name).Stop())
+		}
+		g.kill("m0", "m1")
 
-	g.history = history
-	clear(g.leaders)
-	g.start(g.names...)
-	g.commit("after the correction")
-	g.waitForConvergence()
+		g.history = history
+		clear(g.leaders)
+		g.start(g.names...)
+		g.commit("after the correction")
+		g.waitForConvergence()
+	})
 }

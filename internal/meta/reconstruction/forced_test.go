@@ -63,7 +63,11 @@ func TestForcedRebuildsThatDidNotHearEachOtherLeaveNoProof(t *testing.T) {
 	c := newTestCluster(t, 4, 1)
 	for index, connections := range []map[string]uint64{{"n0": 1, "n1": 2}, {"n2": 3, "n3": 4}} {
 		c.connections = connections
-		state := applyDecision(c.forceRebuild(""), uint64(10+index))
+		decision := c.forceRebuild("")
+		if index == 1 {
+			decision.Command.Start.Epoch.TieBreaker++ // Rival rebuilds have different epochs.
+		}
+		state := applyDecision(decision, uint64(10+index))
 		if c.nodes[2*index].applyConfirmed(state); index == 1 {
 			c.storeSnapshot(state, c.nodes[2])
 		}

@@ -28,7 +28,7 @@ func TestRepeatedRebuildProvesTheLogAfterManyRestarts(t *testing.T) {
 		_, err := s.RunMetaRebuild(api.MetaRebuildRequest{})
 		if restartCount > model.MaxEarlierRunCount {
 			isRefused := err != nil && strings.Contains(err.Error(), "last run")
-			knownbug.ExpectSymptom(s.t, 650, isRefused, "an intact disk counts as unheard")
+			knownbug.ExpectSymptom(s.t, 652, isRefused, "an intact disk counts as unheard")
 			s.approveAndWrite(s.diagnosePartition(0).Loss)
 		} else {
 			require.NoError(s.t, err)
